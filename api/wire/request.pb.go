@@ -690,6 +690,8 @@ type Response struct {
 	Yielded bool `protobuf:"varint,11,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	// With yielded, or with an error: it was passed over, because its time is nearly up and others wait. It is not sent again.
 	TooLate bool `protobuf:"varint,39,opt,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"`
+	// With yielded: it was its own coordinator that had aborted the attempt, so this range need not be in its way.
+	Recalled bool `protobuf:"varint,41,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Observe, Export, and a Get that finds no version: the earliest timestamp at which the range can still be read.
 	Oldest uint64 `protobuf:"fixed64,12,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// History and Export: with resume, go on with that key's versions below this timestamp.
@@ -844,6 +846,13 @@ func (x *Response) GetYielded() bool {
 func (x *Response) GetTooLate() bool {
 	if x != nil {
 		return x.TooLate
+	}
+	return false
+}
+
+func (x *Response) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
 	}
 	return false
 }
@@ -1848,7 +1857,9 @@ type Attempt struct {
 	Born uint64 `protobuf:"fixed64,2,opt,name=born,proto3" json:"born,omitempty"`
 	// When the transaction began or, if that is earlier, just before any that it may wait for at its anchor.
 	// Only an older attempt waits for its parts. A younger one yields.
-	Priority      uint64 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint64 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Of two with the same priority, the lower owner is the older, as at a lock. It is the transaction's lock owner, if it has one.
+	Owner         uint64 `protobuf:"fixed64,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1911,13 @@ func (x *Attempt) GetBorn() uint64 {
 func (x *Attempt) GetPriority() uint64 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *Attempt) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -3126,7 +3144,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x9d\a\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xb9\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3140,7 +3158,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0ecrosses_ranges\x18\n" +
 	" \x01(\bR\rcrossesRanges\x12\x18\n" +
 	"\ayielded\x18\v \x01(\bR\ayielded\x12\x19\n" +
-	"\btoo_late\x18' \x01(\bR\atooLate\x12\x16\n" +
+	"\btoo_late\x18' \x01(\bR\atooLate\x12\x1a\n" +
+	"\brecalled\x18) \x01(\bR\brecalled\x12\x16\n" +
 	"\x06oldest\x18\f \x01(\x06R\x06oldest\x12!\n" +
 	"\fresume_below\x18\r \x01(\x06R\vresumeBelow\x12\x14\n" +
 	"\x05block\x18\x0e \x01(\fR\x05block\x12\x1e\n" +
@@ -3236,11 +3255,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\a\n" +
-	"\x03ADD\x10\x02\"O\n" +
+	"\x03ADD\x10\x02\"e\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x06R\bpriority\"\xe9\x02\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xe9\x02\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +

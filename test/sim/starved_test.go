@@ -51,28 +51,37 @@ func TestHotKeyOfASlowClusterIsServedInTurn(t *testing.T) {
 	})
 }
 
-// Most transactions meet most others in some range. Here the cores are free, so only the count shows what their attempts
-// would cost a starved cluster.
+// wideCommits returns how many transactions a slow cluster commits in 10 s, if most meet most others in some range.
+func (s stage) wideCommits() int64 {
+	ranges := numbered(20)
+	s.spread(ranges...)
+	s.slowDown(30 * time.Millisecond)
+	ctx, end := context.WithCancel(context.Background())
+	callers := s.crowd(64, func(context.Context, int) error {
+		var keys []string
+		for _, i := range rand.Perm(len(ranges))[:15] {
+			keys = append(keys, fmt.Sprint(ranges[i], "/", rand.IntN(10)))
+		}
+		_, err := rewrite(ctx, s.db, keys[0], 0, keys[1:]...)
+		return err
+	})
+	defer callers.disperse()
+	defer end()
+	return callers.during(10 * time.Second)
+}
+
+// X12: the oldest waits for no attempt that is lost. One after another, about 30 would commit.
+func TestWideTransactionsOfASlowClusterKeepCommitting(t *testing.T) {
+	onStage(t, 3, func(s stage) { require.Greater(s.t, s.wideCommits(), int64(20)) })
+}
+
+// Here the cores are free, so only the count shows what the attempts would cost a starved cluster.
 func TestWideTransactionsOfASlowClusterNeedFewAttempts(t *testing.T) {
 	if known.Issue(t, "A starved cluster can keep contended transactions waiting for minutes") {
 		return
 	}
 	onStage(t, 3, func(s stage) {
-		ranges := numbered(20)
-		s.spread(ranges...)
-		s.slowDown(30 * time.Millisecond)
-		ctx, end := context.WithCancel(context.Background())
-		callers := s.crowd(64, func(context.Context, int) error {
-			var keys []string
-			for _, i := range rand.Perm(len(ranges))[:15] {
-				keys = append(keys, fmt.Sprint(ranges[i], "/", rand.IntN(10)))
-			}
-			_, err := rewrite(ctx, s.db, keys[0], 0, keys[1:]...)
-			return err
-		})
-		done := callers.during(10 * time.Second)
-		end()
-		callers.disperse()
+		done := s.wideCommits()
 		require.Less(s.t, float64(probe.Counts()["attempt_made_again"]), 3*float64(done), "for %d commits", done)
 	})
 }

@@ -31,6 +31,14 @@ type exchange struct {
 
 func (x *exchange) succeeded() bool { return x.err == nil && !x.resp.Yielded && !x.resp.CrossesRanges }
 
+// losesAttempt reports whether this is a prepare after which the other votes do not matter. After a failed condition or
+// a want of room they still do.
+func (x *exchange) losesAttempt() bool {
+	return x.req.Prepare != nil && !x.succeeded() && (x.err == nil || api.HasCode(x.err, api.Code_CONFLICT))
+}
+
+func (x *exchange) recalled() bool { return x.resp.GetRecalled() }
+
 // orders is what an attempt wants done, in the order of the fields.
 type orders struct {
 	// finish is for the anchor's holder, if that is still here.
@@ -113,7 +121,7 @@ func (a *attempt) voted() orders {
 	for _, p := range a.others {
 		prepared = prepared && p.succeeded()
 		// Transactions that meet in many ranges thus come to wait in the same one.
-		if a.noteHot(p.resp); p.resp.GetYielded() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
+		if a.noteHot(p.resp); p.resp.GetYielded() && !p.recalled() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
 			a.gaveWay = p
 		}
 		if p.err != nil && !p.wantsRoom() && precedence(p.err) > precedence(failure) {
@@ -123,8 +131,8 @@ func (a *attempt) voted() orders {
 	switch {
 	case prepared:
 		return a.decide()
-	case failure == nil:
-		return a.end(nil)
+	case failure == nil, api.HasCode(failure, api.Code_CONDITION_FAILED) && slices.ContainsFunc(a.others, (*part).recalled):
+		return a.end(nil) // A part that was recalled may have had a failure that comes first.
 	case api.HasCode(failure, api.Code_UNAVAILABLE):
 		return a.end(wire.Failure(failure))
 	default:
@@ -282,6 +290,18 @@ func (a *attempt) end(reply *wire.Response) (o orders) {
 		o.finish = &wire.Finish{Id: a.commit.Id}
 	}
 	return o
+}
+
+// recall returns aborts for the parts other than that of a prepare which has lost the attempt. They free the prepared
+// ones and end the waits of the rest, whose answers are still to come. It looks at none of those, and changes nothing.
+func (a *attempt) recall(lost *exchange) (aborts []*exchange) {
+	abort := &wire.Resolve{Attempt: a.id.Nonce}
+	for _, p := range a.others {
+		if &p.exchange != lost {
+			aborts = append(aborts, &exchange{req: &wire.Request{Key: p.key, Resolve: abort, Urgent: lost.req.Urgent}})
+		}
+	}
+	return aborts
 }
 
 // resolve ends the parts that may be prepared. Those that it cannot end are settled by their holders.

@@ -2,6 +2,7 @@ package coordinate
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ type callers struct {
 	born time.Time
 
 	mu       sync.Mutex
-	waiting  map[uint64]context.CancelFunc
+	waiting  map[uint64][]*context.CancelFunc
 	departed txn.Departed
 }
 
@@ -24,24 +25,27 @@ func (c *Coordinator) Abandon(ticket uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.departed.Add(ticket, time.Since(cs.born))
-	if cancel := cs.waiting[ticket]; cancel != nil {
-		cancel()
+	for _, cancel := range cs.waiting[ticket] {
+		(*cancel)()
 	}
 }
 
-// whileWanted bounds a wait for the transaction's turn.
+// whileWanted bounds a wait for the transaction's turn, or for its votes. Several may run at once.
 func (t *transaction) whileWanted(parent context.Context) (context.Context, context.CancelFunc) {
 	cs, ticket := &t.callers, t.commit.Ticket()
 	ctx, cancel := context.WithDeadline(parent, t.wanted)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.waiting[ticket] = cancel; cs.departed.Has(ticket, time.Since(cs.born)) {
+	if cs.waiting[ticket] = append(cs.waiting[ticket], &cancel); cs.departed.Has(ticket, time.Since(cs.born)) {
 		cancel()
 	}
 	return ctx, func() {
 		cancel()
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		delete(cs.waiting, ticket)
+		cs.waiting[ticket] = slices.DeleteFunc(cs.waiting[ticket], func(c *context.CancelFunc) bool { return c == &cancel })
+		if len(cs.waiting[ticket]) == 0 {
+			delete(cs.waiting, ticket)
+		}
 	}
 }

@@ -69,7 +69,7 @@ type Coordinator struct {
 // New returns a coordinator.
 func New(router Router, store Store) *Coordinator {
 	return &Coordinator{self: router.Node().Self, router: router, store: store, tasks: route.NewTasks(),
-		callers: callers{born: time.Now(), waiting: map[uint64]context.CancelFunc{}}}
+		callers: callers{born: time.Now(), waiting: map[uint64][]*context.CancelFunc{}}}
 }
 
 // Close ends the transactions in progress, and leaves their parts for others to settle.

@@ -50,6 +50,9 @@ func (s *script) Locate(_ context.Context, key []byte, _ bool) (*wire.Route, err
 }
 
 func (s *script) Send(_ context.Context, req *wire.Request) (*wire.Response, bool, error) {
+	if describe(req) == "prepare c1" {
+		time.Sleep(time.Millisecond) // Its vote comes last, and so leaves none to recall.
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if attempt := req.Prepare.GetAttempt(); attempt != nil && !slices.Contains(s.attempts, attempt) {
@@ -167,6 +170,8 @@ func TestPartsFollowTheAnchorsDecision(t *testing.T) {
 				require.Equal(t, test.want.Repeated, got.Repeated)
 				for _, later := range router.attempts[1:] {
 					require.Equal(t, router.attempts[0].Priority, later.Priority)
+					require.Equal(t, router.attempts[0].Owner, later.Owner)
+					require.NotZero(t, later.Owner)
 					require.NotEqual(t, router.attempts[0].Nonce, later.Nonce)
 				}
 			})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -18,9 +19,12 @@ const (
 	maxParallel = 64
 )
 
+var probeRecalled = probe.New("attempt_recalled")
+
 // send starts exchanges. A few are first tried with no goroutine. What that leaves unserved, the router sees through.
 func (t *transaction) send(all []*exchange) {
 	t.open.Store(int32(len(all)) + 1)
+	t.voting.Store(int32(len(all)))
 	var rest []*exchange
 	for _, x := range all {
 		x.req.Urgent = t.urgent && (x.req.Prepare != nil || !t.early)
@@ -37,7 +41,9 @@ func (t *transaction) send(all []*exchange) {
 // try sends one copy of a request the cheapest way, and reports whether there was any.
 func (t *transaction) try(x *exchange) bool {
 	req, holder := x.req, x.route.Holder
-	if !t.resolving {
+	if req.Prepare != nil && t.wanted.Before(t.deadline) {
+		req.TimeoutMs = route.TimeoutUntil(t.wanted)
+	} else if !t.resolving {
 		req.TimeoutMs = route.TimeoutUntil(t.deadline)
 	}
 	fromStore := func(resp *wire.Response) {
@@ -65,7 +71,27 @@ func (t *transaction) tried(x *exchange, served *wire.Response, doubt bool) {
 		return
 	}
 	x.err = served.Err()
+	t.heard(x)
 	t.ended(1)
+}
+
+// heard is told of each exchange as it ends. An attempt that is lost gives up its parts at once (X12). If it kept them
+// while its other prepares wait, the oldest transaction would stand behind a chain of attempts that are all lost.
+func (t *transaction) heard(x *exchange) {
+	if x.req.Prepare == nil {
+		return
+	}
+	if !x.losesAttempt() {
+		t.voting.Add(-1)
+	} else if t.voting.Swap(0) > 1 {
+		probeRecalled.Hit()
+		aborts := t.recall(x)
+		t.tasks.Go(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+			defer cancel()
+			t.sendAll(ctx, aborts)
+		})
+	}
 }
 
 // persist has the router end exchanges, on a goroutine.
@@ -73,12 +99,14 @@ func (t *transaction) persist(all []*exchange) {
 	started := t.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := t.context(ctx)
 		release := func() {}
-		if all[0].req.Prepare.GetAlone() {
-			var end context.CancelFunc
-			ctx, end = t.whileWanted(ctx)
-			release = func() { end(); t.turn = time.Now() }
+		prepare := all[0].req.Prepare
+		if prepare != nil {
+			ctx, release = t.whileWanted(ctx)
 		}
 		t.sendAll(ctx, all)
+		if prepare.GetAlone() {
+			t.turn = time.Now()
+		}
 		release()
 		cancel()
 		t.ended(len(all))
@@ -95,10 +123,14 @@ func (t *transaction) persist(all []*exchange) {
 func (t *transaction) sendAll(ctx context.Context, all []*exchange) {
 	var group errgroup.Group
 	group.SetLimit(maxParallel)
-	for _, x := range all[1:] {
-		group.Go(func() error { x.end(t.router.Send(ctx, x.req)); return nil })
+	send := func(x *exchange) {
+		x.end(t.router.Send(ctx, x.req))
+		t.heard(x)
 	}
-	all[0].end(t.router.Send(ctx, all[0].req))
+	for _, x := range all[1:] {
+		group.Go(func() error { send(x); return nil })
+	}
+	send(all[0])
 	_ = group.Wait()
 }
 

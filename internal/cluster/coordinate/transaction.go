@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 var probeRetried = probe.New("attempt_made_again")
@@ -51,6 +52,8 @@ type transaction struct {
 	open      atomic.Int32
 	then      func(*attempt) orders
 	resolving bool
+	// voting counts the prepares that have not ended, until the attempt is lost.
+	voting atomic.Int32
 }
 
 // knownRoute finds a key's range without waiting. A replica here knows best, unless it is just splitting.
@@ -134,7 +137,8 @@ func (t *transaction) awaitTurn(ctx context.Context) bool {
 }
 
 func (t *transaction) begin(parts cutting) {
-	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(), Priority: min(t.since, cmp.Or(t.eldest, t.since))}
+	id := &wire.Attempt{Nonce: rand.Uint64() | 1, Born: t.router.Time(),
+		Priority: min(t.since, cmp.Or(t.eldest, t.since)), Owner: txn.OwnerOf(t.commit.Id, t.commit.Txn)}
 	var lead *part
 	if last := t.gaveWay; last != nil {
 		if i := slices.IndexFunc(parts.others, func(p *part) bool { return p.bounds.Contains(last.key) }); i >= 0 {

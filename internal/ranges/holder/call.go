@@ -57,6 +57,14 @@ func (c *Call) leaves() time.Duration {
 	return c.Began + c.Patience + 1
 }
 
+// name returns what a word that the call is no longer wanted would name, or zero.
+func (c *Call) name() uint64 {
+	if commit := c.Request.Commit; commit != nil {
+		return commit.Ticket()
+	}
+	return c.Request.Prepare.GetAttempt().GetNonce()
+}
+
 // Wait says when to try a call again. The zero Wait means that the call was, or will be, answered.
 type Wait struct {
 	// On, if not nil, ends the wait early.

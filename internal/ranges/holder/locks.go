@@ -92,7 +92,7 @@ func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
 func (h *reader) unlock(c *Call, _ hlc.Timestamp) verdict {
 	req := c.Request.Unlock
 	if req.Gone {
-		h.txns.Departed.Add(req.LockOwner, h.env.Mono())
+		h.txns.Depart(req.LockOwner, h.env.Mono())
 	}
 	h.txns.Locks.Release(c.Request.Key, txn.Owner{ID: req.LockOwner, Claim: req.Claim}, h.env.Mono())
 	h.txns.Spans.Release(req.LockOwner, h.env.Mono())

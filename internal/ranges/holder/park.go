@@ -24,7 +24,7 @@ type parking struct {
 
 // park keeps a call until a signal comes. From the end of the step on, the call belongs to whoever resumes it.
 func (h *core) park(c *Call, on *txn.Signal) verdict {
-	c.place.Call, c.place.Until = c, c.leaves()
+	c.place.Call, c.place.Until, c.place.Name = c, c.leaves(), c.name()
 	h.txns.Park(&c.place, on, &c.party)
 	switch p := &h.parking; {
 	case p.watching:

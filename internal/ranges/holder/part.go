@@ -20,6 +20,7 @@ var (
 	partAbandoned = probe.New("part_abandoned")
 	partsOrdered  = probe.New("part_waited_for_earlier_part")
 	votedEarly    = probe.New("part_voted_before_it_was_durable")
+	partRecalled  = probe.New("prepare_met_its_abort")
 	partRepeated  = probe.New("part_prepared_after_commit")
 )
 
@@ -126,6 +127,9 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		if err != nil {
 			return h.report(c, e, err)
 		}
+		if h.txns.Departed.Has(req.Attempt.Nonce, h.env.Mono()) { // Its abort came during the evaluation.
+			return recalled()
+		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
 			Reads: plan.Reads, Writes: plan.Writes, Results: results,
@@ -158,15 +162,18 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evalua
 	req, mono := c.Request.Prepare, h.env.Mono()
 	underWay := req.Attempt
 	if req.Since != 0 {
-		underWay = &wire.Attempt{Nonce: underWay.Nonce, Priority: req.Since}
+		underWay = &wire.Attempt{Nonce: underWay.Nonce, Owner: underWay.Owner, Priority: req.Since}
 	}
-	if h.identifyCommit(c, req.Id, plan.Txn, underWay.Priority); req.Alone {
+	if h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, underWay.Priority); req.Alone {
 		underWay = nil
 	}
-	if late := req.Alone && h.passesOver(c, plan, nil, now); late || h.txns.Departed.Has(req.Attempt.Nonce, mono) {
+	if gone := h.txns.Departed.Has(req.Attempt.Nonce, mono); gone || req.Alone && h.passesOver(c, plan, nil, now) {
 		h.txns.Release(&c.party, plan, mono) // A lock may have come to it while it waited.
+		if gone {
+			return evaluation{}, recalled()
+		}
 		v := yield()
-		v.response.TooLate = late
+		v.response.TooLate = true
 		return evaluation{}, v
 	}
 	contested := h.contested(c, req.Id, plan)
@@ -180,6 +187,11 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evalua
 	return h.enter(c, plan, underWay, contested, now)
 }
 
+func recalled() verdict {
+	partRecalled.Hit()
+	return respond(&wire.Response{Yielded: true, Recalled: true})
+}
+
 // resolve writes or drops a part. A commit may lie below the floor, since the part's locks kept every
 // read and write that it could disturb away. It raises the floor in turn, which protects the part's
 // reads up to the commit timestamp (X1).
@@ -188,7 +200,7 @@ func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 	in := h.txns.Intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
 		if req.Timestamp == 0 { // The prepare may be waiting here, or yet to come.
-			h.txns.Departed.Add(req.Attempt, h.env.Mono())
+			h.txns.Depart(req.Attempt, h.env.Mono())
 		}
 		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
 		if v := h.adopt(req.Timestamp); v.stops() {

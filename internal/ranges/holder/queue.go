@@ -21,12 +21,12 @@ var (
 var errAbandoned = api.Errorf(api.Code_UNAVAILABLE, "the transaction's caller has gone away")
 
 // identifyCommit gives a transaction that came without a claim a standing in the queues, by when it began.
-func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn, since hlc.Timestamp) {
+func (h *committer) identifyCommit(c *Call, id *wire.TxnID, attempt *wire.Attempt, t *wire.Txn, since hlc.Timestamp) {
 	claim := t.Claim
 	if claim == nil && c.party.ID == 0 {
 		claim = &wire.Claim{Since: since}
 	}
-	h.identify(c, cmp.Or(t.LockOwner, txn.OwnerID(id)), claim)
+	h.identify(c, cmp.Or(attempt.GetOwner(), txn.OwnerOf(id, t)), claim)
 }
 
 // lineUp begins a commit's evaluation, once those that came first for its keys are out of the way. If there
@@ -34,18 +34,20 @@ func (h *committer) identifyCommit(c *Call, id *wire.TxnID, t *wire.Txn, since h
 // transaction fails before anything is replicated.
 func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
 	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
-	h.identifyCommit(c, req.Id, whole.Txn, cmp.Or(req.Id.Born, req.Began))
+	h.identifyCommit(c, req.Id, req.Attempt, whole.Txn, cmp.Or(req.Id.Born, req.Began))
 	crosses := !whole.Within(bounds)
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
 		return e, h.crossesRanges()
 	}
 	queued := h.txns.Queue.Find(req.Id)
-	if crosses && queued == nil && !c.party.Claim.GetKeep() && h.txns.Departed.Has(req.Ticket(), mono) {
+	// An early read has had its turn at the lock, and later runs build on its commit.
+	awaitsTurn := crosses && (queued == nil || !queued.Preparing) && whole.EarlyKey() == nil
+	if (awaitsTurn || crosses && queued == nil) && !c.party.Claim.GetKeep() && h.txns.Departed.Has(req.Ticket(), mono) {
+		h.dequeue(req.Id, false)
 		h.txns.Release(&c.party, whole, mono)
 		return e, refuse(errAbandoned)
 	}
-	// An early read has had its turn at the lock, and later runs build on its commit.
-	if crosses && (queued == nil || !queued.Preparing) && whole.EarlyKey() == nil && h.passesOver(c, whole, queued, now) {
+	if awaitsTurn && h.passesOver(c, whole, queued, now) {
 		h.dequeue(req.Id, false)
 		h.txns.Release(&c.party, whole, mono)
 		return e, respond(&wire.Response{Error: txn.ErrPassedOver, TooLate: true})
@@ -55,7 +57,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 			return e, v
 		}
 		// One in a single range that must yield just leaves the queue, and then waits as if it had never been there.
-		if e, v = h.enter(c, whole, &wire.Attempt{Priority: queued.Since, Nonce: cmp.Or(req.Attempt.GetNonce(), c.party.ID)}, nil, now); req.Attempt != nil || !v.response.GetYielded() {
+		if e, v = h.enter(c, whole, &wire.Attempt{Priority: queued.Since, Owner: c.party.ID, Nonce: cmp.Or(req.Attempt.GetNonce(), c.party.ID)}, nil, now); req.Attempt != nil || !v.response.GetYielded() {
 			return e, v
 		}
 		h.dequeue(req.Id, false)

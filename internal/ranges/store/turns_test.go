@@ -205,3 +205,64 @@ func TestAttemptDoesNotWaitForAnOlderOneByWayOfACommittedPart(t *testing.T) {
 		require.Less(t, time.Since(began), txn.LockTime)
 	})
 }
+
+// X10: between two of one age, the one that keeps the other off the keys that it waits for must not yield to its parts.
+func TestTransactionsOfOneAgeDoNotBothGiveWay(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		age := NewID(Key("a")).Born
+		part := func(owner, nonce uint64, key string) *wire.Request {
+			req := partOf(Key(key), &wire.Txn{LockOwner: owner, Writes: []*wire.Write{{Key: Key(key), Kind: wire.Write_ADD}}})
+			req.Prepare.Attempt = &wire.Attempt{Nonce: nonce, Born: age, Priority: age, Owner: owner}
+			return req
+		}
+		first, second := part(1, 9, "r"), part(2, 5, "r")
+		c.Must(second)
+		waits := c.Start(1, first)
+		time.Sleep(10 * time.Millisecond)
+		c.Must(abortOf(second))
+		require.False(t, (<-waits).Yielded)
+		require.True(t, c.Must(part(2, 3, "r")).Yielded)
+	})
+}
+
+func abortOf(prepare *wire.Request) *wire.Request {
+	return &wire.Request{Key: prepare.Key, Resolve: &wire.Resolve{Attempt: prepare.Prepare.Attempt.Nonce}}
+}
+
+// X10: a prepare that waits keeps younger parts off all its keys, but only until its attempt is aborted.
+func TestAbortEndsTheWaitOfItsPrepare(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		old := partOf(Key("r"), &wire.Txn{Gets: [][]byte{Key("r"), Key("s")}})
+		time.Sleep(time.Millisecond)
+		c.Must(partThatWrites("r"))
+		waits := c.Start(1, old)
+		time.Sleep(10 * time.Millisecond)
+		require.True(t, c.Must(partThatWrites("s")).Yielded)
+		c.Must(abortOf(old))
+		require.False(t, c.Must(partThatWrites("s")).Yielded)
+		require.True(t, (<-waits).Recalled)
+	})
+}
+
+// P10: the commit of a caller that has gone leaves the queue, and takes no turn.
+func TestDepartedCallerLeavesTheCommitQueue(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		commit := func() *wire.Request {
+			adds := []*wire.Write{{Key: Key("a"), Kind: wire.Write_ADD}, {Key: Key("r"), Kind: wire.Write_ADD}}
+			return &wire.Request{Key: Key("a"), Commit: &wire.Commit{Id: NewID(Key("a")), Txn: &wire.Txn{Writes: adds}}}
+		}
+		first, gone := commit(), commit()
+		require.True(t, (<-c.Start(1, first)).CrossesRanges)
+		waits := c.Start(1, gone)
+		time.Sleep(10 * time.Millisecond)
+		began := time.Now()
+		c.Must(&wire.Request{Key: Key("a"), Unlock: &wire.Unlock{LockOwner: gone.Commit.Ticket(), Gone: true}})
+		require.Error(t, (<-waits).Err())
+		c.Must(&wire.Request{Key: Key("a"), Finish: &wire.Finish{Id: first.Commit.Id}})
+		require.True(t, (<-c.Start(1, commit())).CrossesRanges)
+		require.Less(t, time.Since(began), txn.LockTime)
+	})
+}

@@ -15,6 +15,8 @@ type Waiter struct {
 	Call any
 	// Until is the monotonic time at which it is woken at the latest.
 	Until time.Duration
+	// Name, if not zero, is the one under which its caller would depart.
+	Name uint64
 
 	room *Room
 	on   *Signal
@@ -52,8 +54,12 @@ func (r *Room) wake(w *Waiter) {
 
 // WakeOverdue wakes the calls whose time is up.
 func (r *Room) WakeOverdue(now time.Duration) {
+	r.wakeIf(func(w *Waiter) bool { return w.Until <= now })
+}
+
+func (r *Room) wakeIf(match func(*Waiter) bool) {
 	for _, w := range slices.Backward(r.waiting) {
-		if w.Until <= now {
+		if match(w) {
 			w.on.waiters = without(w.on.waiters, w)
 			r.wake(w)
 		}

@@ -93,6 +93,12 @@ func (s *Scheduler) Park(w *Waiter, on *Signal, a *Party) {
 	s.Room.Park(w, on)
 }
 
+// Depart notes that an attempt or a caller has gone, and wakes its calls, so that they keep nothing from others.
+func (s *Scheduler) Depart(name uint64, now time.Duration) {
+	s.Departed.Add(name, now)
+	s.Room.wakeIf(func(w *Waiter) bool { return w.Name == name })
+}
+
 // Expire wakes the calls that have waited too long, or for a lock or a queued commit whose time is up.
 func (s *Scheduler) Expire(now time.Duration) {
 	s.Locks.expire(now)

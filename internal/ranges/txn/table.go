@@ -49,8 +49,8 @@ func (in *Intent) nonce() uint64 {
 	return idHash(in.Decides)
 }
 
-// OwnerID returns an ID for the locks of a transaction that has named none.
-func OwnerID(id *wire.TxnID) uint64 { return idHash(id) | 1 }
+// OwnerOf returns the ID for a transaction's locks, which is made up if it has named none.
+func OwnerOf(id *wire.TxnID, t *wire.Txn) uint64 { return cmp.Or(t.LockOwner, idHash(id)|1) }
 
 // idHash tells callers' own IDs apart too, which have no nonce.
 func idHash(id *wire.TxnID) uint64 {

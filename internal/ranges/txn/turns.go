@@ -63,12 +63,15 @@ func (t *Table) YieldsBehind(a *wire.Attempt, to *Intent) bool {
 	}) != nil
 }
 
-// compareAttempts puts the older first.
+// compareAttempts puts the older first. It agrees with the order of locks' owners, also between those of one age. If
+// parts and waiters were ordered differently, two transactions could give way to each other for ever.
 func compareAttempts(a, b *wire.Attempt) int {
-	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Nonce, b.Nonce))
+	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Nonce, b.Nonce))
 }
 
-func (a *Party) rank() *wire.Attempt { return &wire.Attempt{Priority: a.Claim.GetSince(), Nonce: a.ID} }
+func (a *Party) rank() *wire.Attempt {
+	return &wire.Attempt{Priority: a.Claim.GetSince(), Owner: a.ID, Nonce: a.ID}
+}
 
 // AwaitPart returns a signal for when a part is gone. Until the call is withdrawn or sent back, no younger part
 // takes any of the plan's keys, or they might never all be free at once.
