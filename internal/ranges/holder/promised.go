@@ -70,6 +70,12 @@ func (h *importer) pass(c *Call, wait Wait, serve func(*Call) Wait) Wait {
 	if c.Request.Prepare != nil || c.Request.Commit.GetAttempt() != nil {
 		return c.answer(&wire.Response{Yielded: true})
 	}
+	// Such attempts may also be behind it in the commit queue (X12).
+	if commit := c.Request.Commit; commit != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.dequeue(commit.Id, false)
+	}
 	return wait
 }
 

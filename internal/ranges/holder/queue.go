@@ -143,7 +143,7 @@ func (h *committer) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) 
 }
 
 // dequeue takes a transaction's commit out of the queue, if it is there, and reports whether it was.
-func (h *committer) dequeue(id *wire.TxnID, proposed bool) bool {
+func (h *core) dequeue(id *wire.TxnID, proposed bool) bool {
 	queued := h.txns.Queue.Find(id)
 	if queued == nil {
 		return false

@@ -266,3 +266,30 @@ func TestDepartedCallerLeavesTheCommitQueue(t *testing.T) {
 		require.Less(t, time.Since(began), txn.LockTime)
 	})
 }
+
+// X12: a promised import may be waiting for an attempt's parts in other ranges. So no decision waits for the import,
+// not even by way of a commit that is ahead of it in the queue.
+func TestCommitThatWaitsForAnImportLeavesTheQueue(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		l := beginLoad(c, 1, "imported", wire.ImportStep_REPLACE).ingest("h")
+		across := func() *wire.Commit {
+			commit := &wire.Commit{Id: NewID(Key("h")), Txn: &wire.Txn{Writes: []*wire.Write{{Key: Key("h")}, {Key: Key("r")}}}}
+			require.True(t, (<-c.Start(1, &wire.Request{Key: Key("h"), Commit: commit})).CrossesRanges)
+			return commit
+		}
+		first := across()
+		put := c.Start(1, Put("h", "after"))
+		time.Sleep(time.Millisecond)
+		last := across()
+		at := l.promise()
+		c.Must(&wire.Request{Key: Key("h"), Finish: &wire.Finish{Id: first.Id}})
+
+		began, attempt := time.Now(), &wire.Attempt{Nonce: 1, Born: last.Id.Born, Priority: last.Id.Born}
+		decision := &wire.Commit{Id: last.Id, Attempt: attempt, Txn: Put("h", "v").Commit.Txn}
+		require.True(t, c.Must(&wire.Request{Key: Key("h"), Commit: decision}).Yielded)
+		require.Less(t, time.Since(began), txn.LockTime)
+		l.commit(at)
+		require.Greater(t, (<-put).Timestamp, at)
+	})
+}
