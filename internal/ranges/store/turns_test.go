@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -291,5 +292,28 @@ func TestCommitThatWaitsForAnImportLeavesTheQueue(t *testing.T) {
 		require.Less(t, time.Since(began), txn.LockTime)
 		l.commit(at)
 		require.Greater(t, (<-put).Timestamp, at)
+	})
+}
+
+// X10: an abort may be served at any moment of a long evaluation. Nobody would end a part that came after it.
+func TestAbortDuringItsPreparesEvaluationLeavesNoPart(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("k")
+		counters := &wire.Txn{}
+		for i := range 5000 {
+			counters.Writes = append(counters.Writes, &wire.Write{Key: Key(fmt.Sprint("r", i)), Kind: wire.Write_ADD})
+		}
+		for lag := 1; lag < 1<<17; lag *= 2 {
+			prepare, voted := partOf(Key("r0"), counters), make(chan *wire.Response)
+			go func() { voted <- <-c.Start(1, prepare) }()
+			for range lag {
+				runtime.Gosched() // The clock stands still meanwhile.
+			}
+			c.Must(abortOf(prepare))
+			require.NoError(t, (<-voted).Err())
+			began := time.Now()
+			c.Must(Get("r0", 0))
+			require.Less(t, time.Since(began), txn.LockTime)
+		}
 	})
 }
