@@ -13,7 +13,7 @@ Found by the reviews of `patterns`, `transactions` and `ageing` before this roun
 ## Open
 
 **Beside imports.** The gaps lie around an import's commit: its keys wait for that, and then every transaction that read one runs again, all at once.
-Each then makes some tens of attempts, which a starved cluster pays for in seconds. No call failed. [Bug 203](bug-203-lost-attempt-kept-its-parts.md) makes each slower, and its fix failed. Fewer attempts would need older transactions to abort younger ones, or parts to be prepared in order; neither was tried.
+Each then makes some tens of attempts, which a starved cluster pays for in seconds. No call failed. [Bug 203](bug-203-lost-attempt-kept-its-parts.md) made each slower, and is fixed; the run beside imports was not repeated since. Fewer attempts would need older transactions to abort younger ones, or parts to be prepared in order; neither was tried.
 `TestWideTransactionsOfASlowClusterNeedFewAttempts` is expected to fail.
 
 **A hot key.** With 160 callers on six nodes, it made 45 commits a second and the longest wait was 8.5 s. On 24 nodes, whose leases kept lapsing, it made five, and that was 46 s. With four times the busy loops it made under one, and most calls ran out of their 70 s.

@@ -4,15 +4,19 @@
 
 **Cause.** A coordinator waited for all prepares, even after one had yielded. The others could be waiting for younger parts, whose attempts were lost and waiting too. The oldest transaction stood behind the whole chain.
 
-**What failed first.** We had the first prepare that yields cancel the others, and `TestWideTransactionsAtOnceTakeTurns` hung. Built again, that change left 54 to 60 of 60 calls unfinished after 20 s. It met older faults in the holder:
+**What failed first.** We had the first prepare that yields cancel the others, and `TestWideTransactionsAtOnceTakeTurns` hung. Built again, that change left 54 to 60 of 60 calls unfinished after 20 s. It met three older faults in the holder, which we mended and then put back one at a time:
 
-- Between two transactions of one age, waiters went by their lock owner and parts by the attempt's random nonce, so each could give way to the other. All 60 of that test begin in the same instant. With distinct ages, 16 calls were unfinished in one run of four.
-- An abort did not wake its prepare, which kept younger parts off its keys for up to a second. One that came during the prepare's evaluation left the part behind.
+| Fault | The 60 calls took |
+|---|---|
+| None | 1.5 s |
+| An abort that came during its prepare's evaluation found no part, and the part was then made. It stayed until it was barred. This was the hang | 2 s, 9 s, over 20 s |
+| Between transactions of one age, waiters went by their lock owner and parts by the attempt's random nonce, so each could give way to the other. All 60 begin in the same instant | 3.1 to 3.7 s |
+| An abort did not wake its prepare, which kept younger parts off its keys for up to a second | 1.5 s |
 
-With these mended it finished in 1.5 s, but with eight times the attempts: a cancelled prepare does not tell the lowest range in which its attempt yields.
+Even so it made eight times the attempts, since a cancelled prepare does not tell the lowest range in which its attempt yields.
 
 **Fix.** At the first prepare that yields or conflicts, the coordinator aborts the other parts, and still hears every vote. Such an attempt can never reach its decision, so X2 is untouched.
-An abort wakes its prepare, which answers `recalled`, and that does not count as the range in which it gave way. A failed condition beside such an answer is not reported, since a failure that comes first may have gone unheard.
+An abort wakes its prepare, which looks for one again just before it proposes. It then answers `recalled`, and that does not count as the range in which it gave way. A failed condition beside such an answer is not reported, since a failure that comes first may have gone unheard.
 An attempt names its owner, which breaks ties as it does at a lock.
 
 **Siblings.** An attempt whose caller had gone went on waiting for its votes, with its parts, and such a commit kept its turn in the queue. Both now end at the caller's word or deadline.
@@ -32,4 +36,4 @@ Each commit still takes over 20 attempts, which [bug 80](bug-080-long-calls.md) 
 **Cost.** A lost attempt sends one more request for each part, which adds no log entry. A part's record has nine more bytes. An abort that finds no part passes over the range's waiting calls.
 Nodes of the last release break ties by the nonce, so during an upgrade two transactions of the very same age may wait for the timer.
 
-**Tests.** `TestWideTransactionsOfASlowClusterKeepCommitting`, `coordinate/recall_test.go`, and in `store`: `TestTransactionsOfOneAgeDoNotBothGiveWay`, `TestAbortEndsTheWaitOfItsPrepare`, `TestDepartedCallerLeavesTheCommitQueue`.
+**Tests.** `TestWideTransactionsOfASlowClusterKeepCommitting`, `coordinate/recall_test.go`, and in `store`: `TestTransactionsOfOneAgeDoNotBothGiveWay`, `TestAbortEndsTheWaitOfItsPrepare`, `TestAbortDuringItsPreparesEvaluationLeavesNoPart`, `TestDepartedCallerLeavesTheCommitQueue`.

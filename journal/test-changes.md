@@ -240,3 +240,4 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `TestAPositionIsJudgedByTheStoresThatMayHaveServed` has `DDDWW` and `DDD--AA` refused, where they passed | A lost history gives just those answers, and safety goes first |
 | `electAfterAVainPoll` also drops the answers to a poll of the old holder | One that was under way when the filter changed let the wrong store win, in 3 runs of 150, before the scene had begun. None of 800 since. No assertion changed |
 | `TestReadErrorsThatPassLeaveNoNodeDamaged` also lets the errors pass once no status is to be had and a node says that it waits for its disk | In one run of CI all three stores needed a table to apply an entry, and stopped, before `status` had named the damage. The test then waited for a status with every read still failing. What it requires afterwards is unchanged |
+| In `TestPartsFollowTheAnchorsDecision`, the second part's vote comes last | Bug 203. A refusal that came first would now abort the other part twice. Its steps and assertions stay, and `recall_test.go` has the other order |
