@@ -8,8 +8,15 @@ It takes no fault, only an expiry up to a time after the old chain's end while a
 **Fix.** A backup pins its chain and then looks for heirs. If later chains have taken over from its own, it starts over on the newest. An expiry has seen those heirs before it looks for pins, so one of the two
 sees the other, however late the marker arrives. After the pins, the expiry also looks whether the chain has grown, and spares it if so.
 
-**Cost.** Each incremental backup lists the manifests once more.
+Three more backups did not look, and each lost a link in the same way:
 
-**Left.** A backup of `6de72b7` does not look for heirs. Nor does one that has lost a race for a manifest, and is then interrupted between choosing its next place and that look.
+| The backup | Now |
+|---|---|
+| Had lost a race for a manifest, and then its node | It still counted as having sent a manifest, and so as past the look. That mark now ends with the race |
+| Looked while the heir's files were away | A later chain that is damaged counts as an heir |
+| Ran on a node of `6de72b7`. Shown with that program, and a proxy that held the marker back | Until the upgrade has ended, an expiry spares whole chains |
 
-**Tests.** `TestExpiryNeverTakesALinkThatComesBesideIt`, `TestExpirySparesAChainThatHasGrownSinceItLooked`, and the model's new step.
+**Cost.** Each incremental backup lists the manifests once more, and reads the cluster's record again. During an upgrade only bases free space.
+An expiry that runs on a node of `6de72b7` has that release's bugs.
+
+**Tests.** `TestExpiryNeverTakesALinkThatComesBesideIt`, `TestExpirySparesAChainThatHasGrownSinceItLooked`, `latelink_test.go` in `internal/jobs/restore`, and the model's new step.

@@ -39,6 +39,10 @@ func (r *run) renew(reason string) {
 
 // draft saves what the next link will be, unless an earlier owner's draft is still that.
 func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
+	// No manifest is on its way to a place that another has taken, nor yet to the next.
+	if sent := r.saved.Draft; r.saved.Publishing && catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
+		r.saved.Publishing = false
+	}
 	draft, err := r.nextDraft(ctx, catalog, now)
 	for _, c := range catalog {
 		if c.Damage != nil && errors.Is(err, c.Damage) {
@@ -99,7 +103,7 @@ func (r *run) afterCheck(ctx context.Context, catalog chain.Catalog, draft *chai
 // nextDraft keeps to a place for which a manifest may be on its way, until some manifest has taken it.
 // Publishing elsewhere would end with deleting the objects that the late one refers to (B9).
 func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) (*chainpb.Manifest, error) {
-	if sent := r.saved.Draft; r.saved.Publishing && !catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
+	if sent := r.saved.Draft; r.saved.Publishing {
 		if c := catalog.Find(sent.Chain); c != nil && c.Damage != nil {
 			return nil, c.Damage
 		}
@@ -111,7 +115,7 @@ func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Time
 	}
 	if c := catalog.Find(r.req.Chain); c != nil {
 		// A chain that others have taken over from may expire at any time, and ranges forget those that are far behind.
-		if _, takenOver := catalog.Heirs(*c, nil); takenOver || catalog[len(catalog)-1].Number > c.Number+1 {
+		if mayHaveHeirs(*c, catalog) || catalog[len(catalog)-1].Number > c.Number+1 {
 			return catalog.Draft(r.Cluster, want, false)
 		}
 		return chain.Catalog{*c}.Draft(r.Cluster, want, false)
@@ -159,11 +163,13 @@ func (r *run) renewIfDue(catalog chain.Catalog, now hlc.Timestamp) {
 }
 
 func resumes(saved, next *chainpb.Manifest) bool {
-	return saved.GetEnd() != 0 && samePlace(saved, next)
+	return saved.GetEnd() != 0 && saved.Chain == next.Chain && saved.Link == next.Link && bytes.Equal(saved.Parent, next.Parent)
 }
 
-func samePlace(a, b *chainpb.Manifest) bool {
-	return a.Chain == b.Chain && a.Link == b.Link && bytes.Equal(a.Parent, b.Parent)
+// mayHaveHeirs counts a later chain that is damaged, since an expiry may have seen it whole.
+func mayHaveHeirs(c chain.Chain, catalog chain.Catalog) bool {
+	_, takenOver := catalog.Heirs(c, nil)
+	return takenOver || slices.ContainsFunc(catalog, func(later chain.Chain) bool { return later.Number > c.Number && later.Damage != nil })
 }
 
 // checkHeirs follows a pin, and fails with ALREADY_EXISTS if later chains have taken over from the draft's. An expiry
@@ -173,8 +179,12 @@ func (r *run) checkHeirs(ctx context.Context, catalog chain.Catalog) error {
 	if own == nil {
 		return nil
 	}
+	published, err := readProtection(ctx, r.DB, r.location)
+	if err != nil {
+		return err
+	}
 	later, err := archive.LoadFrom(ctx, r.store, own.Number+1)
-	if _, takenOver := later.Heirs(*own, nil); takenOver {
+	if err == nil && mayHaveHeirs(*own, expect(later, published)) {
 		return api.Errorf(api.Code_ALREADY_EXISTS, "another backup started a new chain first")
 	}
 	return err

@@ -178,7 +178,6 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 	if err != nil {
 		return chain.Link{}, err
 	}
-	before := r.saved.Draft
 	if err := r.draft(ctx, catalog, now); err != nil {
 		return chain.Link{}, err
 	}
@@ -188,11 +187,8 @@ func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan
 		return chain.Link{}, err
 	}
 	// A place for which a manifest may be on its way has been pinned ever since it passed.
-	if !r.saved.Publishing || !samePlace(before, r.saved.Draft) {
+	if !r.saved.Publishing {
 		if err := r.checkHeirs(ctx, catalog); err != nil {
-			if r.saved.Publishing {
-				r.saved.Draft = before // No manifest was sent for this one, so the job need not keep to it.
-			}
 			return chain.Link{}, err
 		}
 	}

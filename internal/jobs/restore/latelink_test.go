@@ -1,0 +1,148 @@
+package restore_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// dial connects to one node, which runs the jobs that it is asked for.
+func (c *cluster) dial(i int) grpc.ClientConnInterface {
+	conn, err := rpc.Dial(c.Endpoints()[i], rpc.Options{})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// gates holds up the first blob call of each of several kinds.
+type gates struct {
+	c    *cluster
+	held []func(context.Context, blobtest.Call) error
+}
+
+func (gs *gates) add(match func(blobtest.Call) bool) *gate {
+	g := &gate{reached: make(chan struct{}), opened: make(chan struct{})}
+	gs.held = append(gs.held, func(ctx context.Context, call blobtest.Call) error {
+		if !match(call) || g.seen.Add(1) > 1 {
+			return nil
+		}
+		close(g.reached)
+		select {
+		case <-g.opened:
+			return nil
+		case <-ctx.Done():
+			return blobtest.Unreachable()
+		}
+	})
+	held := gs.held
+	gs.c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+		for _, hold := range held {
+			if err := hold(ctx, call); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return g
+}
+
+// expireSlowlyOn has a node start an expiry of all that can go, and holds up one chain's marker until finish is called.
+func (gs *gates) expireSlowlyOn(node int, number uint32) (finish func()) {
+	c := gs.c
+	marking := gs.add(calls(blobtest.OpPutIfAbsent, chain.ExpiredName(number), false))
+	id := api.NewJobID()
+	_, err := api.NewBackupsClient(c.dial(node)).StartExpiry(c.t.Context(), &api.StartExpiryRequest{Job: id, Url: chainURL, Before: uint64(c.now("").at), Apply: true})
+	require.NoError(c.t, err)
+	marking.await(c.t)
+	return func() {
+		marking.open()
+		_, err := c.db.WaitExpiry(c.t.Context(), waybill.JobID(id), nil)
+		require.NoError(c.t, err)
+	}
+}
+
+// B9: a backup loses a place in chain 1, chooses one in chain 2 as that expires, and loses its node before it looks for heirs.
+func TestBackupThatLostARaceAndItsNodeStillLooksForHeirs(t *testing.T) {
+	c := seeded(t, 3)
+	c.awaitProblem("")
+	c.backUp()
+	gs := &gates{c: c}
+	sending := gs.add(calls(blobtest.OpPutIfAbsent, chain.ID{Chain: 1, Link: 1}.ManifestName(), false))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	sending.await(t)
+	c.backUp()
+	c.backUpInFull()
+	reading := gs.add(calls(blobtest.OpGet, chain.ID{Chain: 2}.ManifestName(), false))
+	sending.open()
+	reading.await(t)
+	c.backUpInFull()
+	job, err := c.db.Job(t.Context(), id)
+	require.NoError(t, err)
+	finish := gs.expireSlowlyOn(job.Node%3, 2)
+
+	c.write(state{"late": "committed during the expiry"})
+	pinning := gs.add(calls(blobtest.OpPut, chain.PinsPrefix, false))
+	reading.open()
+	pinning.await(t)
+	c.crashOwner(id)
+	_, err = c.db.WaitBackup(t.Context(), id, nil)
+	require.NoError(t, err)
+	finish()
+	c.requireLatest()
+}
+
+// B9: the heir that an expiry has seen is away when a backup looks for it.
+func TestBackupAddsNothingToAChainWhoseHeirIsAway(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.backUpInFull()
+	finish := (&gates{c: c}).expireSlowlyOn(0, 1)
+	store, away := c.store(chainURL), map[string][]byte{}
+	for _, name := range []string{chain.ID{Chain: 2}.ManifestName(), chain.ID{Chain: 2}.HeadName()} {
+		content, err := store.Get(t.Context(), name)
+		require.NoError(t, err)
+		away[name] = content
+		c.remove(name)
+	}
+	c.write(state{"late": "committed during the expiry"})
+	id, err := c.startBackupTo(chainURL, 1)
+	require.NoError(t, err)
+	_, failure := c.db.WaitBackup(t.Context(), id, nil)
+	for name, content := range away {
+		require.NoError(t, store.Put(t.Context(), name, content))
+	}
+	finish()
+	if failure != nil {
+		require.ErrorIs(t, failure, waybill.ErrDamaged)
+		c.backUp()
+	}
+	c.requireLatest()
+}
+
+// B9, U3: a backup of the last release does not look for heirs, so it may add to any chain at any time.
+func TestExpirySparesWholeChainsUntilTheUpgradeHasEnded(t *testing.T) {
+	t.Parallel()
+	var old atomic.Bool
+	c := start(t, 1, blobtest.NewMemory().Faulty, lastRelease(&old))
+	c.write(state{"k": "v"})
+	c.backUp()
+	c.backUpInFull()
+	expired := c.expire(c.now("").at, true)
+	require.Empty(t, expired.Chains)
+	require.Equal(t, []uint32{1}, expired.InUse)
+
+	old.Store(false)
+	c.Stop(0)
+	c.Restart(0)
+	require.Equal(t, []uint32{1}, c.expire(c.now("").at, true).Chains)
+}
