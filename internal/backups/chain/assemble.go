@@ -41,7 +41,7 @@ func (l Layout) Assemble(files map[File][]byte) (catalog Catalog, unusable []err
 			c.noteUnneeded(f, files[f], l.manifestOver(f.ID()).Prefix == BasesPrefix)
 		}
 	}
-	return catalog.requireNamed(l).requireNumbered(l), unusable
+	return catalog.requireNamed(l).requireNumbered(l).widenLost(), unusable
 }
 
 func isMerged(f File, content []byte) bool {

@@ -57,6 +57,9 @@ type Chain struct {
 	Replaced []string
 	// Superseded is the same for joined links, by the replaced manifest.
 	Superseded map[File][]string
+
+	// anyKeys says that its last link is lost, and that nothing names that link's keys.
+	anyKeys bool
 }
 
 // Last returns the newest of Links, which must not be empty.

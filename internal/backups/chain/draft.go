@@ -32,7 +32,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 		if want == nil {
 			want = span.Set{keys.Users}
 		}
-		m.Scope, m.Introduced, m.Earlier = chainpb.Spans(want), chainpb.Spans(want), c.tipsBefore(m.Chain)
+		m.Scope, m.Introduced, m.Earlier = chainpb.Spans(want), chainpb.Spans(want), c.tipsBefore(m.Chain, want)
 		return m, nil
 	}
 	newest := c[len(c)-1]
@@ -43,7 +43,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	held := chainpb.Set(parent.Scope)
 	m.Chain, m.Link, m.Parent, m.LedgerAsOf = parent.Chain, parent.Link+1, parent.Hash, parent.LedgerAsOf
 	m.Key, m.SignedFrom = parent.Key, parent.SignedFrom
-	m.Scope, m.Introduced, m.Earlier = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held)), c.tipsBefore(m.Chain)
+	m.Scope, m.Introduced, m.Earlier = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held)), c.tipsBefore(m.Chain, Union(held, want))
 	return m, nil
 }
 

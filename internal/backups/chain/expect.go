@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -21,6 +22,9 @@ func (c Chain) Tip() *chainpb.Tip {
 		tip = c.Last().Tip()
 	}
 	tip.Reach, tip.Scope = c.Reach, chainpb.Spans(c.Scope)
+	if c.anyKeys {
+		tip.Scope = chainpb.Spans(Union(c.Scope, c.users()))
+	}
 	return tip
 }
 
@@ -48,11 +52,24 @@ func namedBy(links []Link) []*chainpb.Tip {
 }
 
 // tipsBefore returns what a new link of a chain names: the chain before, and any whose damage may hide the latest time.
-func (c Catalog) tipsBefore(number uint32) (tips []*chainpb.Tip) {
+// It also passes on the word of those with keys that it lacks, since they outlast the chains that named them.
+func (c Catalog) tipsBefore(number uint32, scope span.Set) (tips []*chainpb.Tip) {
 	for i, chain := range c {
 		if chain.Number < number && (i+1 == len(c) || c[i+1].Number >= number || c.endOf(chain) > c.End()) {
 			tips = append(tips, chain.Tip())
 		}
+	}
+	for _, t := range slices.Concat(namedBy(c.Links()), c.tips()) {
+		if t.Chain < number && len(Minus(UsersOf(chainpb.Set(t.Scope)), scope)) > 0 {
+			tips = append(tips, t)
+		}
+	}
+	return Furthest(tips...)
+}
+
+func (c Catalog) tips() (tips []*chainpb.Tip) {
+	for _, chain := range c {
+		tips = append(tips, chain.Tip())
 	}
 	return tips
 }
@@ -66,6 +83,17 @@ func (c Catalog) Expect(tips ...*chainpb.Tip) Catalog {
 		}
 	}
 	return c
+}
+
+// ExpectEnd is Expect for a cluster that knows only when a chain's last link ends.
+func (c Catalog) ExpectEnd(number uint32, end hlc.Timestamp, scope []*chainpb.Span) Catalog {
+	t := &chainpb.Tip{Chain: number, Hash: []byte("unknown"), End: end, Scope: scope}
+	if chain := c.Find(number); c.End() >= end || chain != nil && chain.Damage != nil {
+		return c
+	} else if chain != nil {
+		t.Link = chain.Reach + 1
+	}
+	return c.Expect(t)
 }
 
 // require records damage unless the catalog has the link that somebody knows of.
@@ -87,7 +115,7 @@ func (c Catalog) require(t *chainpb.Tip, who string) Catalog {
 		return c
 	}
 	if chain.Scope = Union(chain.Scope, chainpb.Set(t.Scope)); t.Link >= chain.Reach {
-		chain.Reach, chain.ReachEnd = t.Link, t.End
+		chain.Reach, chain.ReachEnd, chain.anyKeys = t.Link, t.End, false
 	}
 	return c
 }
@@ -104,22 +132,35 @@ func (c Catalog) requireNamed(l Layout) Catalog {
 	return c
 }
 
-// requireNumbered is for chains that name nothing. Each took the next number, and an expired chain's marker stays.
-func (c Catalog) requireNumbered(l Layout) (all Catalog) {
-	for _, later := range c {
-		if before := later.Number - 1; len(later.Links) > 0 && later.Number > max(l.first, 1) && !l.Expired(before) && c.Find(before) == nil {
-			// Earlier releases did not record its keys, which may then be any.
-			var scope span.Set
-			for _, t := range namedBy(later.Links) {
-				if t.Chain == before {
-					scope = Union(scope, chainpb.Set(t.Scope))
-				}
-			}
-			all = append(all, Chain{Number: before, Scope: scope, Damage: damaged("chain %d follows chain %d, which has not expired, and its "+
-				"manifests (such as %s) are missing", later.Number, before, ID{Chain: before}.ManifestName())})
+// widenLost allows for the keys that a chain's last link may have added, if that is lost and a later chain has begun.
+func (c Catalog) widenLost() Catalog {
+	for i := range max(len(c)-1, 0) {
+		chain := &c[i]
+		if chain.ReachEnd != 0 {
+			continue
 		}
-		all = append(all, later)
+		chain.anyKeys = true
+		for _, t := range namedBy(c[i+1:].Links()) {
+			if t.Chain == chain.Number && t.Reach >= chain.Reach {
+				chain.Scope, chain.anyKeys = Union(chain.Scope, chainpb.Set(t.Scope)), false
+			}
+		}
 	}
+	return c
+}
+
+// requireNumbered is for chains that name nothing. Each took the next number, and an expired chain's marker stays.
+func (c Catalog) requireNumbered(l Layout) Catalog {
+	all, number := slices.Clone(c), max(l.first, 1)
+	for _, later := range c {
+		for ; len(later.Links) > 0 && number < later.Number; number++ {
+			if !l.Expired(number) && c.Find(number) == nil {
+				all = append(all, Chain{Number: number, Damage: damaged("chain %d follows chain %d, which has not expired, and its "+
+					"manifests (such as %s) are missing", later.Number, number, ID{Chain: number}.ManifestName())})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Chain) int { return cmp.Compare(a.Number, b.Number) })
 	return all
 }
 

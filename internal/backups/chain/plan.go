@@ -30,7 +30,7 @@ func (c Catalog) wanted(want span.Set) span.Set {
 
 // users returns the users' keys that the chain has come to hold, in lost links too. If nothing says, they may be any.
 func (c Chain) users() span.Set {
-	if len(c.Scope) == 0 {
+	if len(c.Scope) == 0 || c.anyKeys {
 		return span.Set{keys.Users}
 	}
 	return UsersOf(c.Scope)

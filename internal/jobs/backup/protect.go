@@ -144,6 +144,9 @@ func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.C
 }
 
 func expect(catalog chain.Catalog, p *wire.Protection) chain.Catalog {
+	if len(p.GetHead()) == 0 && p.GetUrl() == "" && p != nil {
+		return catalog.ExpectEnd(p.Chain, p.End, p.Scope) // The first release recorded no more.
+	}
 	return catalog.Expect(tipsOf(p)...)
 }
 

@@ -7,9 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -78,9 +82,8 @@ func TestLossOfTheChainBeforeAReleasedOneIsNoticed(t *testing.T) {
 	_, err := archive.Verify(t.Context(), c.store(chainURL))
 	require.ErrorIs(t, err, waybill.ErrDamaged)
 
-	end := c.backUpInFull().End
-	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: end, Apply: true})
-	require.NoError(t, err)
+	c.backUpInFull()
+	require.Equal(t, []uint32{1, 2}, c.expire(c.now("").at, true).Chains)
 	_, err = archive.Verify(t.Context(), c.store(chainURL))
 	require.NoError(t, err, "an expiry gives the lost chain up")
 }
@@ -99,4 +102,53 @@ func TestNarrowReleasedChainLetsNoMissingOneExpire(t *testing.T) {
 	}
 	c.remove(chain.ID{Chain: 1}.ManifestName(), chain.ID{Chain: 1}.HeadName())
 	require.NotContains(t, c.catalog().Expirable(uint64(c.now("").at)), uint32(1))
+}
+
+// The link that is away may have added keys, as this one did.
+func TestNarrowChainLetsNoneExpireWhoseLastLinkIsAway(t *testing.T) {
+	for name, released := range map[string]bool{"released": true, "current": false} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, 1)
+			narrow := func() {
+				_, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true, Span: new(waybill.Prefix("k/"))})
+				require.NoError(t, err)
+			}
+			narrow()
+			wide, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: &waybill.Span{}})
+			require.NoError(t, err)
+			away := chain.ID{Chain: 1, Link: wide.Link}.ManifestName()
+			if !released {
+				c.remove(away)
+			}
+			narrow()
+			if released {
+				c.asReleased()
+				c.remove(away)
+			}
+			narrow()
+			require.NotContains(t, c.catalog().Expirable(uint64(c.now("").at)), uint32(1))
+		})
+	}
+}
+
+// The first release recorded no link's number or hash, but only its chain and its end.
+func TestClusterMissesAChainOfTheFirstRelease(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.write(state{"late": "only in the second chain"})
+	c.backUpInFull()
+	for row, err := range c.KV(0).Scan(t.Context(), keys.Table("chain"), kv.ScanOptions{}) {
+		p, err := systable.Decode[wire.Protection](row, err, 1)
+		require.NoError(t, err)
+		_, err = c.KV(0).Update(t.Context(), func(tx *kv.Tx) error {
+			return systable.Put(tx, row.Key, &wire.Protection{Version: p.Version, Chain: p.Chain, Scope: p.Scope, End: p.End})
+		})
+		require.NoError(t, err)
+	}
+	c.remove(chain.ID{Chain: 2}.ManifestName(), chain.ID{Chain: 2}.HeadName())
+
+	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("~")})
+	require.ErrorIs(t, err, waybill.ErrDamaged)
+	require.EqualValues(t, 3, c.backUpInFull().Chain)
+	c.requireLatest()
 }
