@@ -8,9 +8,13 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -87,6 +91,38 @@ func TestChainBringsBackNoOutcomeThatARestoreHadEnded(t *testing.T) {
 
 	next.restore(waybill.RestoreOptions{AsOf: restored.Timestamp})
 	require.Equal(t, early, next.exec(pay("early")).Timestamp)
+	next.exec(pay("late"))
+	require.Equal(t, state{"paid": "200"}, next.scan(""))
+}
+
+// X6. A link of the first release has all users' keys and no outcomes, and so may the one that takes over from it.
+func TestRestoreFromALinkWithoutOutcomesEndsTheLaterOnes(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	c, next := start(t, 1, blobs), start(t, 1, blobs)
+	early := c.exec(pay("early")).Timestamp
+	c.backUp()
+	m := c.catalog()[0].Last().CloneVT()
+	m.Scope, m.Introduced, m.Key, m.Signature = chainpb.Spans(span.Set{keys.Users}), chainpb.Spans(span.Set{keys.Users}), nil, nil
+	c.remove(chain.ID{Chain: 1}.ManifestName(), chain.ID{Chain: 1}.HeadName())
+	_, err := archive.Publish(t.Context(), c.store(chainURL), m)
+	require.NoError(t, err)
+	_, err = c.db.ReleaseBackup(t.Context(), chainURL)
+	require.NoError(t, err)
+
+	for range 2 {
+		c.exec(pay("late"))
+		require.Equal(t, state{"paid": "200"}, c.scan(""))
+		c.write(state{"paid": ""})
+		c.restore(waybill.RestoreOptions{AsOf: early})
+		require.Equal(t, early, c.exec(pay("early")).Timestamp)
+		require.Equal(t, waybill.TxnUnknown, c.status("late").State)
+	}
+
+	next.exec(pay("late"))
+	next.write(state{"paid": ""})
+	next.restore(waybill.RestoreOptions{AsOf: early})
+	require.Equal(t, waybill.TxnUnknown, next.status("early").State)
 	next.exec(pay("late"))
 	require.Equal(t, state{"paid": "200"}, next.scan(""))
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -24,10 +25,36 @@ func (r *run) withOwnIDs(catalog chain.Catalog, plan *chainpb.Plan) (*chainpb.Pl
 		return plan, nil
 	}
 	wider, err := catalog.Plan(plan.AsOf, span.Set{keys.BackedUp})
-	if api.HasCode(err, api.Code_NOT_COVERED) {
+	if r.linkLacksOwnIDs = api.HasCode(err, api.Code_NOT_COVERED); r.linkLacksOwnIDs {
+		// None comes back from the link, but the later ones end all the same.
+		plan.Spans, plan.OwnIdsFrom = chainpb.Spans(span.Set{keys.BackedUp}), plan.AsOf
 		return plan, nil
 	}
 	return wider, err
+}
+
+// keepEarlierOutcomes stages what the cluster itself has of the outcomes that its link lacks.
+func (r *run) keepEarlierOutcomes(ctx context.Context, plan *chainpb.Plan) error {
+	if !r.linkLacksOwnIDs || r.req.DryRun || plan.Cluster != r.DB.Router().Node().Cluster {
+		return nil
+	}
+	stage := func(at hlc.Timestamp) (err error) {
+		w, replaced := r.Protocol.NewWriter(ctx, r.handle.ID(), nil), lastReplacement(plan)
+		for row, failure := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{At: at}) {
+			if err = failure; err == nil && replaced <= row.Timestamp && row.Timestamp <= plan.AsOf {
+				err = w.Add(row.Key, row.Value)
+			}
+			if err != nil {
+				break
+			}
+		}
+		_, closeErr := w.Close()
+		return cmp.Or(err, closeErr)
+	}
+	if err := stage(plan.AsOf); !api.HasCode(err, api.Code_NOT_COVERED) {
+		return err
+	}
+	return stage(0)
 }
 
 func (r *run) restoresOwnIDs() bool { return chain.Overlaps(chainpb.Set(r.saved.Spans), keys.Txns) }

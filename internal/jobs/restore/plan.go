@@ -92,10 +92,10 @@ func (r *run) plan(catalog chain.Catalog) (*chainpb.Plan, error) {
 	}
 	if r.planned() {
 		probeResumed.Hit()
-		asOf, want = r.saved.AsOf, chainpb.Set(r.saved.Spans)
+		asOf, want = r.saved.AsOf, chain.UsersOf(chainpb.Set(r.saved.Spans))
 	}
 	plan, err := catalog.Plan(asOf, want)
-	if err == nil && !r.planned() {
+	if err == nil && (!r.planned() || r.restoresOwnIDs()) {
 		plan, err = r.withOwnIDs(catalog, plan)
 	}
 	if err != nil {

@@ -24,6 +24,8 @@ type run struct {
 	handle *job.Handle
 	req    *api.StartRestoreRequest
 	saved  *wire.RestoreCheckpoint
+	// linkLacksOwnIDs says that the plan's layers have no outcomes, though the restore replaces those.
+	linkLacksOwnIDs bool
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
@@ -115,6 +117,9 @@ func (r *run) ingest(ctx context.Context) error {
 		return err
 	}
 	if err := r.admitUnknown(ctx, plan); err != nil {
+		return err
+	}
+	if err := r.keepEarlierOutcomes(ctx, plan); err != nil {
 		return err
 	}
 	if err := r.mergeAll(ctx, store, plan, sections); err != nil {

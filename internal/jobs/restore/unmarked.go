@@ -19,7 +19,7 @@ import (
 // markReplacement is for a chain that may have links of 6de72b7, which do not say whether a restore replaced the outcomes under
 // own IDs (X6). It takes one to have done so unless the rows show otherwise, and then admits that outcomes may be missing (X7).
 func (r *run) markReplacement(ctx context.Context, store blob.Store, catalog chain.Catalog, plan *chainpb.Plan) error {
-	if !r.restoresOwnIDs() || len(catalog.Find(plan.Chain).Last().Key) > 0 {
+	if !r.restoresOwnIDs() || r.linkLacksOwnIDs || len(catalog.Find(plan.Chain).Last().Key) > 0 {
 		return nil
 	}
 	since := max(lastReplacement(plan), hlc.Add(plan.AsOf, -2*wire.OwnIDTime))
