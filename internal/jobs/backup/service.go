@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
@@ -91,7 +92,7 @@ type Config struct {
 	Logger *slog.Logger
 	// InTurn is told of an operator's call as it arrives. It returns what runs the call's change, unless a later one has overtaken that.
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
-	// AllSign reports whether every node's release signs manifests.
+	// AllSign reports whether every node's release signs manifests. Those also look for heirs (B9).
 	AllSign func(context.Context) (bool, error)
 }
 
@@ -112,7 +113,9 @@ func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	started := time.Now()
-	cfg.Protocol.DoubtOrder = func(ctx context.Context, h *job.Handle) (string, error) { return cfg.doubtOrder(ctx, h, started) }
+	cfg.Protocol.DoubtOrder = func(ctx context.Context, h *job.Handle) (string, hlc.Timestamp, error) {
+		return cfg.doubtOrder(ctx, h, started)
+	}
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

@@ -27,8 +27,11 @@ func (p *Protocol) canInquire() bool {
 // findings is what ranges know of an import.
 type findings struct {
 	// shown is its commit timestamp, if any range has that.
-	shown            hlc.Timestamp
-	promised, fenced bool
+	shown hlc.Timestamp
+	// promised are the keys of the ranges that wait for its outcome.
+	promised []span.Span
+	// forgotten says that a range may have had the commit that it was asked about, and dropped it since.
+	fenced, forgotten bool
 	// known reaches over all the keys that ranges know it at, and on over recovered ranges that may have missed it.
 	known span.Span
 	// lacking are the keys of the ranges that cannot show it at the timestamp that they were asked about.
@@ -52,10 +55,14 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 		if resp.Stage == wire.ImportStep_SHOWN {
 			f.shown = resp.Timestamp
 		}
-		f.promised, f.fenced = f.promised || resp.Stage == wire.ImportStep_PROMISED, f.fenced || resp.Stage == wire.ImportStep_FENCED
+		if resp.Stage == wire.ImportStep_PROMISED {
+			f.promised = append(f.promised, piece)
+		}
+		f.fenced = f.fenced || resp.Stage == wire.ImportStep_FENCED
 		switch {
 		case resp.Stage == wire.ImportStep_UNKNOWN:
 			strangers = append(strangers, stranger{piece, resp.Timestamp, resp.Recovered})
+			f.forgotten = f.forgotten || at != 0 && !lacks(resp.Stage, resp.Timestamp, at)
 		case resp.Covered != nil:
 			f.known = hull(f.known, resp.Covered.Span())
 		default:

@@ -206,14 +206,15 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	case held && entry.Outcome == wire.ImportEntry_COMMITTED:
 		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
 		return err
-	case held && (f.fenced || f.promised):
-		// The order to commit was lost, and so may a later one to abort be (I9). Or else it has only just come.
+	case held:
+		// An order to abort may have been lost (I9), as one to commit was if a range has promised. Or else that has only just come.
+		if lost, err := p.RanIntoLoss(ctx, id); err != nil || !lost && !f.fenced && len(f.promised) == 0 {
+			return err
+		}
 		if record, err = job.Record(ctx, p.statuses.db, id); err == nil && record.Job.State == api.Job_HELD {
 			_, err = m.Jobs.Cancel(ctx, id)
 		}
 		return err
-	case held:
-		return nil
 	}
 	if entry, err = p.abort(ctx, id); err != nil {
 		return err

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -16,17 +18,27 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil
 	}
-	if h.Adopted() && p.DoubtOrder != nil {
-		if why, err := p.DoubtOrder(ctx, h); err != nil {
-			return err
-		} else if why != "" {
-			return p.giveUp(ctx, h.ID(), why)
-		}
+	if why, err := p.askBackups(ctx, h); err != nil {
+		return err
+	} else if why != "" {
+		return p.giveUp(ctx, h.ID(), why)
 	}
 	return p.checkOrder(ctx, h.ID())
 }
 
-// checkOrder gives up a job that was running when the cluster's own tables last lost history.
+// askBackups says why they leave a doubt that an inherited job is still wanted. An abort that one lists overtakes an earlier decision.
+func (p *Protocol) askBackups(ctx context.Context, h *job.Handle) (why string, _ error) {
+	if p.DoubtOrder == nil {
+		return "", nil
+	}
+	why, aborted, err := p.DoubtOrder(ctx, h)
+	if err == nil && aborted != 0 {
+		_, err = p.confirmed(ctx, h.ID(), aborted)
+	}
+	return why, err
+}
+
+// checkOrder gives up a job that was running or held when the cluster's own tables last lost history.
 func (p *Protocol) checkOrder(ctx context.Context, id uint64) error {
 	if doubted, err := p.RanIntoLoss(ctx, id); err != nil || !doubted {
 		return err
@@ -34,7 +46,7 @@ func (p *Protocol) checkOrder(ctx context.Context, id uint64) error {
 	return p.giveUp(ctx, id, "it may have been cancelled there")
 }
 
-// RanIntoLoss reports whether a job of any kind was running when its record last lost history.
+// RanIntoLoss reports whether a job of any kind was running or held when its record last lost history.
 func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
 	lost, err := p.LostUntil(ctx, span.Key(job.RecordKey(id)))
 	if err != nil || lost == 0 {
@@ -43,7 +55,7 @@ func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
 	return job.RanAt(ctx, p.statuses.db, id, lost)
 }
 
-// LostUntil returns when some of the cluster's own rows last lost history, or zero. Their ranges tell that for an hour.
+// LostUntil returns when some of the cluster's own rows last lost history, or zero.
 func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (lost hlc.Timestamp, err error) {
 	if !p.canInquire() {
 		return 0, nil
@@ -63,8 +75,49 @@ func (p *Protocol) giveUp(ctx context.Context, id uint64, why string) error {
 	if _, err := p.recall(ctx, id, false); err != nil {
 		return err
 	}
-	if entry, err := p.statuses.get(ctx, id); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
+	if entry, err := p.confirmed(ctx, id, 0); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
 		return err
 	}
 	return api.Errorf(api.Code_ABORTED, "the end of job %d may lie in lost history, as after a recovery, and %s: run it again if it is wanted", id, why)
+}
+
+func (p *Protocol) confirmed(ctx context.Context, id uint64, aborted hlc.Timestamp) (*wire.ImportEntry, error) {
+	entry, err := p.statuses.get(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return p.confirm(ctx, entry, aborted)
+}
+
+// confirm returns an entry as it stands once a commit that may never have been decided is taken back. A recovery applies
+// a log's whole tail, which the lost replicas may have replaced with an abort. So a decision from before a loss, or before
+// an abort that a backup lists, counts only if something has followed from it. Nobody tells a range of it before this check.
+func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, aborted hlc.Timestamp) (*wire.ImportEntry, error) {
+	if entry.GetOutcome() != wire.ImportEntry_COMMITTED || !p.canInquire() {
+		return entry, nil
+	}
+	id := entry.Id
+	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
+	if lost = max(lost, aborted); err != nil || lost == 0 {
+		return entry, err
+	}
+	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
+	if entry, err = decodeEntry(row, err); err != nil || row.Timestamp > lost || len(entry.Lost) > 0 || entry.Counted {
+		return entry, err
+	}
+	if record, err := job.Record(ctx, p.statuses.db, id); record.GetIrrevocable() || err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
+		return entry, err
+	}
+	f, err := p.inquire(ctx, id, spanOf(entry), entry.Timestamp)
+	switch {
+	case f.shown != 0:
+		return entry, nil
+	case err != nil:
+		return nil, err
+	case f.forgotten:
+		// That range may show the rows, or have cleared them.
+		return p.statuses.noteLost(ctx, id, f.promised)
+	}
+	return p.statuses.update(ctx, id, func(e *wire.ImportEntry) bool { return proto.Equal(e, entry) },
+		func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = wire.ImportEntry_ABORTED, 0 })
 }

@@ -65,8 +65,9 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
 	ClusterVersion func() uint32
-	// DoubtOrder, if it is set before use, says why the cluster's backups leave a doubt that an adopted import is still wanted, or returns "".
-	DoubtOrder func(ctx context.Context, h *job.Handle) (why string, _ error)
+	// DoubtOrder, if it is set before use, says why the cluster's backups leave a doubt that an inherited import is still wanted, or returns "".
+	// If one lists the import as aborted, it also says when that was.
+	DoubtOrder func(ctx context.Context, h *job.Handle) (why string, aborted hlc.Timestamp, _ error)
 
 	statuses         statusTable
 	router           *route.Router
@@ -218,6 +219,13 @@ func (p *Protocol) UndoRestore(ctx context.Context, h *job.Handle, begun bool) e
 func (p *Protocol) undo(ctx context.Context, h *job.Handle, begun, restore bool) error {
 	// The cluster's own tables lose history only while nodes are stopped.
 	if h.Inherited() {
+		if entry, err := p.statuses.get(ctx, h.ID()); err != nil {
+			return err
+		} else if entry.GetOutcome() == wire.ImportEntry_COMMITTED {
+			if _, err := p.askBackups(ctx, h); err != nil {
+				return err
+			}
+		}
 		f, err := p.recall(ctx, h.ID(), true)
 		if err != nil {
 			return err
@@ -280,6 +288,9 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
+	if entry, err = p.confirm(ctx, entry, 0); err != nil {
+		return nil, err
+	}
 	decided, err := p.statuses.decidedBy(ctx, id)
 	if err != nil {
 		return nil, err

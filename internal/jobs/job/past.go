@@ -13,14 +13,17 @@ import (
 // RecordKey returns where a job's record lies.
 func RecordKey(id uint64) []byte { return recordKey(id) }
 
-// RanAt reports whether a job was running at a time, which may be still to come.
+// RanAt reports whether a job was running or held at a time, which may be still to come.
 func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, error) {
 	row, err := db.Get(ctx, recordKey(id), 0)
-	if row.GetTimestamp() > at {
-		row, err = db.Get(ctx, recordKey(id), at)
-	}
 	record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
-	return record != nil && record.Job.State == api.Job_RUNNING, err
+	if record != nil && row.Timestamp > at {
+		if row, err = db.Get(ctx, recordKey(id), at); api.HasCode(err, api.Code_NOT_COVERED) {
+			return record.Job.Created <= at && (!record.Job.State.Finished() || record.Job.Finished > at), nil
+		}
+		record, err = systable.Decode[wire.JobRecord](row, err, formatVersion)
+	}
+	return record != nil && !record.Job.State.Finished(), err
 }
 
 // Adopted reports whether this owner took the job over from one that had gone, and not on anybody's order.

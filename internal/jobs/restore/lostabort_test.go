@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,10 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // stalledRestore starts a restore into m/ that has reserved its keys, and waits at a gate.
@@ -129,19 +134,103 @@ func TestHeldImportDoesNotCommitOnTheWordOfAPromise(t *testing.T) {
 	require.Empty(t, c.scan(""))
 }
 
-func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
+func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodes     int
+		loseLater func(*cluster) func()
+	}{
+		"in a recovery": {3, func(c *cluster) func() { return c.lag(2) }},
+		"with all disks, where only a backup has it": {1, func(c *cluster) func() {
+			saved := c.copyDisks(0)
+			return func() {
+				c.backUp()
+				c.putBack(saved)
+			}
+		}},
+		"with all disks, where only an older chain has it": {1, func(c *cluster) func() {
+			saved := c.copyDisks(0)
+			return func() {
+				c.backUp()
+				c.putBack(saved)
+				require.EqualValues(c.t, 2, c.backUp().Chain)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, test.nodes)
+			c.backUp()
+			id := c.hold(numbered("m/", 20, 1, "imported"))
+			lose := test.loseLater(c)
+			require.NoError(t, c.db.AbortImport(t.Context(), id))
+
+			lose()
+			_, err := c.db.CommitImport(c.patience(), id)
+			require.ErrorIs(t, err, waybill.ErrRefused)
+			require.Empty(t, c.scan("m/"))
+			c.backUp()
+			c.requireLatest()
+		})
+	}
+}
+
+// A range that is down may keep an import waiting for longer than the cluster's own tables keep history.
+func TestLossIsRememberedBeyondTheHistoryOfTheClustersOwnTables(t *testing.T) {
 	t.Parallel()
-	c := start(t, 3, blobtest.NewMemory().Faulty, withServer).served()
+	c := start(t, 3, blobtest.NewMemory().Faulty, func(cfg *server.Config) { cfg.Limits.Ingest.MendEvery = time.Hour })
 	id := c.hold(numbered("m/", 20, 1, "imported"))
 	lose := c.lag(2)
 	require.NoError(t, c.db.AbortImport(t.Context(), id))
+	lose()
+	c.write(state{"k": "after the recovery"})
+	later := c.hold(state{"n": "imported"})
+	c.eventually("a collection of all history", func() bool {
+		oldest, err := c.KV(2).Router().Do(t.Context(), &wire.Request{Key: keys.Systems.Start, End: keys.Systems.End, Collect: &wire.Collect{Oldest: uint64(c.now("").at)}})
+		lost, _ := ingest.New(c.KV(2), ingest.Limits{}).LostUntil(t.Context(), keys.Systems)
+		return err == nil && oldest.Oldest > lost
+	})
+	_, err := c.db.CommitImport(c.patience(), id)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	_, err = c.db.CommitImport(c.patience(), later)
+	require.NoError(t, err)
+	require.Equal(t, state{"k": "after the recovery", "n": "imported"}, c.scan(""))
+}
+
+func TestImportThatWasHeldAtARecoveryEndsByItself(t *testing.T) {
+	c := seeded(t, 3)
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	c.recoverWithout(1, 2)
+	c.awaitState(id, waybill.JobCancelled)
+}
+
+// Nothing on the disks differs from what a power cut leaves, and no backup has the abort.
+func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
+	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+		return
+	}
+	c := seeded(t, 1)
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
+	c.putBack(saved)
+	_, err := c.db.CommitImport(c.patience(), id)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+}
+
+func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty, withServer).served()
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
 	c.link(waybill.BackupOptions{})
 
-	lose()
+	c.putBack(saved)
 	c.link(waybill.BackupOptions{})
 	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportUndecided}, c.states(id))
-	_, err := c.db.CommitImport(c.patience(), id)
-	require.NoError(t, err, "this order is newer than the loss")
+	_, err := c.db.ReleaseBackup(t.Context(), c.url)
+	require.NoError(t, err)
+	_, err = c.db.CommitImport(c.patience(), id)
+	require.NoError(t, err, "the cluster no longer knows of the URL that has the abort")
 	c.link(waybill.BackupOptions{})
 	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportCommitted}, c.states(id))
 }

@@ -50,7 +50,7 @@ func (c *cluster) lag(i int) (lose func()) {
 	return func() { c.recoverWithout(peers...) }
 }
 
-func (c *cluster) recoverWithout(lost ...int) {
+func (c *cluster) recoverWithout(lost ...int) *rescue.Plan {
 	var survivors []int
 	var numbers []uint32
 	var surveys []*rescue.Survey
@@ -77,6 +77,7 @@ func (c *cluster) recoverWithout(lost ...int) {
 	for _, i := range survivors {
 		c.AwaitReady(i)
 	}
+	return plan
 }
 
 func (c *cluster) patience() context.Context {

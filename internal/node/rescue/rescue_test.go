@@ -122,7 +122,10 @@ func TestASurvivorThatWasInStepLosesNothing(t *testing.T) {
 	c.Stop(0)
 	require.Equal(t, before, c.sum())
 	require.NoError(t, c.db.Split(c.ctx, key(250)))
-	must(c.db.CommitImport(c.ctx, held))
+	_, err := c.db.CommitImport(c.ctx, held)
+	require.ErrorIs(t, err, waybill.ErrRefused, "the lost nodes may have had its abort")
+	require.Equal(t, before, c.sum())
+	must(c.db.CommitImport(c.ctx, c.holdImport("held")))
 	require.Equal(t, before.Rows+500, c.sum().Rows)
 }
 

@@ -64,7 +64,7 @@ type Replica struct {
 	Term, Index uint64
 	// Written is at or above its last write.
 	Written hlc.Timestamp `json:",string"`
-	// Floor is below every write that it may have missed, but for those of its parts.
+	// Floor is below every write that it may have missed, or that other replicas may have dropped, but for those of its parts.
 	Floor hlc.Timestamp `json:",string"`
 	// Oldest is the earliest time at which it can be read, and Recovered is when it last lost history, or zero.
 	Oldest, Recovered hlc.Timestamp `json:",string"`
@@ -114,7 +114,7 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	for _, id := range ids {
 		m, err := replica.Load(store.Engine.Local, id)
 		if err == nil {
-			err = s.add(store, m, 0)
+			err = s.add(store, m, 0, m.Progress.Floor)
 		}
 		if err != nil {
 			return nil, err
@@ -134,10 +134,15 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 }
 
 // add notes a replica, and after it those that its log would split off.
-func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) error {
-	r := &Replica{Store: s.Store, Parent: parent, Descriptors: []*wire.Descriptor{m.State.Range}}
+func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, floor hlc.Timestamp) error {
+	r := &Replica{Store: s.Store, Parent: parent, Floor: floor, Descriptors: []*wire.Descriptor{m.State.Range}}
 	s.Replicas = append(s.Replicas, r)
-	err := replica.Replay(store.Engine, store.Log.Group(groupOf(store, m)), &m, func(c *command.Command) error {
+	log := store.Log.Group(groupOf(store, m))
+	committed := log.State().Commit
+	err := replica.Replay(store.Engine, log, &m, func(c *command.Command) error {
+		if m.Progress.Index <= committed {
+			r.Floor = m.Progress.Floor
+		}
 		if d := m.State.Range; d.Generation != r.Range().Generation {
 			r.Descriptors = append(r.Descriptors, d)
 		}
@@ -151,9 +156,9 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64) er
 		if c.Right == nil {
 			return nil
 		}
-		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id)
+		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id, r.Floor)
 	})
-	r.Term, r.Index, r.Written, r.Floor = m.Progress.Term, m.Progress.Index, m.Progress.Written, m.Progress.Floor
+	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	for _, imp := range m.State.Imports {
 		if imp.Undecided() {

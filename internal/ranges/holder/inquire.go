@@ -3,6 +3,7 @@ package holder
 import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -15,6 +16,9 @@ func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
 		response.Covered = &wire.Span{Start: covered[0].Start, End: covered[len(covered)-1].End}
 	}
 	response.Recovered = h.state.Recovered()
+	if keys.Systems.Contains(h.state.Range.Start) {
+		response.Recovered = h.state.KnownFrom // Only a loss raises it here, and a job may outlast the history (I9).
+	}
 	if step.Timestamp != 0 && response.Stage != wire.ImportStep_SHOWN {
 		return h.confirm(c, response) // The caller may give the range's rows up on this word.
 	}

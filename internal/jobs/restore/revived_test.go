@@ -1,0 +1,206 @@
+package restore_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
+)
+
+// lastWords loses all that one node sends, from the first message that has some bytes.
+type lastWords struct {
+	address atomic.Value
+	words   atomic.Pointer[[]byte]
+	said    atomic.Bool
+}
+
+func (w *lastWords) listen(cfg *server.Config) {
+	own := cfg.Listener.Addr().String()
+	cfg.Listener = mutableListener{cfg.Listener, w}
+	cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return mutableConn{conn, w, own}, nil
+	}
+}
+
+type mutableListener struct {
+	net.Listener
+	w *lastWords
+}
+
+func (l mutableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return mutableConn{conn, l.w, l.Addr().String()}, nil
+}
+
+type mutableConn struct {
+	net.Conn
+	w    *lastWords
+	node string
+}
+
+func (c mutableConn) Write(b []byte) (int, error) {
+	if words := c.w.words.Load(); words != nil && c.w.address.Load() == c.node && (c.w.said.Load() || bytes.Contains(b, *words)) {
+		c.w.said.Store(true)
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// place gives the first node the lease of a tagged key, which the balancer then leaves there.
+func (c *cluster) place(key []byte) {
+	c.awaitProblem("")
+	c.eventually("the lease on the first node", func() bool {
+		_, err := c.KV(0).Router().Do(c.t.Context(), &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: c.KV(0).Router().Node().Self}})
+		return err == nil
+	})
+}
+
+// strand crashes the first of three nodes once its log has an entry with some bytes, which no other node gets.
+func (c *cluster) strand(w *lastWords, words []byte, propose func(context.Context)) {
+	w.address.Store(c.Endpoints()[0])
+	w.words.Store(&words)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var proposing sync.WaitGroup
+	proposing.Go(func() { propose(ctx) })
+	c.eventually("the entry in the holder's log", func() bool { return w.said.Load() && hasBytes(c.CopyDisk(0), servertest.Dir, words) })
+	cancel()
+	c.Crash(0)
+	proposing.Wait()
+	w.words.Store(nil)
+}
+
+func hasBytes(disk vfs.FS, path string, words []byte) bool {
+	if names, err := disk.List(path); err == nil {
+		return slices.ContainsFunc(names, func(name string) bool { return hasBytes(disk, disk.PathJoin(path, name), words) })
+	}
+	file, err := disk.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(file)
+	return bytes.Contains(content, words)
+}
+
+// P6, I9: a holder proposes the decision to commit, and dies. The others abort the import, back that up, and are lost.
+func TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook(t *testing.T) {
+	t.Run("a recovery", func(t *testing.T) {
+		overtakeDecision(t, func(c *cluster, _ copies) { c.recoverWithout(1, 2) })
+	})
+	t.Run("all disks put back", func(t *testing.T) { overtakeDecision(t, (*cluster).putBack) })
+}
+
+// overtakeDecision gives lose the disks from when the holder died.
+func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
+	t.Parallel()
+	var w lastWords
+	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+	c.write(state{"k": "live"})
+	c.backUp()
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	key := keys.System("import", binary.BigEndian.AppendUint64(nil, uint64(id)))
+	row, err := c.KV(0).Get(t.Context(), key, 0)
+	require.NoError(t, err)
+	var entry wire.ImportEntry
+	require.NoError(t, entry.UnmarshalVT(row.Value))
+	decision, err := (&wire.ImportEntry{Id: entry.Id, Start: entry.Start, End: entry.End, Outcome: wire.ImportEntry_COMMITTED}).MarshalVT()
+	require.NoError(t, err)
+
+	adopted := c.gate(1, func(blobtest.Call) bool { return true })
+	c.place(key)
+	conn := c.dial(0)
+	c.strand(&w, decision, func(ctx context.Context) {
+		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
+	})
+	saved := c.copyDisks(0, 1, 2)
+	adopted.await(t)
+	require.NoError(t, c.db.AbortImport(c.patience(), id))
+	c.blobs.SetFault(nil)
+	adopted.open()
+	aborted := c.at("after the abort", c.backUp().End)
+
+	lose(c, saved)
+	_, err = c.db.WaitImport(c.patience(), id, nil)
+	require.Equal(t, c.record, c.scan(""))
+	require.ErrorContains(t, err, "lost history")
+	c.requireRestores(aborted, c.at("after the recovery", c.backUp().End))
+}
+
+// recoverAbortedWrite recovers a cluster from a node whose log alone has a write that the others have called aborted.
+func recoverAbortedWrite(t *testing.T) (*cluster, *rescue.Plan) {
+	var w lastWords
+	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+	c.write(state{"k": "live"})
+	key, value := keys.User([]byte("k")), []byte("never applied")
+	c.place(key)
+	db := c.KV(0)
+	var unknown error
+	c.strand(&w, value, func(ctx context.Context) { _, unknown = db.Put(ctx, key, value) })
+	id, ok := waybill.TxnIDOf(unknown)
+	require.True(t, ok, "%v", unknown)
+	outcome, err := c.db.TxnStatus(c.patience(), id)
+	require.NoError(t, err)
+	require.Equal(t, waybill.TxnAborted, outcome.State)
+	return c, c.recoverWithout(1, 2)
+}
+
+// P4. The survivor's disk would be the same if the others had committed the write, and acknowledged it.
+func TestRecoveryRevivesNoWriteThatWasCalledAborted(t *testing.T) {
+	t.Parallel()
+	if known.Issue(t, "`recover` can leave a transaction in part, or apply one that was reported as aborted") {
+		return
+	}
+	c, _ := recoverAbortedWrite(t)
+	require.Equal(t, c.record, c.scan(""))
+}
+
+func TestPlanNamesATimeBeforeAnyWriteThatItMayRevive(t *testing.T) {
+	t.Parallel()
+	c, plan := recoverAbortedWrite(t)
+	_, err := c.db.Revert(c.patience(), waybill.Span{}, waybill.Timestamp(plan.Whole))
+	require.NoError(t, err)
+	require.Equal(t, c.record, c.scan(""))
+}
+
+// P2. The lost share is on no disk, and the share that is left does not name its transaction.
+func TestRecoveryLeavesNoTransactionInPart(t *testing.T) {
+	if known.Issue(t, "`recover` can leave a transaction in part, or apply one that was reported as aborted") {
+		return
+	}
+	c := seeded(t, 3)
+	c.split("n")
+	c.lag(2)
+	c.write(state{"m/debit": "100", "n/credit": "100"})
+	require.Equal(t, c.record, c.scan(""))
+	c.write(state{"l": "behind the debit in its range's log"})
+	c.Stop(0)
+	c.Stop(1)
+	c.keepOnly(0, "m")
+	c.recoverWithout(1)
+	require.Len(t, c.scan("n/"), len(c.scan("m/")))
+}
