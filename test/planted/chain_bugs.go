@@ -65,7 +65,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "a backup moves on from a place for which its manifest may still arrive",
-		[]edit{{"internal/jobs/backup/draft.go", "r.saved.Publishing && !catalog.Has(", "false && !catalog.Has("}},
+		[]edit{{"internal/jobs/backup/draft.go", "r.saved.Publishing && catalog.Has(", "r.saved.Publishing || false && catalog.Has("}},
 		"./internal/jobs/restore", "TestLateManifestNeverRefersToObjectsThatItsJobDeleted",
 	},
 	{
