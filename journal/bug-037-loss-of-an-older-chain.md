@@ -13,6 +13,6 @@ Chains of the first two releases name nothing, and that was first taken to be th
 So a chain whose predecessor has neither files nor a marker shows the loss. Unless a later link names its keys, they may be any. Taking them for its successor's let a narrow chain expire a wide one that was only away.
 
 **Cost.** Such a chain that was deleted by hand is damage until an expiry gives it up, which takes a later chain of all keys. Until then a restore from chains of fewer must name its span. While its successor has only link 0, `latest` is refused, since the lost chain may have gone on for longer.
-If only its last links are gone, with all files that name them, it is a shorter chain in every bit, and `backup windows` shows the gap.
+If only its last links are gone, with all files that name them, it is a shorter chain in every bit, and `backup windows` shows the gap. `TestLossOfAChainsEndIsNoticedWithoutItsCluster` is expected to fail.
 
 **Tests.** `TestLossOfAnOlderChainsLinksIsNoticed`, `TestLossOfTheChainBeforeAReleasedOneIsNoticed`, `TestNarrowReleasedChainLetsNoMissingOneExpire`.

@@ -241,3 +241,6 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `electAfterAVainPoll` also drops the answers to a poll of the old holder | One that was under way when the filter changed let the wrong store win, in 3 runs of 150, before the scene had begun. None of 800 since. No assertion changed |
 | `TestReadErrorsThatPassLeaveNoNodeDamaged` also lets the errors pass once no status is to be had and a node says that it waits for its disk | In one run of CI all three stores needed a table to apply an entry, and stopped, before `status` had named the damage. The test then waited for a status with every read still failing. What it requires afterwards is unchanged |
 | In `TestPartsFollowTheAnchorsDecision`, the second part's vote comes last | Bug 203. A refusal that came first would now abort the other part twice. Its steps and assertions stay, and `recall_test.go` has the other order |
+| `TestASurvivorThatWasInStepLosesNothing` requires that an import which was held at the recovery is refused, and commits it anew | Bug 221. It had required the commit, which the survivor cannot tell from one after a lost abort. The rows that it checks are the same |
+| `TestAuditKeepsAnAbortThatTheClusterLost` loses the abort by a put-back and releases the URL, where it recovered | Bug 221 closed the old way to a commit after an abort. No assertion changed |
+| `TestLossOfTheChainBeforeAReleasedOneIsNoticed` expires up to now, and requires that both chains go | Bug 208. Its earlier time had spared the lost chain, which only that bug hid |
