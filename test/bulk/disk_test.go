@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -75,11 +77,15 @@ func TestRestoreThatDoesNotFitIsRefused(t *testing.T) {
 	c.requireRows("rows/", bytes/rowBytes)
 }
 
+// storeOf returns a path to the store of a node that has a file system of its own.
+func (c *cluster) storeOf(i int) string {
+	n := c.nodes[i]
+	return fmt.Sprintf("/proc/%d/root%s", n.PID(), n.Command[slices.Index(n.Command, "--store")+1])
+}
+
 // fillDisk takes the last byte of a node's disk.
 func (c *cluster) fillDisk(i int) {
-	n := c.nodes[i]
-	store := n.Command[slices.Index(n.Command, "--store")+1]
-	ballast, err := os.OpenFile(fmt.Sprintf("/proc/%d/root%s/ballast", n.PID(), store), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	ballast, err := os.OpenFile(c.storeOf(i)+"/ballast", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(c.t, err)
 	defer ballast.Close()
 	for zeros := make([]byte, 1<<20); err == nil; {
@@ -100,4 +106,52 @@ func TestImportIsAbortedOnDisksWithoutAFreeByte(t *testing.T) {
 	defer cancel()
 	require.NoError(t, c.AbortImport(ctx, held.Job))
 	c.requireRows("rows/", 0)
+}
+
+// engineSpace returns what a node's tables take of its disk, and what the reserve beside them does.
+func (c *cluster) engineSpace(i int) (tables, reserve int64) {
+	allocated := func(path string) int64 {
+		var stat syscall.Stat_t
+		_ = syscall.Stat(path, &stat) // what has just gone takes nothing
+		return stat.Blocks * 512
+	}
+	paths, err := filepath.Glob(c.storeOf(i) + "/data/*/*.table")
+	require.NoError(c.t, err)
+	for _, path := range paths {
+		tables, reserve = tables+allocated(path), allocated(filepath.Join(filepath.Dir(path), "RESERVE"))
+	}
+	return tables, reserve
+}
+
+// Three quarters of each table are still needed, which is far more than the reserve of such a disk.
+func TestCollectedSpaceComesBackOnDisksWithoutAFreeByte(t *testing.T) {
+	const rows, bytes = 400, 40_000_000
+	c := startOnSmallDisks(t, 400, 400, 400)
+	deletes, written := waybill.NewTxn(), 0
+	for row := range randomRowsOf(bytes/rows, "rows/", bytes) {
+		_, err := c.Put(c.ctx, row.Key, row.Value)
+		require.NoError(t, err)
+		if written++; written%4 == 0 {
+			deletes = deletes.Delete(row.Key)
+		}
+	}
+	_, err := c.Exec(c.ctx, deletes)
+	require.NoError(t, err)
+	await := func(done func(tables, reserve int64) bool) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			for i := range c.nodes {
+				tables, reserve := c.engineSpace(i)
+				assert.True(t, done(tables, reserve), "node %d has %d bytes of tables and %d in reserve", i, tables, reserve)
+			}
+		}, 2*time.Minute, 100*time.Millisecond)
+	}
+	await(func(tables, reserve int64) bool { return tables > bytes*9/10 && reserve > 0 })
+	_, whole := c.engineSpace(0)
+	for i := range c.nodes {
+		c.fillDisk(i)
+	}
+	_, err = c.SetSetting(c.ctx, "history", "2s")
+	require.NoError(t, err)
+	await(func(tables, reserve int64) bool { return tables < bytes*8/10 && reserve >= whole })
+	c.requireRows("rows/", rows*3/4)
 }

@@ -42,7 +42,7 @@ type Builder struct {
 
 // NewBuilder returns an empty builder. The caller must Discard it.
 func (db *DB) NewBuilder() *Builder {
-	return &Builder{db: db, tableBytes: db.opts.BufferBytes, category: vfs.WriteCategoryUnspecified}
+	return &Builder{db: db, tableBytes: min(db.opts.BufferBytes, db.rewritable.Load()), category: vfs.WriteCategoryUnspecified}
 }
 
 // Add copies an entry, which must sort after all before it. Only Discard may follow an error.

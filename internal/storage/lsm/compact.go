@@ -42,11 +42,11 @@ type compaction struct {
 func (db *DB) keepCompacting() {
 	look := time.NewTicker(idleTime)
 	defer look.Stop()
-	db.spare.Keep()
+	db.keepSpare()
 	for failures := 0; db.closing.Err() == nil; {
 		select {
 		case <-look.C:
-			db.spare.Keep()
+			db.keepSpare()
 		default:
 		}
 		worked, err := db.compact(db.plan)
@@ -70,10 +70,27 @@ func (db *DB) keepCompacting() {
 		select {
 		case <-db.wakeCompactor:
 		case <-look.C:
-			db.spare.Keep()
+			db.keepSpare()
 		case <-db.closing.Done():
 		}
 	}
+}
+
+// keepSpare sees to it that the reserve has room to rewrite any one table.
+func (db *DB) keepSpare() {
+	db.limitTables()
+	var largest int64
+	for _, r := range db.state.Load().runs {
+		for _, s := range r.slices {
+			largest = max(largest, s.file.FileBytes)
+		}
+	}
+	db.spare.Keep(uint64(largest))
+}
+
+// limitTables keeps the new tables of a small disk to what its reserve can rewrite.
+func (db *DB) limitTables() {
+	db.rewritable.Store(max(db.opts.Disk.RewritableBytes(), db.opts.BufferBytes/64))
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -131,7 +148,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	}
 	category := CompactionWrites
 	if c.frees {
-		category, giveBack = ReclaimWrites, db.spare.Lend(false)
+		category, giveBack = ReclaimWrites, db.spare.LendToRewrite(uint64(c.writes))
 		if !db.opts.Disk.FitsWithin(uint64(c.writes), diskspace.Reclaimed) {
 			return false, fmt.Errorf("freeing space takes %d bytes first: %w", c.writes, syscall.ENOSPC)
 		}

@@ -101,6 +101,8 @@ type DB struct {
 	complaints rate.Sometimes
 	erasing    atomic.Uint64
 	spare      *diskspace.Spare
+	// rewritable is the most that a new table should hold on this disk.
+	rewritable atomic.Int64
 
 	trouble trouble
 
@@ -131,6 +133,7 @@ func Open(o Options) (*DB, error) {
 	}
 	db.roomy.L, db.complaints.Interval = &db.mu, 5*time.Second
 	db.spare = o.Disk.Spare(db.path(spareName), uint64(o.BufferBytes))
+	db.limitTables()
 	t, err := db.recover()
 	if err != nil {
 		return nil, err

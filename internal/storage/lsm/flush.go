@@ -103,7 +103,11 @@ func (db *DB) flushRequested(idle, failedBefore bool) (err error) {
 	db.requests = nil
 	db.mu.Unlock()
 	db.trouble.progress()
-	giveBack := db.spare.Lend(failedBefore && isFull(*db.trouble.failure.Load()))
+	giveBack := func() {}
+	// Whenever the reserve is lent, others may take it.
+	if failedBefore || idle || len(requests) > 0 || len(db.state.Load().frozen) > 0 {
+		giveBack = db.spare.Lend(failedBefore && isFull(*db.trouble.failure.Load()))
+	}
 	if failedBefore {
 		// While the disk stays full, each attempt must not leave another frozen buffer for reads to search.
 		err = db.flushFrozen(nil)

@@ -31,7 +31,7 @@ const (
 // tableBytes returns the size for a run's tables. It grows with the run, to keep their number down.
 func (db *DB) tableBytes(r *run) int64 {
 	const tablesPerRun = 2048
-	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes)
+	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes, db.rewritable.Load())
 }
 
 // manySlices is how many slices a run may have before its small ones are joined: 16,384 with a buffer of 64 MiB.
@@ -205,18 +205,23 @@ func (t *tree) stretch(first, target int, key []byte) (end []byte) {
 
 // shedWaste rewrites the emptiest table's slices where they are, if too much of the tables is unused.
 func (db *DB) shedWaste(t *tree) compaction {
-	c, waste := compaction{workers: 1, frees: true}, t.dataBytes
+	waste := t.dataBytes
 	for i := range t.runs {
 		waste -= t.runs[i].bytes
 	}
 	if waste < max(t.dataBytes/shortWasteRatio, db.idleBytes()) || waste < t.dataBytes/wasteRatio && !db.opts.Disk.Full() {
-		return c
+		return compaction{}
 	}
-	emptiest := t.emptiestFile()
+	return t.rewrite(t.emptiestFile(), false)
+}
+
+// rewrite frees a table by writing each of its slices again where it is.
+func (t *tree) rewrite(f *file, sifts bool) compaction {
+	c := compaction{workers: 1, frees: true}
 	for i, r := range t.runs {
 		for _, s := range r.slices {
-			if s.file == emptiest {
-				c.jobs, c.writes = append(c.jobs, job{first: i, target: i, merged: s.Span}), c.writes+s.bytes
+			if s.file == f {
+				c.jobs, c.writes = append(c.jobs, job{first: i, target: i, merged: s.Span, sifts: sifts}), c.writes+s.bytes
 			}
 		}
 	}

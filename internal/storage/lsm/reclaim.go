@@ -112,6 +112,11 @@ func (db *DB) planReclaim(t *tree) (compaction, error) {
 			return compaction{}, err
 		} else if dead > 0 {
 			probeReclaimed.Hit()
+			if s.short { // No space comes back until the table's other slices are rewritten too.
+				c := t.rewrite(found.file, true)
+				c.writes -= dead
+				return c, nil
+			}
 			return compaction{jobs: []job{{first: i, target: i, merged: found.Span, sifts: true}}, workers: 1, frees: true, writes: found.bytes - dead}, nil
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
@@ -26,13 +27,15 @@ const (
 // sharedDisk holds a tree, and the files of others.
 type sharedDisk struct {
 	vfs.FS
-	mu        sync.Mutex
-	others    int64
+	mu            sync.Mutex
+	total, others int64
+	// greedy has others take all that a removal frees.
+	greedy    bool
 	allocated map[string]int64
 }
 
 func (d *sharedDisk) free() int64 {
-	free := diskBytes - d.others
+	free := d.total - d.others
 	names, _ := d.List("tree") // it is not there at first
 	for _, name := range names {
 		if stat, err := d.Stat("tree/" + name); err == nil {
@@ -53,7 +56,7 @@ func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	free := uint64(d.free())
-	return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes - free, AvailBytes: free}, nil
+	return vfs.DiskUsage{TotalBytes: uint64(d.total), UsedBytes: uint64(d.total) - free, AvailBytes: free}, nil
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -70,7 +73,18 @@ func (d *sharedDisk) Remove(name string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.allocated, name)
-	return d.FS.Remove(name)
+	err := d.FS.Remove(name)
+	if d.greedy {
+		d.others += d.free()
+	}
+	return err
+}
+
+// reserve returns the room in the tree's reserve.
+func (d *sharedDisk) reserve() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.allocated["tree/"+spareName]
 }
 
 type sharedFile struct {
@@ -108,8 +122,12 @@ type crowded struct {
 
 // onSharedDisk starts with small rows, and so many large versions of every thousandth.
 func onSharedDisk(t *testing.T, versions uint64, test func(*crowded)) {
+	onDiskOf(t, diskBytes, versions, test)
+}
+
+func onDiskOf(t *testing.T, total int64, versions uint64, test func(*crowded)) {
 	bubble.Test(t, func(t *testing.T) {
-		c := &crowded{t: t, disk: &sharedDisk{FS: vfs.NewMem(), allocated: map[string]int64{}}}
+		c := &crowded{t: t, disk: &sharedDisk{FS: vfs.NewMem(), total: total, allocated: map[string]int64{}}}
 		c.open()
 		defer func() { require.NoError(t, c.Close()) }()
 		fill(t, c.DB, smallRows, 1)
@@ -249,6 +267,130 @@ func TestSpansAreRemovedOnADiskWithoutAFreeByte(t *testing.T) {
 		}
 		require.Equal(c.t, 1, countKeys(c.t, c.DB))
 		require.Less(c.t, onDisk(c.t, c.disk), int64(100<<10))
+	})
+}
+
+// rowsBytes is about what flushRows writes.
+const rowsBytes = 3 << 20
+
+// flushRows flushes large rows, each with a key of its own, and returns the change that erases every nth of them.
+func (c *crowded) flushRows() (eraseEvery func(n int)) {
+	each := func(n int, change func(b *Batch, key []byte)) {
+		for i := 0; i < rowsBytes/largeBytes; i += n {
+			var b Batch
+			change(&b, numbered(smallRows+i))
+			require.NoError(c.t, c.Commit(&b))
+		}
+		require.NoError(c.t, c.Flush())
+	}
+	noise, value := rand.NewChaCha8([32]byte{}), make([]byte, largeBytes)
+	each(1, func(b *Batch, key []byte) {
+		_, _ = noise.Read(value)
+		b.Set(key, 1, value)
+	})
+	return func(n int) { each(n, func(b *Batch, key []byte) { b.Erase(key, 1) }) }
+}
+
+// The reserve of this disk is far less than a buffer.
+func TestSpaceComesBackOnASmallDiskWithoutAFreeByte(t *testing.T) {
+	onDiskOf(t, 96<<20, 0, func(c *crowded) {
+		eraseEvery := c.flushRows()
+		before := onDisk(c.t, c.disk)
+		c.disk.leave(0)
+		eraseEvery(4)
+		time.Sleep(time.Minute)
+		require.Less(c.t, onDisk(c.t, c.disk), before-rowsBytes/5)
+	})
+}
+
+// wearReserve flushes on a disk without a free byte, which uses up most of the reserve.
+func (c *crowded) wearReserve() (eraseEvery func(n int)) {
+	whole := c.disk.reserve()
+	c.disk.leave(0)
+	eraseEvery = c.flushRows()
+	require.Less(c.t, c.disk.reserve(), whole-rowsBytes*9/10)
+	return eraseEvery
+}
+
+func TestReserveGrowsBackFromWhatTheTreeFrees(t *testing.T) {
+	onSharedDisk(t, 100, func(c *crowded) {
+		whole := c.disk.reserve()
+		c.wearReserve()
+		require.NoError(c.t, c.Replace([]span.Span{Everything}, c.NewBuilder(), &Batch{}))
+		time.Sleep(time.Second)
+		require.Equal(c.t, whole, c.disk.reserve())
+	})
+}
+
+func TestReserveIsNotRiskedInVain(t *testing.T) {
+	onSharedDisk(t, 0, func(c *crowded) {
+		c.wearReserve()(4)
+		left := c.disk.reserve()
+		require.Positive(c.t, left)
+		c.disk.mu.Lock()
+		c.disk.greedy = true
+		c.disk.mu.Unlock()
+		c.wakeFlusher.send() // as a growing buffer does, with nothing to flush yet
+		time.Sleep(time.Minute)
+		require.Equal(c.t, left, c.disk.reserve())
+	})
+}
+
+// Tables grow with their run, to more than a buffer.
+func TestReserveHasRoomToRewriteTheLargestTable(t *testing.T) {
+	onSharedDisk(t, 0, func(c *crowded) {
+		const rows = 400
+		tables := &Builder{db: c.DB, tableBytes: 2 * c.opts.BufferBytes}
+		noise, value := rand.NewChaCha8([32]byte{}), make([]byte, largeBytes)
+		var erasures Batch
+		for i := range rows {
+			_, _ = noise.Read(value)
+			require.NoError(c.t, tables.Add(entry.Append(nil, numbered(i), 1, nil, value)))
+			if i%8 == 0 {
+				erasures.Erase(numbered(i), 1)
+			}
+		}
+		require.NoError(c.t, c.Replace([]span.Span{Everything}, tables, &Batch{}))
+		time.Sleep(time.Minute)
+		c.disk.leave(0)
+		require.NoError(c.t, c.Commit(&erasures))
+		time.Sleep(time.Minute)
+		require.Less(c.t, onDisk(c.t, c.disk), int64(rows*largeBytes*9/10))
+	})
+}
+
+// A reader keeps the old table until after the rewrite has given back what was left.
+func TestReserveIsRepaidForARewriteOnceItsTableGoes(t *testing.T) {
+	onSharedDisk(t, 0, func(c *crowded) {
+		c.flushRows()(4)
+		time.Sleep(time.Minute)
+		reader := c.Pin()
+		c.disk.leave(0)
+		time.Sleep(time.Minute)
+		require.Less(c.t, c.disk.reserve(), c.opts.BufferBytes*3/4)
+		reader.Close()
+		time.Sleep(time.Second)
+		require.GreaterOrEqual(c.t, c.disk.reserve(), c.opts.BufferBytes)
+	})
+}
+
+// Only a part of the table has anything to free, and a rewrite of that alone would leave the table where it is.
+func TestSpaceComesBackFromATableOfSeveralSlices(t *testing.T) {
+	onSharedDisk(t, 0, func(c *crowded) {
+		c.flushRows()
+		cut := numbered(smallRows + 8)
+		require.NoError(c.t, c.Replace([]span.Span{span.Key(cut)}, c.NewBuilder(), &Batch{}))
+		time.Sleep(time.Minute)
+		whole, before := c.disk.reserve(), onDisk(c.t, c.disk)
+		c.disk.leave(0)
+		var b Batch
+		for i := range 8 {
+			b.Erase(numbered(smallRows+i), 1)
+		}
+		require.NoError(c.t, c.Commit(&b))
+		time.Sleep(time.Minute)
+		require.Less(c.t, onDisk(c.t, c.disk), before-7*largeBytes)
+		require.Equal(c.t, whole, c.disk.reserve())
 	})
 }
 

@@ -89,7 +89,10 @@ func (db *DB) sweep() {
 		return true
 	})
 	db.mu.Unlock()
+	var freed int64
 	for _, f := range unused {
 		db.remove(f)
+		freed += f.FileBytes
 	}
+	db.spare.Freed(uint64(freed))
 }

@@ -42,7 +42,11 @@ type reservingFile struct {
 
 func (f *reservingFile) Write(p []byte) (int, error) {
 	if len(p) > f.left {
-		if err := f.reserve(max(len(p), stepBytes)); err != nil {
+		err := f.reserve(max(len(p), stepBytes))
+		if err != nil { // A step is much of what a small disk has left.
+			err = f.reserve(len(p))
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
