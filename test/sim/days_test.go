@@ -13,18 +13,23 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 const (
 	day = 24 * time.Hour
 	// Each shift is a lasting jump of all wall clocks.
 	shift, shiftsADay = 12 * time.Hour, 2
+	// The backups that were made before a job is retired are still there afterwards.
+	jobsKept = 2 * day
 )
 
 // moment is what the hot key and the imports held at the end of a shift.
 type moment struct {
 	at            waybill.Timestamp
 	count, loaded int
+	// job is the shift's import.
+	job waybill.JobID
 }
 
 // requireMoment fails if a snapshot answers otherwise than it did. It reports whether the time is still covered.
@@ -59,6 +64,20 @@ func (s stage) requireOutcome(number int, want moment) (kept bool) {
 	return true
 }
 
+// requireJob fails unless a shift's import has ended as it did, or has been retired and cannot be brought back. It reports which.
+func (s stage) requireJob(number int, of moment) (kept bool) {
+	found, err := s.db.Job(s.within(patience), of.job)
+	if err == nil {
+		require.NotZero(s.t, found.Finished, "shift %d: %+v", number, found)
+		require.Equal(s.t, number%3 != 0, found.State == waybill.JobSucceeded, "shift %d: %+v", number, found)
+		return true
+	}
+	require.ErrorIs(s.t, err, waybill.ErrNotFound)
+	_, err = s.db.CommitImport(s.within(patience), of.job)
+	require.Error(s.t, err, "the retired import of shift %d commits", number)
+	return false
+}
+
 // requireChanges fails unless a feed has each write of the hot key between two moments, once and in order.
 func (s stage) requireChanges(from, to moment) {
 	count := from.count
@@ -79,7 +98,7 @@ func (s stage) work(number int, last moment) moment {
 	}
 	held, err := s.db.ImportRows(s.within(patience), row, waybill.ImportOptions{Hold: true})
 	require.NoError(s.t, err)
-	if number%3 == 0 {
+	if last.job = held.Job; number%3 == 0 {
 		err = s.db.AbortImport(s.within(patience), held.Job)
 	} else {
 		_, err = s.db.CommitImport(s.within(patience), held.Job)
@@ -98,12 +117,13 @@ func (s stage) work(number int, last moment) moment {
 	return last
 }
 
-// A hot key, imports and two schedules go on while nodes restart and single clocks are wrong. Collection, joins and expiries
-// must keep up, and take nothing that is too young.
+// A hot key, imports and two schedules go on while nodes restart and single clocks are wrong. Collection, joins, expiries
+// and the retirement of jobs must keep up, and take nothing that is too young.
 func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.limits.SteadyTime, s.limits.OutcomeTime, s.limits.PageScanned = 10*time.Second, time.Minute, 20
 		s.limits.Backup.MaxLinks, s.limits.Backup.PageScanned = 10, 20
+		s.limits.Jobs = job.Limits{Keep: job.Retention{Newest: 1, Time: jobsKept}, RetireEvery: 10 * time.Second}
 		s.powerCut()
 		require.NoError(t, s.awaitHealth())
 		schedules := []waybill.BackupSchedule{
@@ -141,6 +161,7 @@ func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 				covered := s.requireMoment(s.db.AsOf(old.at), "d/", old)
 				require.True(t, covered || len(moments)-i > shiftsADay, "shift %d is collected after shift %d", i, number)
 				require.True(t, s.requireOutcome(i, old) || len(moments)-i >= shiftsADay, "the outcome of shift %d is gone after shift %d", i, number)
+				require.True(t, s.requireJob(i, old) || len(moments)-i >= int(jobsKept/shift), "the import of shift %d is retired after shift %d", i, number)
 			}
 			again, err := s.db.Exec(s.within(patience), addToHotKey().WithID(shiftID(number)))
 			require.NoError(t, err)
@@ -151,6 +172,10 @@ func TestNineDaysKeepWhatIsYoungAndDropWhatIsOld(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.False(t, s.requireMoment(s.db.AsOf(moments[7*shiftsADay].at), "d/", moments[7*shiftsADay]), "nothing collects")
 		require.False(t, s.requireOutcome(7*shiftsADay, moments[7*shiftsADay]), "no outcome expires")
+		// The client's clock stays behind, so only the first day's imports have IDs that tell their time. One was aborted.
+		for i, old := range moments {
+			require.Equal(t, i >= shiftsADay, s.requireJob(i, old), "whether the import of shift %d is kept", i)
+		}
 
 		for i, schedule := range schedules {
 			s.requireBackedUp(schedule, fmt.Sprint("r", i), moments)

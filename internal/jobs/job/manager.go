@@ -43,6 +43,7 @@ type Config struct {
 	// Node is this node's number.
 	Node   uint32
 	Logger *slog.Logger
+	Limits Limits
 }
 
 // Manager runs one node's share of the cluster's jobs, and is its api.JobsServer and wire.JobOwnersServer.
@@ -52,6 +53,7 @@ type Manager struct {
 	table    *table
 	node     uint32
 	log      *slog.Logger
+	limits   Limits
 	runners  map[string]Runner
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -69,7 +71,7 @@ func New(cfg Config) *Manager {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Manager{
 		table: &table{db: cfg.DB, ctx: ctx}, node: cfg.Node, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		runners: map[string]Runner{}, ctx: ctx, stop: stop, owned: map[uint64]*Handle{},
+		limits: cfg.Limits, runners: map[string]Runner{}, ctx: ctx, stop: stop, owned: map[uint64]*Handle{},
 		claiming: map[uint64]bool{}, renewNow: make(chan struct{}, 1),
 	}
 }

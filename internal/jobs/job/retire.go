@@ -17,10 +17,16 @@ import (
 )
 
 const (
-	// retireEvery is how often the whole cluster, whatever its size, looks for jobs to retire.
 	retireEvery  = time.Hour
 	retireAtOnce = 64
 )
+
+// Limits says when jobs are retired. A zero field takes its default.
+type Limits struct {
+	Keep Retention
+	// RetireEvery is how often the whole cluster, whatever its size, looks for jobs to retire.
+	RetireEvery time.Duration
+}
 
 // Retention says which finished jobs the cluster keeps: the Newest, and all that ended within Time.
 type Retention struct {
@@ -66,11 +72,11 @@ func CheckKnown(tx *kv.Tx, id uint64) error {
 
 func (m *Manager) keepRetiring() {
 	for {
-		mean := retireEvery * time.Duration(max(len(m.table.db.Router().Stores()), 1))
+		mean := cmp.Or(m.limits.RetireEvery, retireEvery) * time.Duration(max(len(m.table.db.Router().Stores()), 1))
 		if !pace.Sleep(m.ctx, rand.N(2*mean)) {
 			return
 		}
-		if err := m.Retire(m.ctx, DefaultRetention); err != nil && m.ctx.Err() == nil {
+		if err := m.Retire(m.ctx, cmp.Or(m.limits.Keep, DefaultRetention)); err != nil && m.ctx.Err() == nil {
 			m.log.Warn("old jobs could not be retired", "error", err)
 		}
 	}

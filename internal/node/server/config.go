@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -92,6 +93,7 @@ type Limits struct {
 	HeapBytes, PieceBytes int64
 
 	Transport transport.Limits
+	Jobs      job.Limits
 	Ingest    ingest.Limits
 	Sort      extsort.Limits
 	Backup    backup.Limits

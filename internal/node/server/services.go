@@ -28,7 +28,7 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at, DB: inc.db})
 	inc.api = gateway.Handler(inc.db, inc.admission)
 
-	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log})
+	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs})
 	api.RegisterJobsServer(inc.server, jobs)
 	wire.RegisterJobOwnersServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
