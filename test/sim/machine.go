@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -47,6 +48,8 @@ type machine struct {
 	mayRejoin, mustRejoin bool
 	// unlisted starts the node with no join list.
 	unlisted bool
+	// speaks, unless zero, is the protocol versions of its program.
+	speaks protocol.Versions
 	// emptied says that the operator knows of the loss.
 	emptied bool
 }
@@ -97,7 +100,7 @@ func (m *machine) start(fuse int64) {
 	p.node, err = server.Start(server.Config{
 		FS: ailingFS{errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), p}, Dir: storeDir,
 		Listener: p.socket.listener, Join: join, Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
-		Fatal: p.failed, Limits: w.limits,
+		Fatal: p.failed, Limits: w.limits, Protocol: m.speaks,
 		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 func (s stage) putAtFirst() (hlc.Timestamp, error) {
@@ -45,6 +48,71 @@ func TestThreeClocksAheadOfSevenThatShareRangesWithNoOtherLeaveNothingBehind(t *
 		at, err := s.putAtFirst()
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now(), hlc.Time(at), time.Second)
+	})
+}
+
+// largeMinority returns seven of the nodes, which are most of the twelve that the first goes by while nothing is in doubt.
+func (s stage) largeMinority() []int {
+	const golden = 0x9e3779b9 // as in the ring of witnesses
+	var bare []int
+	for n := 4; n <= len(s.machines); n++ {
+		bare = append(bare, n)
+	}
+	slices.SortFunc(bare, func(a, b int) int { return cmp.Compare(uint32(a-1)*golden, uint32(b-1)*golden) })
+	return append([]int{1, 2, 3}, bare[:4]...)
+}
+
+// requireRightTime fails if anything is left of a time in the future.
+func (s stage) requireRightTime() {
+	s.powerCut()
+	time.Sleep(5 * time.Second)
+	at, err := s.putAtFirst()
+	require.NoError(s.t, err)
+	require.WithinDuration(s.t, time.Now(), hlc.Time(at), time.Second)
+}
+
+func TestSevenClocksOfFifteenThatJumpAheadLeaveNothingBehind(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.addBareNodes(12)
+		s.jump(2*time.Hour, 20*time.Second, s.largeMinority()...)
+		s.requireRightTime()
+	})
+}
+
+func TestSevenClocksAheadOfFifteenThatStartFirstLeaveNothingBehind(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.addBareNodes(12)
+		wrong := s.largeMinority()
+		for _, m := range s.machines {
+			m.crash()
+		}
+		for _, n := range wrong {
+			s.node(n).skew.Store(int64(2 * time.Hour))
+			s.node(n).start(0)
+		}
+		time.Sleep(15 * time.Second)
+		now, err := s.node(1).process.node.KV().Router().Now(s.within(2 * time.Second))
+		require.Error(t, err, "it says that it is %s", hlc.Format(now))
+		for i, m := range s.machines {
+			if !slices.Contains(wrong, i+1) {
+				m.start(0)
+			}
+		}
+		s.jump(2*time.Hour, 15*time.Second, wrong...)
+		s.requireRightTime()
+	})
+}
+
+// One node of the last release keeps the cluster at its version, which has no witnesses.
+func TestThreeClocksAheadOfSevenLeaveNothingBehindDuringAnUpgrade(t *testing.T) {
+	if known.Issue(t, "Until the last node is upgraded, a few wrong clocks can leave a time in the future") {
+		return
+	}
+	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.First, Newest: protocol.First} }
+	onPreparedStage(t, 3, old, func(s stage) {
+		s.addBareNodes(4)
+		s.jump(2*time.Hour, 20*time.Second, 1, 2, 3)
+		s.requireRightTime()
 	})
 }
 

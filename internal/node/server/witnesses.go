@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -15,6 +16,9 @@ import (
 
 // readClocksEvery leaves a reading time to arrive before the last is a liveness.Period old.
 const readClocksEvery = time.Second
+
+// redialEvery is how often a store calls any of its silent witnesses at most, since all members may be such.
+const redialEvery = 5 * time.Millisecond
 
 // clockServer tells the time to stores that share no range with this one.
 type clockServer struct {
@@ -46,9 +50,11 @@ func (inc *incarnation) chooseWitnesses() []wire.StoreID {
 func (inc *incarnation) keepReadingClocks(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
+	var count atomic.Int64
 	stops := map[wire.StoreID]context.CancelFunc{}
 	for running := true; running; running = pace.Sleep(ctx, pace.Coarse(readClocksEvery)) {
 		witnesses := inc.chooseWitnesses()
+		count.Store(int64(len(witnesses)))
 		for store, stop := range stops {
 			if !slices.Contains(witnesses, store) {
 				stop()
@@ -59,21 +65,21 @@ func (inc *incarnation) keepReadingClocks(ctx context.Context) {
 			if stops[store] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				stops[store] = stop
-				readers.Go(func() { inc.followClock(ctx, store) })
+				readers.Go(func() { inc.followClock(ctx, store, &count) })
 			}
 		}
 	}
 }
 
 // followClock calls a silent witness more often while ranges may be waiting for its word.
-func (inc *incarnation) followClock(ctx context.Context, store wire.StoreID) {
+func (inc *incarnation) followClock(ctx context.Context, store wire.StoreID, witnesses *atomic.Int64) {
 	for {
 		inc.readClock(ctx, store)
 		pause := liveness.Tick
 		if inc.db.Router().Node().Clock.Agreed() {
 			pause = pace.Coarse(readClocksEvery)
 		}
-		if !pace.Sleep(ctx, pause) {
+		if !pace.Sleep(ctx, max(pause, time.Duration(witnesses.Load())*redialEvery)) {
 			return
 		}
 	}

@@ -32,6 +32,8 @@ type bound struct {
 	bridged bool
 	// confirmed is the last ceiling that a majority of all the clocks allowed, less the monotonic time of that, or zero.
 	confirmed hlc.Timestamp
+	// vetted is the same from the last time that all members counted, and not only a sample of them.
+	vetted hlc.Timestamp
 	// peak is the highest time that a peer has been set back from, or zero.
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
@@ -124,13 +126,18 @@ func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
 	} else if b.confirmed == 0 {
 		ofAll = m.confirmedByPeer(now)
 	}
+	if b.witnesses.partial {
+		ofAll = min(ofAll, hlc.Add(b.vetted, now.mono+hlc.MaxOffset))
+	}
 	if credible && m.settled {
 		ofHeard = heard[(len(heard)-1)/2]
 	}
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
 	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.mono) >= majorityLeap || !far || !b.bridged {
 		if agreed = max(agreed, ofAll); ofAll != 0 {
-			b.confirmed = hlc.Add(ofAll, -now.mono)
+			if b.confirmed = hlc.Add(ofAll, -now.mono); !b.witnesses.partial {
+				b.vetted = b.confirmed
+			}
 		}
 	}
 	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size {

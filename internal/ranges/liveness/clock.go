@@ -37,6 +37,8 @@ type otherClock struct {
 	confirmed bool
 	// expected says that the clock counts even while it is not heard.
 	expected bool
+	// These are as in witness.
+	extra, roving bool
 }
 
 // otherClocks yields each store that has a say about the time, once. Heartbeats go before a witness's reading.
@@ -47,13 +49,15 @@ func (m *machine) otherClocks(now instant) iter.Seq[otherClock] {
 				return
 			}
 		}
-		for _, w := range m.bound.witnesses.chosen {
+		ws := &m.bound.witnesses
+		for _, w := range ws.chosen {
 			if p := m.byID[w.id]; p != nil {
 				if _, counted := p.clock(now); counted {
 					continue
 				}
 			}
-			c := otherClock{store: w.id, sample: w.sample, expected: !m.bound.witnesses.absent[w.id]}
+			c := otherClock{store: w.id, sample: w.sample, extra: w.extra, roving: w.roving}
+			c.expected = !ws.absent[w.id] && !(w.roving && ws.partial)
 			if w.sample.recent(now) {
 				c.ceiling, c.confirmed = hlc.Add(w.reading.Ceiling, now.mono-w.sample.received), w.reading.ClockConfirmed
 			}

@@ -13,13 +13,18 @@ import (
 // The stores that share ranges may be few, or none, and a minority of the cluster can be a majority of them (T3).
 // So a store makes up their number with witnesses, which are members that it asks only for the time. It has no session with
 // them, so nothing but the time depends on a witness.
+//
+// A minority of a large cluster can still be a majority of such a sample. So the sample only keeps a time that a majority of all
+// members has shown, and any doubt of that makes them all witnesses for as long as it lasts.
 
 const (
 	// compared is how many other clocks a store goes by, if the cluster has so many. That is the rest of a cell,
 	// so a store with many ranges needs few witnesses or none.
 	compared = 11
-	// mostWitnesses includes the absent ones, which are still asked.
+	// mostWitnesses bounds those of the sample. It includes the absent ones, which are still asked.
 	mostWitnesses = 2 * compared
+	// A time source may slew the monotonic clocks of a whole sample too. So the other members take turns of roveEvery as one more witness.
+	roveEvery = 10 * time.Second
 	// A silent witness is absent after shortSilence if a majority is heard without it. Fewer cannot tell who is cut off, and
 	// take longSilence, lest nodes that are gone for good leave the time unconfirmed for ever.
 	shortSilence, longSilence = time.Minute, time.Hour
@@ -27,6 +32,8 @@ const (
 
 type witnesses struct {
 	chosen []*witness
+	// partial says that some members are neither peers nor chosen.
+	partial bool
 	// absent holds those that do not count until they answer again. It is durable, so that no restart waits for a node long dead.
 	absent map[wire.StoreID]bool
 }
@@ -37,6 +44,8 @@ type witness struct {
 	sample  clockSample
 	// silentSince is when it last answered, or was chosen.
 	silentSince time.Duration
+	// extra says that it is not of the sample, and roving that it is the one of those whose turn it is.
+	extra, roving bool
 }
 
 func (ws *witnesses) find(id wire.StoreID) *witness {
@@ -59,32 +68,52 @@ func inRingOrder(self wire.StoreID, members []wire.StoreID) []wire.StoreID {
 func (m *machine) chooseWitnesses(now instant, members []wire.StoreID) (ids []wire.StoreID) {
 	ws := &m.bound.witnesses
 	m.noteAbsences(now)
-	maps.DeleteFunc(ws.absent, func(id wire.StoreID, _ bool) bool { return !slices.Contains(members, id) })
 	lacking := compared
 	for _, p := range m.peers {
 		if p.wanted && !p.lost && p != m.self {
 			lacking--
 		}
 	}
-	if lacking <= 0 {
-		ws.chosen = nil
-		return nil
-	}
-	var chosen []*witness
-	for _, id := range inRingOrder(m.self.id, members) {
-		if lacking == 0 || len(chosen) == mostWitnesses {
-			break
-		}
-		if p := m.byID[id]; p != nil && p.wanted {
-			continue
-		}
-		chosen, ids = append(chosen, cmp.Or(ws.find(id), &witness{id: id, silentSince: now.mono})), append(ids, id)
-		if !ws.absent[id] {
+	ring := slices.DeleteFunc(inRingOrder(m.self.id, members), func(id wire.StoreID) bool { return m.byID[id] != nil && m.byID[id].wanted })
+	sampled := 0
+	for ; lacking > 0 && sampled < min(len(ring), mostWitnesses); sampled++ {
+		if !ws.absent[ring[sampled]] {
 			lacking--
 		}
 	}
-	ws.chosen = chosen
+	rover, everyone := sampled+int(now.mono/roveEvery)%max(len(ring)-sampled, 1), m.doubtsSample(now)
+	var chosen []*witness
+	for i, id := range ring {
+		if i < sampled || i == rover || everyone {
+			w := cmp.Or(ws.find(id), &witness{id: id, silentSince: now.mono})
+			w.extra, w.roving = i >= sampled, i == rover
+			chosen, ids = append(chosen, w), append(ids, id)
+		}
+	}
+	ws.chosen, ws.partial = chosen, len(chosen) < len(ring)
+	maps.DeleteFunc(ws.absent, func(id wire.StoreID, _ bool) bool { return !slices.Contains(ids, id) })
 	return ids
+}
+
+// doubtsSample reports whether all members must be asked: they have yet to tell this store the time, its clock has left
+// that time or is outvoted, or the rover or over a quarter of the sample disagree with it.
+func (m *machine) doubtsSample(now instant) bool {
+	b := &m.bound
+	if b.vetted == 0 || !m.clockOK || time.Duration(hlc.Add(now.clock, Period)-hlc.Add(b.vetted, now.mono)).Abs() > hlc.MaxOffset {
+		return true
+	}
+	heard, against := 0, 0
+	for c := range m.otherClocks(now) {
+		if c.roving && c.sample.disagrees(now) {
+			return true
+		}
+		if !c.extra && c.sample.recent(now) {
+			if heard++; c.sample.disagrees(now) {
+				against++
+			}
+		}
+	}
+	return 4*against > heard
 }
 
 // noteAbsences counts nobody out while this store's own clock is in question.
