@@ -80,6 +80,7 @@ type ClockReading struct {
 	Ceiling        uint64                 `protobuf:"fixed64,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	ClockConfirmed bool                   `protobuf:"varint,3,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
 	SetBackFrom    uint64                 `protobuf:"fixed64,4,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
+	Members        uint32                 `protobuf:"varint,5,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *ClockReading) GetClockConfirmed() bool {
 func (x *ClockReading) GetSetBackFrom() uint64 {
 	if x != nil {
 		return x.SetBackFrom
+	}
+	return 0
+}
+
+func (x *ClockReading) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
 	}
 	return 0
 }
@@ -244,7 +252,9 @@ type SupportRequest struct {
 	// A majority of clocks has confirmed the requester's, as far as the monotonic clock has run since (T3).
 	ClockConfirmed bool `protobuf:"varint,11,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
 	// The requester's bound, if its clock has been set back from that, or else zero. There may be commits up to it (T2).
-	SetBackFrom   uint64 `protobuf:"fixed64,12,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
+	SetBackFrom uint64 `protobuf:"fixed64,12,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
+	// How many members the requester knows of, so that a store which knows of fewer takes no minority for a majority (T3).
+	Members       uint32 `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +355,13 @@ func (x *SupportRequest) GetClockConfirmed() bool {
 func (x *SupportRequest) GetSetBackFrom() uint64 {
 	if x != nil {
 		return x.SetBackFrom
+	}
+	return 0
+}
+
+func (x *SupportRequest) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
 	}
 	return 0
 }
@@ -735,18 +752,19 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"B\n" +
 	"\x10ReadClockRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\rR\x05store\"\x89\x01\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"\xa3\x01\n" +
 	"\fClockReading\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x06R\x04wall\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12'\n" +
 	"\x0fclock_confirmed\x18\x03 \x01(\bR\x0eclockConfirmed\x12\"\n" +
-	"\rset_back_from\x18\x04 \x01(\x06R\vsetBackFrom\"\xe5\x01\n" +
+	"\rset_back_from\x18\x04 \x01(\x06R\vsetBackFrom\x12\x18\n" +
+	"\amembers\x18\x05 \x01(\rR\amembers\"\xe5\x01\n" +
 	"\tHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xd2\x02\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xec\x02\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -759,7 +777,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\fweighs_doubt\x18\n" +
 	" \x01(\bR\vweighsDoubt\x12'\n" +
 	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmed\x12\"\n" +
-	"\rset_back_from\x18\f \x01(\x06R\vsetBackFromJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
+	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
+	"\amembers\x18\r \x01(\rR\amembersJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

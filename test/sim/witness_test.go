@@ -103,9 +103,63 @@ func TestSevenClocksAheadOfFifteenThatStartFirstLeaveNothingBehind(t *testing.T)
 	})
 }
 
+// The third node's saved table has three members, and the second's word comes before any gossip.
+func TestTwoClocksAheadOfSevenLeaveNothingBehindThoughOneMissedTheGrowth(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.node(3).crash()
+		s.addBareNodes(4)
+		s.node(2).skew.Store(int64(2 * time.Hour))
+		s.node(3).skew.Store(int64(2 * time.Hour))
+		time.Sleep(2 * time.Second)
+		open := s.cutOffTogether([]int{2, 3})
+		s.node(3).start(0)
+		time.Sleep(time.Second)
+		open()
+		s.jump(2*time.Hour, 5*time.Second, 2, 3)
+		s.requireRightTime()
+	})
+}
+
+// startThreeAhead cuts the power of seven nodes. The three with replicas are back first, with wrong clocks, and some with no table of members.
+func (s stage) startThreeAhead(forgetful ...int) {
+	others := s.addBareNodes(4)
+	for _, m := range s.machines {
+		m.crash()
+	}
+	for _, n := range forgetful {
+		require.NoError(s.t, s.node(n).disk.Remove(storeDir+"/data/members"))
+	}
+	for _, m := range s.machines[:3] {
+		m.skew.Store(int64(2 * time.Hour))
+		m.start(0)
+	}
+	time.Sleep(15 * time.Second)
+	for _, n := range others {
+		s.node(n).start(0)
+	}
+	s.jump(2*time.Hour, 5*time.Second, 1, 2, 3)
+}
+
+func TestThreeClocksAheadOfSevenLeaveNothingBehindThoughOneHasNoTableOfMembers(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.startThreeAhead(1)
+		s.requireRightTime()
+	})
+}
+
+func TestThreeClocksAheadOfSevenLeaveNothingBehindThoughNoneHasATableOfMembers(t *testing.T) {
+	if known.Issue(t, "A few wrong clocks can leave a time in the future if their nodes ask no others") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		s.startThreeAhead(1, 2, 3)
+		s.requireRightTime()
+	})
+}
+
 // One node of the last release keeps the cluster at its version, which has no witnesses.
 func TestThreeClocksAheadOfSevenLeaveNothingBehindDuringAnUpgrade(t *testing.T) {
-	if known.Issue(t, "Until the last node is upgraded, a few wrong clocks can leave a time in the future") {
+	if known.Issue(t, "A few wrong clocks can leave a time in the future if their nodes ask no others") {
 		return
 	}
 	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.First, Newest: protocol.First} }

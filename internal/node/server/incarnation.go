@@ -132,6 +132,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		return err
 	}
 	inc.onClose(inc.liveness.Close)
+	inc.chooseWitnesses() // before any heartbeat, or a few peers would pass for a majority at either end
 	if !n.diskCurrent {
 		inc.heedSuccessor(n)
 	}
@@ -159,7 +160,6 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		},
 	})
 	requests.Register(inc.server)
-	inc.chooseWitnesses() // before any peer is heard, or the peers would pass for a majority
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
 	inc.db = kv.New(router)
 	inc.onClose(func() {

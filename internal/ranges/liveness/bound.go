@@ -75,18 +75,21 @@ func (b *bound) agreement(mono time.Duration) hlc.Agreement {
 }
 
 // readings returns, in order, the ceilings that this store's clock and the others that it hears allow now. It
-// also counts the stores that should be heard.
+// also counts the stores that should be heard. Among those are the members that others know of, and this store does not yet.
 func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 	heard = append(make([]hlc.Timestamp, 0, len(m.peers)+len(m.bound.witnesses.chosen)+1), hlc.Add(now.clock, Period))
+	var members uint32
 	for c := range m.otherClocks(now) {
-		if c.ceiling != 0 {
+		if members = max(members, c.members); c.ceiling != 0 {
 			heard = append(heard, c.ceiling)
 		} else if c.expected {
 			all++
 		}
 	}
 	slices.Sort(heard)
-	return heard, all + len(heard)
+	all += len(heard)
+	unknown := int(members) - max(int(m.bound.witnesses.members), all)
+	return heard, all + max(unknown, 0)
 }
 
 // confirmedByPeer returns the ceiling that some other clock allows now, if a majority has confirmed that clock.

@@ -35,6 +35,8 @@ type otherClock struct {
 	// ceiling is what the clock allows now, or zero if it has not been heard lately. confirmed says that a majority agrees.
 	ceiling   hlc.Timestamp
 	confirmed bool
+	// members is how many that store knew of then.
+	members uint32
 	// expected says that the clock counts even while it is not heard.
 	expected bool
 	// These are as in witness.
@@ -60,6 +62,7 @@ func (m *machine) otherClocks(now instant) iter.Seq[otherClock] {
 			c.expected = !ws.absent[w.id] && !(w.roving && ws.partial)
 			if w.sample.recent(now) {
 				c.ceiling, c.confirmed = hlc.Add(w.reading.Ceiling, now.mono-w.sample.received), w.reading.ClockConfirmed
+				c.members = w.reading.Members
 			}
 			if !yield(c) {
 				return
@@ -73,6 +76,7 @@ func (p *peer) clock(now instant) (c otherClock, counts bool) {
 	c = otherClock{store: p.id, sample: s.clock, expected: p.wanted && !p.lost}
 	if s.open && now.mono-s.receivedAt < Period {
 		c.ceiling, c.confirmed = hlc.Add(s.request.Ceiling, now.mono-s.receivedAt), s.request.ClockConfirmed
+		c.members = s.request.Members
 	}
 	return c, c.expected || c.ceiling != 0 || c.sample.recent(now)
 }

@@ -33,6 +33,7 @@ func (m *machine) request(now instant, p *peer) {
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WeighsDoubt, r.WriteTime = true, int64(m.disk.writeTime)
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom = m.ownReading(now)
+	r.Members = m.bound.witnesses.members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime

@@ -32,6 +32,8 @@ const (
 
 type witnesses struct {
 	chosen []*witness
+	// members is how many there were to choose from, with this store.
+	members uint32
 	// partial says that some members are neither peers nor chosen.
 	partial bool
 	// absent holds those that do not count until they answer again. It is durable, so that no restart waits for a node long dead.
@@ -90,7 +92,7 @@ func (m *machine) chooseWitnesses(now instant, members []wire.StoreID) (ids []wi
 			chosen, ids = append(chosen, w), append(ids, id)
 		}
 	}
-	ws.chosen, ws.partial = chosen, len(chosen) < len(ring)
+	ws.chosen, ws.members, ws.partial = chosen, uint32(len(members)), len(chosen) < len(ring)
 	maps.DeleteFunc(ws.absent, func(id wire.StoreID, _ bool) bool { return !slices.Contains(ids, id) })
 	return ids
 }
@@ -167,7 +169,7 @@ func (t *Table) ReadClock() *wire.ClockReading {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.now()
-	r := &wire.ClockReading{Wall: now.wall}
+	r := &wire.ClockReading{Wall: now.wall, Members: t.machine.bound.witnesses.members}
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom = t.machine.ownReading(now)
 	return r
 }
