@@ -16,4 +16,4 @@ A clock over 10 s behind the majority no longer passes itself on as confirmed, s
 Fourteen idle nodes with almost no ranges, so with nine to eleven witnesses each, took 2.3% of a core each against 1.9% (one run on a loaded machine). A store with eleven peers pays nothing. Large clusters were not measured again.
 One new call, and one new field in the liveness note.
 
-**Limit.** The sample is bounded. In a cluster of over 14, seven wrong clocks are a minority, and can still be a majority of the twelve that one store goes by.
+**Limit.** The sample is bounded, and in a cluster of over 14 a minority could outvote it. That is [bug 213](bug-213-a-minority-outvoted-a-sample.md).

@@ -244,3 +244,5 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `TestASurvivorThatWasInStepLosesNothing` requires that an import which was held at the recovery is refused, and commits it anew | Bug 221. It had required the commit, which the survivor cannot tell from one after a lost abort. The rows that it checks are the same |
 | `TestAuditKeepsAnAbortThatTheClusterLost` loses the abort by a put-back and releases the URL, where it recovered | Bug 221 closed the old way to a commit after an abort. No assertion changed |
 | `TestLossOfTheChainBeforeAReleasedOneIsNoticed` expires up to now, and requires that both chains go | Bug 208. Its earlier time had spared the lost chain, which only that bug hid |
+| `TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve` replaces that of eleven, and `TestWitnessesOnlyMakeUpForMissingPeers` expects one more | Bug 213 adds a witness that changes. Both begin with a confirmed time, since a store asks all until then. The counts are still exact |
+| `TestNineDaysKeepWhatIsYoungAndDropWhatIsOld` keeps jobs for two days, and looks for old ones every 10 s | Retirement never ran in it. It has more assertions, and lost none |
