@@ -128,8 +128,9 @@ func TestCollectedSpaceComesBackOnDisksWithoutAFreeByte(t *testing.T) {
 	const rows, bytes = 400, 40_000_000
 	c := startOnSmallDisks(t, 400, 400, 400)
 	deletes, written := waybill.NewTxn(), 0
-	for row := range randomRowsOf(bytes/rows, "rows/", bytes) {
-		_, err := c.Put(c.ctx, row.Key, row.Value)
+	for row, err := range randomRowsOf(bytes/rows, "rows/", bytes) {
+		require.NoError(t, err)
+		_, err = c.Put(c.ctx, row.Key, row.Value)
 		require.NoError(t, err)
 		if written++; written%4 == 0 {
 			deletes = deletes.Delete(row.Key)

@@ -59,7 +59,7 @@ func (m *machine) otherClocks(now instant) iter.Seq[otherClock] {
 				}
 			}
 			c := otherClock{store: w.id, sample: w.sample, extra: w.extra, roving: w.roving}
-			c.expected = !ws.absent[w.id] && !(w.roving && ws.partial)
+			c.expected = !ws.absent[w.id] && (!w.roving || !ws.partial)
 			if w.sample.recent(now) {
 				c.ceiling, c.confirmed = hlc.Add(w.reading.Ceiling, now.mono-w.sample.received), w.reading.ClockConfirmed
 				c.members = w.reading.Members
