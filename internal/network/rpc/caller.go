@@ -18,6 +18,7 @@ type CallerConn struct {
 	// unsent is the size of the answers that wait for it.
 	unsent       atomic.Int64
 	refusedSince atomic.Pointer[time.Time]
+	dropped      dropped
 	written      atomic.Int64
 	open         context.Context
 	close        context.CancelFunc

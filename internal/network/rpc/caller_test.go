@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,16 +32,39 @@ func TestAnswerIsFreedOnceWhenItsConnectionEnds(t *testing.T) {
 	})
 }
 
+func TestAnswerThatGRPCDropsIsFreedWhileItsConnectionLasts(t *testing.T) {
+	end, _ := net.Pipe()
+	conn, freed := newCallerConn(end, end, nil, func() {}), map[string]int{}
+	defer conn.Close()
+	answer := func(name string) mem.BufferSlice {
+		buffers, err := codec{}.Marshal(Watched{Message: &api.KeyValue{}, Conn: conn, Freed: func() { freed[name]++ }})
+		require.NoError(t, err)
+		return buffers
+	}
+	kept := answer("kept")
+	answer("dropped")
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return conn.checkUnsent() == nil && len(freed) > 0
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, map[string]int{"dropped": 1}, freed)
+	kept.Free()
+	require.Equal(t, map[string]int{"dropped": 1, "kept": 1}, freed)
+}
+
 func TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		end, caller := net.Pipe()
 		server, conn := NewServer(Options{}), newCallerConn(end, end, nil, func() {})
 		defer server.Stop()
 		ctx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()})
+		var kept []mem.BufferSlice // as gRPC keeps them
+		defer func() { runtime.KeepAlive(kept) }()
 		answer := func() mem.BufferSlice {
 			require.NoError(t, conn.checkUnsent())
 			buffers, err := codec{}.Marshal(server.countUnsent(ctx, &api.KeyValue{}))
 			require.NoError(t, err)
+			kept = append(kept, buffers)
 			return buffers
 		}
 		for range unsentPerConn/unsentPerCall - 1 {

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -36,7 +38,36 @@ func (w Watched) marshal() (mem.BufferSlice, error) {
 			w.Freed()
 		}
 	}
-	return mem.BufferSlice{mem.NewBuffer(&data, onFree(freed))}, nil
+	// Nor does gRPC free one that comes just as its call is cancelled. Only the collector can tell of that.
+	w.Conn.dropped.free()
+	dropped := runtime.AddCleanup(&data, w.Conn.dropped.add, freed)
+	return mem.BufferSlice{mem.NewBuffer(&data, onFree(func() {
+		dropped.Stop()
+		freed()
+	}))}, nil
+}
+
+// dropped has the answers that the collector has found, until their connection is next used. Its own goroutine
+// must not wait, and lies outside any simulated time.
+type dropped struct {
+	mu    sync.Mutex
+	freed []func()
+}
+
+func (d *dropped) add(freed func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.freed = append(d.freed, freed)
+}
+
+func (d *dropped) free() {
+	d.mu.Lock()
+	all := d.freed
+	d.freed = nil
+	d.mu.Unlock()
+	for _, freed := range all {
+		freed()
+	}
 }
 
 type codec struct{}

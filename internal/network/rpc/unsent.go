@@ -23,10 +23,9 @@ const (
 
 var errUnsent = api.Errorf(api.Code_OVERLOADED, "this connection has %d MiB of answers that it has not read", unsentPerConn>>20)
 
-// checkUnsent refuses a call if too many answers wait for its connection. If none leaves for long it hangs up,
-// since gRPC does not free an answer that comes just as its call is cancelled.
+// checkUnsent refuses a call if too many answers wait for its connection. If none leaves for long it hangs up.
 func (c *CallerConn) checkUnsent() error {
-	if c.unsent.Load() < unsentPerConn {
+	if c.dropped.free(); c.unsent.Load() < unsentPerConn {
 		return nil
 	}
 	if since := c.refusedSince.Load(); since == nil {
