@@ -28,7 +28,7 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 	}
 	present := at == 0
 	if present && len(pieces) > 1 {
-		if at, err = db.observe(ctx, s); err != nil {
+		if at, err = db.observe(ctx, false, s); err != nil {
 			return total, err
 		}
 	}

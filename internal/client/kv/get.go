@@ -96,7 +96,7 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 			return nil, err
 		}
 	}
-	rows, responses, err := db.readAll(ctx, wanted, at)
+	rows, responses, err := db.readAll(ctx, wanted, at, false)
 	if err != nil || at != 0 {
 		return rows, err
 	}
@@ -115,7 +115,7 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 			behind, again = append(behind, i), append(again, wanted[i])
 		}
 	}
-	reread, _, err := db.readAll(ctx, again, at)
+	reread, _, err := db.readAll(ctx, again, at, true)
 	for i, row := range reread {
 		rows[behind[i]] = row
 	}
@@ -123,10 +123,11 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 }
 
 // readAll is Read for each of several keys.
-func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, []*wire.Response, error) {
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, begun bool) ([]*wire.Row, []*wire.Response, error) {
 	reads := make([]*wire.Request, len(wanted))
 	for i, key := range wanted {
 		reads[i] = getRequest(key, at, 0)
+		reads[i].Begun = begun
 	}
 	responses, err := db.doReads(ctx, reads)
 	if err != nil {
@@ -169,7 +170,7 @@ func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Se
 			return
 		}
 		for next := (&wire.History{Timestamp: at}); next != nil; {
-			resp, err := db.page(ctx, &wire.Request{Key: key, History: next})
+			resp, err := db.page(ctx, &wire.Request{Key: key, History: next, Begun: next.Below != 0})
 			if err != nil {
 				yield(nil, err)
 				return

@@ -80,7 +80,7 @@ func (tx *Tx) lockKeys(wanted [][]byte) error {
 	if err != nil || tx.snapshot.at != 0 && !changed.Load() {
 		return err
 	}
-	at, err := tx.db.observe(tx.ctx, spans...)
+	at, err := tx.db.observe(tx.ctx, true, spans...)
 	if err != nil {
 		return err
 	}

@@ -15,14 +15,14 @@ import (
 // Beyond it, the router's Now may wait out the clock offset instead.
 const maxObservedRanges = 256
 
-// observe returns a timestamp at or above every commit acknowledged in the spans (T2).
-func (db *DB) observe(ctx context.Context, spans ...span.Span) (hlc.Timestamp, error) {
+// observe returns a timestamp at or above every commit acknowledged in the spans (T2). begun says that it is not new work.
+func (db *DB) observe(ctx context.Context, begun bool, spans ...span.Span) (hlc.Timestamp, error) {
 	ctx, cancel := db.pageContext(ctx)
 	defer cancel()
-	return highest(ctx, spans, db.observeSpan)
+	return highest(ctx, spans, func(ctx context.Context, s span.Span) (hlc.Timestamp, error) { return db.observeSpan(ctx, begun, s) })
 }
 
-func (db *DB) observeSpan(ctx context.Context, s span.Span) (hlc.Timestamp, error) {
+func (db *DB) observeSpan(ctx context.Context, begun bool, s span.Span) (hlc.Timestamp, error) {
 	pieces, err := cut(s, db.router.Ranges(ctx, s), maxObservedRanges+1)
 	if err != nil {
 		return 0, err
@@ -30,7 +30,7 @@ func (db *DB) observeSpan(ctx context.Context, s span.Span) (hlc.Timestamp, erro
 	if len(pieces) > maxObservedRanges {
 		return db.router.Now(ctx)
 	}
-	return db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} })
+	return db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}, Begun: begun} })
 }
 
 // ask sends a request to every range of the pieces, and returns the highest timestamp answered.

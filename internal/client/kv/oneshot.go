@@ -133,10 +133,10 @@ func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.
 // history: the gets just below its timestamp, and the counters at it.
 func (db *DB) recoverRows(ctx context.Context, named [][]byte, gets int, committed hlc.Timestamp) ([]*wire.Row, error) {
 	resultsRecovered.Hit()
-	before, err := db.GetMany(ctx, named[:gets], committed-1)
+	before, _, err := db.readAll(ctx, named[:gets], committed-1, true)
 	if err != nil {
 		return nil, err
 	}
-	after, err := db.GetMany(ctx, named[gets:], committed)
+	after, _, err := db.readAll(ctx, named[gets:], committed, true)
 	return append(before, after...), err
 }

@@ -54,10 +54,10 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 	if !readOnly {
 		since = db.router.Time()
 	}
+	if err := db.router.AdmitTransaction(ctx); err != nil {
+		return 0, err
+	}
 	for tries, early := 1, !readOnly; ; tries++ {
-		if err := db.router.AdmitTransaction(ctx); err != nil {
-			return 0, err
-		}
 		tx := db.Begin(ctx)
 		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
@@ -174,7 +174,7 @@ func (tx *Tx) freshenFor(read *wire.Span, wanted span.Set, settle bool) error {
 // cannot lose it. With settle it is fresh for all keys: for those in other ranges than wanted's, as
 // long as clocks agree.
 func (tx *Tx) freshen(wanted span.Set, settle bool) error {
-	at, err := tx.db.observe(tx.ctx, wanted...)
+	at, err := tx.db.observe(tx.ctx, true, wanted...)
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (db *DB) snapshotPage(ctx context.Context, c *cursor, at hlc.Timestamp) (*w
 	if err != nil || at != 0 || len(resp.Resume) == 0 || len(resp.Rows) >= c.left || c.upTo(resp.Bound).Equal(c.rest) {
 		return resp, err
 	}
-	if at, err = db.observe(ctx, c.rest); err != nil {
+	if at, err = db.observe(ctx, c.begun, c.rest); err != nil {
 		return nil, err
 	}
 	return db.page(ctx, c.request(max(at, resp.Timestamp), 0))

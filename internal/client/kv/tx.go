@@ -147,9 +147,12 @@ func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool
 	return tx.own(getRequest(key, at, uncertainUntil), lock)
 }
 
+// begun reports whether this run or an earlier one has read, after which overload fails it no more (P10).
+func (tx *Tx) begun() bool { return tx.snapshot.at != 0 || tx.claim.Conflicts > 0 }
+
 // own makes a get the transaction's.
 func (tx *Tx) own(req *wire.Request, lock bool) *wire.Request {
-	if req.Urgent, req.Begun = tx.urgent, tx.snapshot.at != 0; lock {
+	if req.Urgent, req.Begun = tx.urgent, tx.begun(); lock {
 		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
 	}
 	return req

@@ -105,7 +105,7 @@ func (tx *Tx) readTogether(reads []keyRead) error {
 			return nil
 		}
 		getManyReread.Hit()
-		return getRequest(read.span.Start, at, 0)
+		return tx.getRequest(read.span.Start, at, 0, false)
 	}); err != nil {
 		return err
 	}

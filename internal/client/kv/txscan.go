@@ -106,7 +106,7 @@ func (s *txScan) nextKey() []byte {
 func (s *txScan) fetch() (*wire.Response, error) {
 	for s.tx.err == nil {
 		wanted := wire.NewSpan(s.rest)
-		s.begun = s.tx.snapshot.at != 0
+		s.begun = s.tx.begun()
 		// A lock is no use on stale rows, so a locking scan is never certain.
 		vouched := s.fresh.Overlaps(s.rest) && !s.locks()
 		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted) && !s.locks(), s.pageRequest)
