@@ -74,6 +74,9 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 	var last error
 	for range route.Soon.Attempts(ctx) {
 		err := call()
+		if last != nil {
+			err = noNews(err)
+		}
 		if !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return err
 		}
@@ -82,6 +85,14 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 		}
 	}
 	return last
+}
+
+// noNews takes a node's lack of room for no answer. That is all it is to a caller whose earlier call may have taken effect.
+func noNews(err error) error {
+	if api.HasCode(err, api.Code_OVERLOADED) {
+		return api.Errorf(api.Code_UNAVAILABLE, "%v", err)
+	}
+	return err
 }
 
 // administer makes a call that is safe to repeat, on whichever node answers.

@@ -161,6 +161,9 @@ func (db *DB) decideJob(ctx context.Context, id JobID, send func(context.Context
 func (db *DB) getJob(ctx context.Context, id JobID, wait bool) (j *api.Job, err error) {
 	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		j, err = api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), Wait: wait})
+		if wait {
+			return noNews(err)
+		}
 		return err
 	})
 	return j, err
@@ -170,10 +173,12 @@ func stopped(j *api.Job) bool { return j.State != api.Job_RUNNING }
 
 // awaitJob returns a job once enough says so.
 func (db *DB) awaitJob(ctx context.Context, id JobID, watch func(Job), enough func(*api.Job) bool) (*api.Job, error) {
-	for {
+	for first := true; ; first = false {
 		j, err := db.getJob(ctx, id, true)
-		if err != nil {
-			return nil, unknownIfUnanswered(id, err)
+		if first && (api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_PERMISSION_DENIED)) {
+			return nil, err
+		} else if err != nil {
+			return nil, mayBeRunning(id, err)
 		}
 		if enough(j) {
 			return j, nil
@@ -208,6 +213,10 @@ func unknownIfUnanswered(id JobID, err error) error {
 	if !api.HasCode(err, api.Code_UNAVAILABLE) {
 		return err
 	}
+	return mayBeRunning(id, err)
+}
+
+func mayBeRunning(id JobID, err error) error {
 	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d may still be running; follow it with `waybill job wait %[1]d` (the wait ended with: %v)", id, err)
 }
 
@@ -229,6 +238,9 @@ func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (gr
 		cancel()
 		if err == nil {
 			return nil
+		}
+		if try > 0 {
+			err = noNews(err)
 		}
 		if !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
 			return api.AsError(err)

@@ -122,7 +122,7 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 			if err == nil {
 				remaining = resp.Remaining
 			}
-			return err
+			return noNews(err)
 		})
 		if remaining == "" || err != nil && ctx.Err() == nil {
 			return err
