@@ -84,3 +84,32 @@ func TestMoreCallersWithDeadlinesKeepTheThroughputAcrossRanges(t *testing.T) {
 		}
 	})
 }
+
+// P10: the patient callers' queue is longer than the others' deadline, so those never come near its head.
+func TestCommitsThatCannotGetTheirTurnInTimeAreRefusedInTime(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "m", "z")
+		handles := s.handles(90)
+		for _, name := range []string{"two counters", "one under own IDs"} {
+			var refused, unknown atomic.Int64
+			callers := s.crowd(len(handles), func(ctx context.Context, caller int) error {
+				if time.Sleep(rand.N(50 * time.Millisecond)); caller%3 == 0 {
+					var cancel context.CancelFunc
+					ctx, cancel = context.WithTimeout(ctx, 200*time.Millisecond)
+					defer cancel()
+				}
+				err := hotShapes[name](ctx, handles[caller])
+				if errors.Is(err, waybill.ErrOutcomeUnknown) {
+					unknown.Add(1)
+				} else if errors.Is(err, waybill.ErrOverloaded) {
+					refused.Add(1)
+				}
+				return err
+			})
+			time.Sleep(2 * time.Second)
+			callers.disperse()
+			s.t.Log(name, refused.Load(), unknown.Load())
+			assert.Less(s.t, 10*unknown.Load(), refused.Load(), name)
+		}
+	})
+}

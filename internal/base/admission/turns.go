@@ -29,5 +29,11 @@ func (t *Turns) Took(took, now time.Duration) {
 // TooLate reports whether others should go before a caller, because most of its time is gone and the rest would
 // hardly do. A zero deadline is none.
 func (t *Turns) TooLate(came, deadline, now time.Duration) bool {
-	return deadline != 0 && deadline-now < min(now-came, 2*t.longest+min(commitTime, (now-came)/4))
+	return deadline != 0 && now > t.LastChance(came, deadline)
+}
+
+// LastChance returns the time after which a caller with a deadline is too late, if turns stay as they are.
+func (t *Turns) LastChance(came, deadline time.Duration) time.Duration {
+	rest := deadline - 2*t.longest
+	return max(came+(deadline-came)/2, rest-min(commitTime, (rest-came)/5))
 }

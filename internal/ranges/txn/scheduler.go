@@ -90,6 +90,9 @@ func (s *Scheduler) Park(w *Waiter, on *Signal, a *Party) {
 	if a.holds != nil {
 		s.Locks.keep(a.holds, a.Owner)
 	}
+	if a.late != 0 {
+		w.Until, a.late = min(w.Until, a.late), 0
+	}
 	s.Room.Park(w, on)
 }
 

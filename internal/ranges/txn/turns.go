@@ -42,6 +42,8 @@ type Party struct {
 	holds []byte
 	// want is the part that it would be, while it waits for others' parts.
 	want *Intent
+	// late, if not zero, is when it may come to be passed over. It is woken then, while its caller can still be told.
+	late time.Duration
 }
 
 // Wants reports whether later parts are being kept out of the call's way.
@@ -126,7 +128,10 @@ func (s *Scheduler) EndTurn(began, now time.Duration) {
 // PassesOver reports whether a commit across ranges, or a part that is alone, should leave its turn to others that
 // wait for its keys. As at a lock, that is so if its time is nearly up. The place is its own in the queue, if any.
 func (s *Scheduler) PassesOver(a *Party, p *Plan, place *Queued, age, now time.Duration) bool {
-	if !s.turns.TooLate(now-age, a.Deadline, now) {
+	if a.late = 0; !s.turns.TooLate(now-age, a.Deadline, now) {
+		if a.Deadline != 0 {
+			a.late = s.turns.LastChance(now-age, a.Deadline) + 1
+		}
 		return false
 	}
 	waits := func(c *Queued) bool { return c != place && !c.Preparing && c.Expires > now && !c.absent(now) }
