@@ -57,6 +57,14 @@ func (c *Call) leaves() time.Duration {
 	return c.Began + c.Patience + 1
 }
 
+// deadline returns the monotonic time at which the caller gives up, or zero.
+func (c *Call) deadline() time.Duration {
+	if ms := c.Request.TimeoutMs; ms != 0 {
+		return c.Began + time.Duration(ms)*time.Millisecond
+	}
+	return 0
+}
+
 // name returns what a word that the call is no longer wanted would name, or zero.
 func (c *Call) name() uint64 {
 	if commit := c.Request.Commit; commit != nil {

@@ -1,13 +1,12 @@
 package holder
 
 import (
-	"time"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
@@ -20,10 +19,7 @@ func (h *core) identify(c *Call, id uint64, claim *wire.Claim) {
 	if c.party.ID != 0 {
 		return
 	}
-	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly(), Leaves: c.leaves()}
-	if ms := c.Request.TimeoutMs; ms != 0 {
-		c.party.Deadline = c.Began + time.Duration(ms)*time.Millisecond
-	}
+	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly(), Deadline: c.deadline(), Leaves: c.leaves()}
 }
 
 // lock lets a locking read go on once it has the lock and nothing is left that writes the key. An early one
@@ -74,18 +70,21 @@ func (h *reader) lockSpan(c *Call) (*txn.SpanLock, verdict) {
 }
 
 // narrow gives up the part of a scan's lock that lies beyond its page.
-func (h *reader) narrow(lock *txn.SpanLock, reverse bool, resume []byte) {
+func (h *reader) narrow(lock *txn.SpanLock, page span.Span, reverse bool, resume []byte) {
+	switch {
+	case len(resume) == 0:
+	case reverse:
+		page.Start = resume
+	default:
+		page.End = resume
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if reverse {
-		lock.Keys.Start = resume
-	} else {
-		lock.Keys.End = resume
-	}
+	lock.Keep(page)
 }
 
 func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
-	h.txns.Renew(c.Request.Key, c.Request.Get.Renews, h.env.Mono())
+	h.txns.Renew(c.Request.Key, c.Request.Get.Renews, c.deadline(), h.env.Mono())
 	return respond(&wire.Response{})
 }
 

@@ -113,8 +113,8 @@ func (h *reader) scan(c *Call) Wait {
 	if page.Uncertain != 0 {
 		return h.finish(c, r, uncertain(page.Uncertain), err)
 	}
-	if lock != nil && len(page.Resume) > 0 {
-		h.narrow(lock, scan.Reverse, page.Resume)
+	if lock != nil {
+		h.narrow(lock, r.span, scan.Reverse, page.Resume)
 	}
 	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
 	if scan.Reverse {

@@ -317,3 +317,50 @@ func TestAbortDuringItsPreparesEvaluationLeavesNoPart(t *testing.T) {
 		}
 	})
 }
+
+func lockingScan(limit uint32, reverse bool) *wire.Request {
+	return &wire.Request{Key: Key("a"), End: Key("d"), Scan: &wire.Scan{LockOwner: 1, Claim: &wire.Claim{Since: 1}, Limit: limit, Reverse: reverse}}
+}
+
+// X10: a caller that keeps its transaction itself gives each call a deadline of its own.
+func TestRenewedLockOutlastsTheCallThatTookIt(t *testing.T) {
+	for name, lock := range map[string]*wire.Request{"key": lockingGet(1, false), "page": lockingScan(0, false)} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				c.Must(Put("a", "before"))
+				lock.TimeoutMs = 200
+				require.NoError(t, (<-c.Start(1, lock)).Err())
+				put := c.Start(1, Put("a", "after"))
+				for range 15 {
+					time.Sleep(40 * time.Millisecond)
+					require.NoError(t, (<-c.Start(1, &wire.Request{Key: Key("a"), TimeoutMs: 200, Get: &wire.Get{Renews: 1}})).Err())
+				}
+				require.Empty(t, put)
+				require.NoError(t, (<-put).Err())
+			})
+		})
+	}
+}
+
+// X10: a scan locks only what it has read, but gives up nothing that an earlier one of the same span has.
+func TestShortScanKeepsTheLockOfALongerOne(t *testing.T) {
+	for _, reverse := range []bool{false, true} {
+		t.Run(fmt.Sprint("reverse=", reverse), func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				putWaits := func() bool {
+					began := time.Now()
+					c.Must(Put("b", "v"))
+					return time.Since(began) > txn.LockTime/2
+				}
+				for _, key := range []string{"a", "a2", "b", "c", "c2"} {
+					c.Must(Put(key, "v"))
+				}
+				c.Must(lockingScan(1, reverse))
+				require.False(t, putWaits())
+				c.Must(lockingScan(0, reverse))
+				c.Must(lockingScan(1, reverse))
+				require.True(t, putWaits())
+			})
+		})
+	}
+}

@@ -47,6 +47,13 @@ func (o Owner) Until(now, d time.Duration) time.Duration {
 	return min(now+d, cmp.Or(o.Deadline, now+d))
 }
 
+// putOff has the owner's deadline come no sooner than another.
+func (o *Owner) putOff(deadline time.Duration) {
+	if deadline == 0 || o.Deadline != 0 && o.Deadline < deadline {
+		o.Deadline = deadline
+	}
+}
+
 // Stays returns until when the owner keeps a place that it has at the time now.
 func (o Owner) Stays(now time.Duration) time.Duration { return o.Until(max(now, o.Leaves), LockTime) }
 

@@ -20,13 +20,27 @@ type SpanLocks struct{ locks []*SpanLock }
 
 // SpanLock is a lock on the keys of one page.
 type SpanLock struct {
-	// Keys may be narrowed once the page has been read.
 	Keys span.Span
+	// read is set once a page has been, and Keys narrowed to it.
+	read bool
 	// joined is set if it stands for several pages, and the keys between them.
 	joined  bool
 	owner   Owner
 	expires time.Duration
 	gone    Signal
+}
+
+// Keep narrows the lock to a page that has been read. The owner's scans of one span share a lock, so it keeps the
+// pages of the others too.
+func (k *SpanLock) Keep(page span.Span) {
+	if k.read {
+		page = hull(k.Keys, page)
+	}
+	k.Keys, k.read = page, true
+}
+
+func hull(a, b span.Span) span.Span {
+	return span.Span{Start: slices.MinFunc([][]byte{a.Start, b.Start}, bytes.Compare), End: slices.MaxFunc([][]byte{a.End, b.End}, bytes.Compare)}
 }
 
 // Acquire locks keys. If there are too many locks, the lock that it returns may have been replaced or dropped.
@@ -65,8 +79,7 @@ func (l *SpanLocks) makeRoom() {
 		if k.owner.ID != all.owner.ID {
 			return false
 		}
-		all.Keys.Start = slices.MinFunc([][]byte{all.Keys.Start, k.Keys.Start}, bytes.Compare)
-		all.Keys.End = slices.MaxFunc([][]byte{all.Keys.End, k.Keys.End}, bytes.Compare)
+		all.Keys = hull(all.Keys, k.Keys)
 		return true
 	})
 	if counts[all.owner.ID] > 1 {
