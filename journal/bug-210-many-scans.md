@@ -8,4 +8,6 @@
 
 **Cost.** Such a transaction also holds up younger writers between the keys that it scanned.
 
-**Test.** `TestUpdateWithManyScansIsNotStarved`.
+**A sibling,** found by reading. An owner's scans of one span share a lock, which a scan with a limit narrowed even after a full one. It now keeps the pages of both.
+
+**Tests.** `TestUpdateWithManyScansIsNotStarved`, `TestShortScanKeepsTheLockOfALongerOne`.
