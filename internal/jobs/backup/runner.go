@@ -135,7 +135,8 @@ func (r *run) startsOver(err error) bool {
 		r.renew(reasonDiverged)
 	case api.HasCode(err, api.Code_NOT_COVERED) && r.saved.Draft.Link == 0:
 		probeHistoryWent.Hit() // a collection that began before the hold was saved
-	case api.HasCode(err, api.Code_NOT_COVERED) && r.scheduled():
+	// A full link that arrived after its job had failed has no hold, and the chain before may have gone on.
+	case api.HasCode(err, api.Code_NOT_COVERED) && (r.scheduled() || r.published != nil && r.published.Chain < r.saved.Draft.Chain):
 		r.renew(reasonGap)
 	default:
 		return false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -145,4 +146,36 @@ func TestExpirySparesWholeChainsUntilTheUpgradeHasEnded(t *testing.T) {
 	c.Stop(0)
 	c.Restart(0)
 	require.Equal(t, []uint32{1}, c.expire(c.now("").at, true).Chains)
+}
+
+// B8: the hold on history has moved on with chain 1 by the time that a cancelled full backup's manifest arrives.
+func TestBackupsGoOnAfterAFullLinkThatArrivedLate(t *testing.T) {
+	c := seeded(t, 1)
+	_, err := c.db.SetSetting(t.Context(), "history", "2s")
+	require.NoError(t, err)
+	first := c.backUp()
+	name, store := chain.ID{Chain: 2}.ManifestName(), c.store(chainURL)
+	sent := c.holdFirst(calls(blobtest.OpPutIfAbsent, name, true))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{Full: true})
+	require.NoError(t, err)
+	sent.await(t)
+	manifest, err := store.Get(t.Context(), name)
+	require.NoError(t, err)
+	c.remove(name)
+	_, _ = c.db.CancelJob(t.Context(), id)
+	require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+	between := c.now("between the two chains' ends")
+	c.write(state{"k/000": "overwritten"})
+	time.Sleep(time.Second) // A collection takes no smaller step.
+	c.backUp()
+	c.write(state{"k/000": "kept for the chain"})
+	held := c.now("held")
+	c.collectedPast("k/000", between.at)
+
+	require.NoError(t, store.Put(t.Context(), name, manifest))
+	last := c.backUp()
+	c.requireRestores(between, held, c.at("the end", last.End))
+	windows := c.catalog().Windows(nil)
+	require.Len(t, windows, 1)
+	require.EqualValues(t, first.Start, windows[0].Start)
 }
