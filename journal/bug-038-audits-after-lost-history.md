@@ -26,12 +26,12 @@ also refuses feeds from before then.
 | That, for positions that a feed marks in their low bits, and gives only once the stores have durably passed them | It is exact, but only for those. Scans' and backups' times would still need F3, and every `resolved` line would wait for a sync |
 | The position holds a hash of the versions before it | A consumer may resume with another span |
 
-**Open.** A disk that is copied while it runs has a bound 2.3 s ahead, so F3 takes a position before then for one from before a power cut. F4 needs the later position to have
-reached another node, which takes up to 2 s, and to be saved there if that node crashes. It is in the README's known issues.
+**Moments after a copy.** A disk that is copied while it runs has a bound 2.3 s ahead, so F3 takes a position before then for one from before a power cut. F4 needs the later position to have
+reached another node, which takes up to 2 s, and to be saved there if that node crashes. [Bug 215](bug-215-feed-position-moments-after-a-copy.md) closed that for a feed's own positions.
 
 For a scan's or a commit's timestamp, and for the positions of released clients, no fix exists. Take a power cut just after such a time, with no write since the last sync, and a copy
 made at that sync, with a write after it. The disks and the timestamp are the same in both, and the first must resume. That goes for a scan's timestamp that is a whole millisecond too, and a time that somebody chose.
-The second option above would close it for positions that today's feeds give. **It has not been built.** It adds a sync at most stores, up to 0.5 s, to every `resolved` line, and F3 and F4 would have to stay beside it.
+It is in the README's known issues.
 
 **Tests.** `TestAuditsAndFeedsDoNotPassOverARecovery`, `TestFeedIsToldThatAllDisksWerePutBack`, `TestLossOfSomeRangesDisksIsTold`, `TestFollowerIsToldOnceANodeThatRemembersIsBack`,
-and `putback_test.go` in `internal/cluster/member`. `TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy` is expected to fail.
+and `putback_test.go` in `internal/cluster/member`.

@@ -72,7 +72,7 @@ func (x Outage_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outage_State.Descriptor instead.
 func (Outage_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // IdleRequest asks about the keys in [key, end) and the times in (since, until].
@@ -85,7 +85,10 @@ type IdleRequest struct {
 	// If not zero, the store says whether it was running at this time.
 	Position uint64 `protobuf:"fixed64,5,opt,name=position,proto3" json:"position,omitempty"`
 	// It also says which stores were not, by the cluster's own tables.
-	Recorded      bool `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Recorded bool `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// The store says whether its disk lacks any of these, which are of its own log.
+	Reached       []*Reached       `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
+	Receipts      *ReceiptsRequest `protobuf:"bytes,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,12 +165,31 @@ func (x *IdleRequest) GetRecorded() bool {
 	return false
 }
 
+func (x *IdleRequest) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *IdleRequest) GetReceipts() *ReceiptsRequest {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
-	Outage        *Outage                `protobuf:"bytes,2,opt,name=outage,proto3" json:"outage,omitempty"`
-	Recorded      []*Outage              `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Steps    []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Outage   *Outage                `protobuf:"bytes,2,opt,name=outage,proto3" json:"outage,omitempty"`
+	Recorded []*Outage              `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
+	Lacks    bool                   `protobuf:"varint,4,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// No range has admitted this run of the store, so its disk counts for nothing.
+	Unadmitted bool `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	// A node of protocol version 3 leaves this out.
+	Receipts      *ReceiptsResponse `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +245,300 @@ func (x *IdleResponse) GetRecorded() []*Outage {
 	return nil
 }
 
+func (x *IdleResponse) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
+}
+
+func (x *IdleResponse) GetUnadmitted() bool {
+	if x != nil {
+		return x.Unadmitted
+	}
+	return false
+}
+
+func (x *IdleResponse) GetReceipts() *ReceiptsResponse {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// Reached is how far a voter's log had come when a feed read its range.
+type Reached struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Position    uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// It was the range's only voter.
+	Sole          bool `protobuf:"varint,4,opt,name=sole,proto3" json:"sole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached) Reset() {
+	*x = Reached{}
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached) ProtoMessage() {}
+
+func (x *Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
+func (*Reached) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reached) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Reached) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Reached) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Reached) GetSole() bool {
+	if x != nil {
+		return x.Sole
+	}
+	return false
+}
+
+// Receipt is a row of the cluster's own tables. It stands for the positions from first to last that one feed gave without a pause.
+type Receipt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A hash of the feed's span.
+	Span uint64 `protobuf:"fixed64,2,opt,name=span,proto3" json:"span,omitempty"`
+	// A random number.
+	Feed          uint64     `protobuf:"fixed64,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	First         uint64     `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64     `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
+	Reached       []*Reached `protobuf:"bytes,6,rep,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_api_wire_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Receipt) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Receipt) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
+func (x *Receipt) GetFeed() uint64 {
+	if x != nil {
+		return x.Feed
+	}
+	return 0
+}
+
+func (x *Receipt) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Receipt) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Receipt) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+// ReceiptsRequest writes or reads the record of the positions that feeds have given (F5). It may be empty, to ask only whether receipts are kept.
+type ReceiptsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Write *Receipt               `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	// If not zero, the position whose receipts to give, of the span with that hash.
+	Position      uint64 `protobuf:"fixed64,2,opt,name=position,proto3" json:"position,omitempty"`
+	Span          uint64 `protobuf:"fixed64,3,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptsRequest) Reset() {
+	*x = ReceiptsRequest{}
+	mi := &file_api_wire_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptsRequest) ProtoMessage() {}
+
+func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptsRequest.ProtoReflect.Descriptor instead.
+func (*ReceiptsRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceiptsRequest) GetWrite() *Receipt {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *ReceiptsRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ReceiptsRequest) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
+// ReceiptsResponse answers a ReceiptsRequest.
+type ReceiptsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To an empty request: all nodes can keep receipts.
+	Kept          bool       `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	Found         []*Receipt `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptsResponse) Reset() {
+	*x = ReceiptsResponse{}
+	mi := &file_api_wire_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptsResponse) ProtoMessage() {}
+
+func (x *ReceiptsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptsResponse.ProtoReflect.Descriptor instead.
+func (*ReceiptsResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReceiptsResponse) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
+func (x *ReceiptsResponse) GetFound() []*Receipt {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 // Outage is a period, without its ends, in which a store was not running.
 type Outage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +553,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +565,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +578,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outage) GetState() Outage_State {
@@ -305,7 +621,7 @@ type Outages struct {
 
 func (x *Outages) Reset() {
 	*x = Outages{}
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +633,7 @@ func (x *Outages) String() string {
 func (*Outages) ProtoMessage() {}
 
 func (x *Outages) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +646,7 @@ func (x *Outages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outages.ProtoReflect.Descriptor instead.
 func (*Outages) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outages) GetList() []*Outage {
@@ -358,7 +674,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +686,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,21 +720,47 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\"\x95\x01\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\"\x81\x02\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x06R\x05until\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x06R\bposition\x12\x1a\n" +
-	"\brecorded\x18\x06 \x01(\bR\brecorded\"\xd1\x01\n" +
+	"\brecorded\x18\x06 \x01(\bR\brecorded\x12/\n" +
+	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x129\n" +
+	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\"\xc3\x02\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12,\n" +
 	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x120\n" +
-	"\brecorded\x18\x03 \x03(\v2\x14.waybill.wire.OutageR\brecorded\x1a*\n" +
+	"\brecorded\x18\x03 \x03(\v2\x14.waybill.wire.OutageR\brecorded\x12\x14\n" +
+	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
+	"\n" +
+	"unadmitted\x18\x05 \x01(\bR\n" +
+	"unadmitted\x12:\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1e.waybill.wire.ReceiptsResponseR\breceipts\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03add\"\xaa\x01\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03add\"q\n" +
+	"\aReached\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04sole\x18\x04 \x01(\bR\x04sole\"\xa6\x01\n" +
+	"\aReceipt\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
+	"\x04span\x18\x02 \x01(\x06R\x04span\x12\x12\n" +
+	"\x04feed\x18\x03 \x01(\x06R\x04feed\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x06R\x04last\x12/\n" +
+	"\areached\x18\x06 \x03(\v2\x15.waybill.wire.ReachedR\areached\"n\n" +
+	"\x0fReceiptsRequest\x12+\n" +
+	"\x05write\x18\x01 \x01(\v2\x15.waybill.wire.ReceiptR\x05write\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x06R\bposition\x12\x12\n" +
+	"\x04span\x18\x03 \x01(\x06R\x04span\"S\n" +
+	"\x10ReceiptsResponse\x12\x12\n" +
+	"\x04kept\x18\x01 \x01(\bR\x04kept\x12+\n" +
+	"\x05found\x18\x02 \x03(\v2\x15.waybill.wire.ReceiptR\x05found\"\xaa\x01\n" +
 	"\x06Outage\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.waybill.wire.Outage.StateR\x05state\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x10\n" +
@@ -448,28 +790,38 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_feed_proto_goTypes = []any{
 	(Outage_State)(0),         // 0: waybill.wire.Outage.State
 	(*IdleRequest)(nil),       // 1: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),      // 2: waybill.wire.IdleResponse
-	(*Outage)(nil),            // 3: waybill.wire.Outage
-	(*Outages)(nil),           // 4: waybill.wire.Outages
-	(*IdleResponse_Step)(nil), // 5: waybill.wire.IdleResponse.Step
+	(*Reached)(nil),           // 3: waybill.wire.Reached
+	(*Receipt)(nil),           // 4: waybill.wire.Receipt
+	(*ReceiptsRequest)(nil),   // 5: waybill.wire.ReceiptsRequest
+	(*ReceiptsResponse)(nil),  // 6: waybill.wire.ReceiptsResponse
+	(*Outage)(nil),            // 7: waybill.wire.Outage
+	(*Outages)(nil),           // 8: waybill.wire.Outages
+	(*IdleResponse_Step)(nil), // 9: waybill.wire.IdleResponse.Step
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	5, // 0: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	3, // 1: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
-	3, // 2: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
-	0, // 3: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
-	3, // 4: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
-	1, // 5: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	2, // 6: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	5,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
+	9,  // 2: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	7,  // 3: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
+	7,  // 4: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
+	6,  // 5: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
+	3,  // 6: waybill.wire.Receipt.reached:type_name -> waybill.wire.Reached
+	4,  // 7: waybill.wire.ReceiptsRequest.write:type_name -> waybill.wire.Receipt
+	4,  // 8: waybill.wire.ReceiptsResponse.found:type_name -> waybill.wire.Receipt
+	0,  // 9: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
+	7,  // 10: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
+	1,  // 11: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	2,  // 12: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -483,7 +835,7 @@ func file_api_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Feed spares a change feed a request for each range in which nothing has changed.
+// Feed spares a change feed a request for each range in which nothing has changed, and tells it of lost history.
 type FeedClient interface {
 	// Idle answers each request with the keys that the store serves and that have no version in its period.
 	// For those keys it counts as a read at the period's end.
@@ -58,7 +58,7 @@ type Feed_IdleClient = grpc.BidiStreamingClient[IdleRequest, IdleResponse]
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
 //
-// Feed spares a change feed a request for each range in which nothing has changed.
+// Feed spares a change feed a request for each range in which nothing has changed, and tells it of lost history.
 type FeedServer interface {
 	// Idle answers each request with the keys that the store serves and that have no version in its period.
 	// For those keys it counts as a read at the period's end.

@@ -700,6 +700,8 @@ type Response struct {
 	Block []byte `protobuf:"bytes,14,opt,name=block,proto3" json:"block,omitempty"`
 	// Export: the page is an introduction of the keys that it covers.
 	Introduced bool `protobuf:"varint,15,opt,name=introduced,proto3" json:"introduced,omitempty"`
+	// Export for a feed: how far the voters' logs had come.
+	Reached []*Reached `protobuf:"bytes,80,rep,name=reached,proto3" json:"reached,omitempty"`
 	// Witness: the range has not witnessed the parent. Export: it has not witnessed the link, and gave no page.
 	Diverged bool `protobuf:"varint,28,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// ImportStep INGEST and COUNT: how many rows are dormant because their keys exist.
@@ -883,6 +885,13 @@ func (x *Response) GetIntroduced() bool {
 		return x.Introduced
 	}
 	return false
+}
+
+func (x *Response) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
 }
 
 func (x *Response) GetDiverged() bool {
@@ -3107,7 +3116,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\"\xef\t\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\xef\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -3144,7 +3153,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xb9\a\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xea\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3165,7 +3174,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x0e \x01(\fR\x05block\x12\x1e\n" +
 	"\n" +
 	"introduced\x18\x0f \x01(\bR\n" +
-	"introduced\x12\x1a\n" +
+	"introduced\x12/\n" +
+	"\areached\x18P \x03(\v2\x15.waybill.wire.ReachedR\areached\x12\x1a\n" +
 	"\bdiverged\x18\x1c \x01(\bR\bdiverged\x12\x18\n" +
 	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x1d\n" +
 	"\n" +
@@ -3445,8 +3455,9 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*OwnIDs)(nil),             // 36: waybill.wire.OwnIDs
 	(*api.Error)(nil),          // 37: waybill.v1.Error
 	(*Route)(nil),              // 38: waybill.wire.Route
-	(*Span)(nil),               // 39: waybill.wire.Span
-	(*Descriptor)(nil),         // 40: waybill.wire.Descriptor
+	(*Reached)(nil),            // 39: waybill.wire.Reached
+	(*Span)(nil),               // 40: waybill.wire.Span
+	(*Descriptor)(nil),         // 41: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -3474,37 +3485,38 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	37, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
 	38, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	2,  // 25: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	39, // 26: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	10, // 27: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	10, // 28: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	10, // 29: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	39, // 30: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	18, // 31: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	19, // 32: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	10, // 33: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 34: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	16, // 35: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	17, // 36: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	20, // 37: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	8,  // 38: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	16, // 39: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	20, // 40: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	17, // 41: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	16, // 42: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	20, // 43: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	16, // 44: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	20, // 45: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 46: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 47: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	29, // 48: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	4,  // 49: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	40, // 50: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	39, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
+	40, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	10, // 28: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	10, // 29: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	10, // 30: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	40, // 31: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	18, // 32: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	19, // 33: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	10, // 34: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 35: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	16, // 36: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	17, // 37: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	20, // 38: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	8,  // 39: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	16, // 40: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	20, // 41: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	17, // 42: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	16, // 43: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	20, // 44: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	16, // 45: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	20, // 46: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 47: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 48: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	29, // 49: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	4,  // 50: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	41, // 51: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3512,6 +3524,7 @@ func file_api_wire_request_proto_init() {
 	if File_api_wire_request_proto != nil {
 		return
 	}
+	file_api_wire_feed_proto_init()
 	file_api_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

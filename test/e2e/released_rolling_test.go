@@ -54,7 +54,14 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 		clients.Go(func() error { return load.run(running, db) })
 	}
 	fingerprints := map[string]string{}
+	position := output(old, "now")
 	goOn := func() {
+		// Each program resumes at its own position, and at the other's.
+		for _, program := range []string{current, current, old} {
+			var last struct{ Resolved string }
+			run(program, "changes", "--prefix", "none/", "--since", position, "--json").requireExit(0).decode(&last)
+			position = last.Resolved
+		}
 		load.awaitCommits(running, t)
 		now := output(old, "now")
 		fingerprints[now] = output(old, "fingerprint", "--as-of", now)

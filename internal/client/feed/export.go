@@ -159,7 +159,9 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []by
 }
 
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
-	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
+	resp, err := f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
+	f.logs.note(resp.GetReached())
+	return resp, err
 }
 
 // cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.

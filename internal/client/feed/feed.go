@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -50,7 +51,7 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		f := &reader{Options: o, router: db.Router(), timeout: db.PageTimeout}
+		f := &reader{Options: o, router: db.Router(), timeout: db.PageTimeout, mark: markOf(o.Span), resumed: o.Since}
 		if err := f.run(ctx, func(b Batch) bool { return yield(b, nil) }); err != nil {
 			yield(Batch{}, err)
 		}
@@ -65,6 +66,14 @@ type reader struct {
 	timeout time.Duration
 	// present says that Until came from a holder, so a range that has not got there yet is only behind.
 	present bool
+
+	mark mark
+	// resumed is the start that the caller gave, or zero.
+	resumed hlc.Timestamp
+	// receipted says that the cluster keeps receipts, and receipt is the one that the next position may extend.
+	receipted bool
+	receipt   *wire.Receipt
+	logs      logs
 }
 
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
@@ -74,20 +83,17 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 	idle := newIdleWatch(ctx, f.router, f.Span)
 	for lastDone := (time.Time{}); ; {
 		began := time.Now()
-		for versions, err := range f.export(ctx, idle.changed(f.Since, f.Until)) {
+		changed := span.Set{f.Span}
+		if !f.needsAllLogs() {
+			changed = idle.changed(f.Since, f.Until)
+		}
+		for versions, err := range f.export(ctx, changed) {
 			if err != nil || !yield(Batch{Versions: versions}) {
 				return err
 			}
 		}
-		// Disks can have been put back only before the feed began, or while it was held up. An end that the caller chose is no position.
-		if time.Since(lastDone) > shortestOutage {
-			err := f.checkPosition(ctx, f.Since)
-			if err == nil && f.present && time.Since(began) > period {
-				err = f.checkPosition(ctx, f.Until)
-			}
-			if err != nil {
-				return err
-			}
+		if err := f.prove(ctx, began, lastDone); err != nil {
+			return err
 		}
 		if lastDone = time.Now(); !yield(Batch{Resolved: f.Until}) || !f.Follow {
 			return nil
@@ -100,8 +106,47 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 		if err != nil {
 			return err
 		}
-		f.Since, f.Until, f.present = f.Until, max(f.Until, positionAt(now.Timestamp)), true
+		end, err := f.positionAt(ctx, now.Timestamp)
+		if err != nil {
+			return err
+		}
+		f.Since, f.Until, f.present = f.Until, max(f.Until, end), true
 	}
+}
+
+// prove fails if what the feed has given may be from a history that the cluster has lost, and else leaves a receipt for the period.
+func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
+	if !keys.Users.Covers(f.Span) {
+		return nil
+	}
+	if lastDone.IsZero() {
+		if err := f.readReceipts(ctx); err != nil {
+			return err
+		}
+	}
+	// Disks can have been put back only before the feed began, or while it was held up. An end that the caller chose is no position.
+	heldUp := func() bool { return time.Since(lastDone) > shortestOutage }
+	check := func() error {
+		f.receipt = nil
+		err := f.checkPosition(ctx, f.Since)
+		if err == nil && f.present && time.Since(began) > period {
+			err = f.checkPosition(ctx, f.Until)
+		}
+		if err != nil {
+			return err
+		}
+		return f.checkLogs(ctx)
+	}
+	if heldUp() {
+		if err := check(); err != nil {
+			return err
+		}
+		lastDone = time.Now()
+	}
+	if err := f.writeReceipt(ctx); err != nil || !heldUp() {
+		return err
+	}
+	return check()
 }
 
 // start checks the options, and settles the first period.
@@ -121,8 +166,12 @@ func (f *reader) start(ctx context.Context) error {
 	ctx, cancel := f.bounded(ctx)
 	defer cancel()
 	now, err := f.router.Now(ctx)
-	f.Since = cmp.Or(f.Since, now)
-	f.Until, f.present = max(positionAt(now), f.Since), now >= f.Since
+	if err != nil {
+		return err
+	}
+	end, err := f.positionAt(ctx, now)
+	f.Since = cmp.Or(f.Since, end)
+	f.Until, f.present = max(end, f.Since), end >= f.Since
 	return err
 }
 
@@ -135,9 +184,17 @@ func (f *reader) bounded(ctx context.Context) (context.Context, context.CancelFu
 
 // do sends a request until it gets an answer that time will not change.
 func (f *reader) do(ctx context.Context, req *wire.Request) (resp *wire.Response, err error) {
+	err = f.persist(ctx, func(ctx context.Context) (err error) {
+		resp, err = f.router.Do(ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+func (f *reader) persist(ctx context.Context, try func(context.Context) error) error {
 	ctx, cancel := f.bounded(ctx)
 	defer cancel()
-	err = backoff.Do(ctx, func(err error) bool {
+	return backoff.Do(ctx, func(err error) bool {
 		switch e := api.AsError(err); e.Code {
 		case api.Code_UNAVAILABLE, api.Code_OVERLOADED:
 			return !f.router.Closed()
@@ -145,9 +202,5 @@ func (f *reader) do(ctx context.Context, req *wire.Request) (resp *wire.Response
 			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.Since
 		}
 		return false
-	}, func() (err error) {
-		resp, err = f.router.Do(ctx, req)
-		return err
-	})
-	return resp, err
+	}, func() error { return try(ctx) })
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,8 +54,8 @@ func (s steps) gaps(within span.Span) span.Set {
 	return span.NewSet(counted...).Gaps(within)
 }
 
-// IdleServer implements wire.FeedServer.
-type IdleServer struct {
+// Server implements wire.FeedServer.
+type Server struct {
 	wire.UnimplementedFeedServer
 	// Find returns the keys of a span that the store serves, that have no version in (since, until], and
 	// that now count as read at until.
@@ -63,10 +64,19 @@ type IdleServer struct {
 	Outage func(hlc.Timestamp) *wire.Outage
 	// DB reaches the cluster's own tables.
 	DB *kv.DB
+	// Admitted reports whether some range counts on this run of the store, and Lacks whether its disk has lost a position.
+	Admitted func() bool
+	Lacks    func([]*wire.LogPosition) bool
+	// KeepsReceipts reports whether all nodes can. History returns the setting.
+	KeepsReceipts func(context.Context) (bool, error)
+	History       func() time.Duration
+
+	// swept is when the node last deleted old receipts.
+	swept atomic.Pointer[time.Time]
 }
 
 // Idle implements wire.FeedServer.
-func (s IdleServer) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.IdleResponse]) error {
+func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.IdleResponse]) error {
 	for last := (steps{}); ; {
 		req, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -82,6 +92,15 @@ func (s IdleServer) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.
 		resp := &wire.IdleResponse{}
 		if req.Position != 0 && s.Outage != nil {
 			resp.Outage = s.Outage(req.Position)
+		}
+		resp.Unadmitted = len(req.Reached) > 0 && !s.Admitted()
+		resp.Lacks = slices.ContainsFunc(req.Reached, func(r *wire.Reached) bool {
+			return s.Lacks([]*wire.LogPosition{{Incarnation: r.Incarnation, Position: r.Position}})
+		})
+		if req.Receipts != nil {
+			if resp.Receipts, err = s.receipts(stream.Context(), req.Receipts); err != nil {
+				return err
+			}
 		}
 		if req.Recorded {
 			if resp.Recorded, err = recordedAt(stream.Context(), s.DB, req.Position); err != nil {
@@ -185,4 +204,25 @@ func (s *idleStream) ask(router *route.Router, id wire.StoreID, req *wire.IdleRe
 	}
 	resp, _ := s.stream.Recv() // Any failure only costs requests.
 	return resp
+}
+
+// askOnce returns a store's answer, or nil.
+func (f *reader) askOnce(ctx context.Context, id wire.StoreID, req *wire.IdleRequest) *wire.IdleResponse {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return (&idleStream{ctx: ctx, close: cancel}).ask(f.router, id, req)
+}
+
+// askAny has any node answer a request that has failed so many times. The caller must cancel the context afterwards.
+func (f *reader) askAny(ctx context.Context, failures int, req *wire.IdleRequest) (*wire.IdleResponse, error) {
+	conn, err := f.router.AnyWatchedConn(ctx, failures)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := wire.NewFeedClient(conn).Idle(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = stream.Send(req) // Recv has the reason for a failure.
+	return stream.Recv()
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // A cluster whose disks were all put back cannot tell that by itself. But by its stores' own records they were all down
@@ -23,17 +22,9 @@ const (
 // isPosition tells a timestamp that a cluster gave from a time that somebody chose, which may well lie in an outage.
 func isPosition(at hlc.Timestamp) bool { return at%hlc.Timestamp(time.Millisecond) != 0 }
 
-// positionAt returns the first position at or after a time.
-func positionAt(at hlc.Timestamp) hlc.Timestamp {
-	if isPosition(at) {
-		return at
-	}
-	return at + 1
-}
-
 // checkPosition fails if a timestamp is from a history that the cluster has lost.
 func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
-	if !isPosition(at) || !keys.Users.Covers(f.Span) {
+	if !isPosition(at) {
 		return nil
 	}
 	for try := 1; ; try++ {
@@ -121,9 +112,7 @@ func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage
 func noneServed(down, n int) bool { return 2*down > n && n-down <= max(1, n/10) }
 
 func (f *reader) askOutage(ctx context.Context, id wire.StoreID, at hlc.Timestamp) *wire.Outage {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	resp := (&idleStream{ctx: ctx, close: cancel}).ask(f.router, id, &wire.IdleRequest{Position: at})
+	resp := f.askOnce(ctx, id, &wire.IdleRequest{Position: at})
 	if resp != nil && resp.Outage == nil {
 		return &wire.Outage{State: wire.Outage_UP} // It is of a release that keeps no record.
 	}

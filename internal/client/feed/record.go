@@ -49,15 +49,6 @@ func recordedAt(ctx context.Context, db *kv.DB, at hlc.Timestamp) (found []*wire
 func (f *reader) askRecord(ctx context.Context, at hlc.Timestamp) ([]*wire.Outage, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	conn, err := f.router.AnyConn(ctx)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := wire.NewFeedClient(conn).Idle(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_ = stream.Send(&wire.IdleRequest{Position: at, Recorded: true}) // Recv has the reason for a failure.
-	resp, err := stream.Recv()
+	resp, err := f.askAny(ctx, 0, &wire.IdleRequest{Position: at, Recorded: true})
 	return resp.GetRecorded(), err
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // resume reads a feed up to the present, and returns its new position.
@@ -143,27 +141,5 @@ func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
 		witness()
 	}
 	require.True(t, resumed)
-	require.ErrorIs(t, err, waybill.ErrNotCovered)
-}
-
-func TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy(t *testing.T) {
-	if known.Issue(t, "Writes that are lost within seconds of a copy of running disks go unnoticed") {
-		return
-	}
-	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory().Faulty)
-	var saved copies
-	var lost waybill.Timestamp
-	for quick := false; !quick; {
-		kept, began := c.now("").at, time.Now()
-		saved = c.copyDisks(0)
-		c.write(state{"m": began.String()})
-		var err error
-		lost, err = c.resume(kept)
-		require.NoError(t, err)
-		quick = time.Since(began) < time.Second
-	}
-	c.putBack(saved)
-	_, err := c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -25,7 +26,10 @@ func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
 	down := openOutages(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Trusted, inc.log)
 	inc.background(down.keep, func(ctx context.Context) { inc.recordOutages(ctx, down) })
-	wire.RegisterFeedServer(inc.server, feed.IdleServer{Find: inc.store.Idle, Outage: down.at, DB: inc.db})
+	wire.RegisterFeedServer(inc.server, &feed.Server{
+		Find: inc.store.Idle, Outage: down.at, DB: inc.db, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks, KeepsReceipts: inc.allUpgraded,
+		History: func() time.Duration { return inc.cfg.Limits.settings().With(inc.members.Policy()).History },
+	})
 	inc.api = gateway.Handler(inc.db, inc.admission)
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs})
@@ -48,7 +52,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate:    func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		AllSign: inc.allSignBackups,
+		AllSign: inc.allUpgraded,
 		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 			return inc.admin.InTurn(next)
 		},

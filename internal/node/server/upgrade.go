@@ -73,8 +73,8 @@ func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
 	}
 }
 
-// allSignBackups does not wait for the version's next raise: a new cluster's first chain would go unsigned.
-func (inc *incarnation) allSignBackups(ctx context.Context) (all bool, err error) {
+// allUpgraded does not wait for the version's next raise: a new cluster's first chain would go unsigned, and its first feed without receipts.
+func (inc *incarnation) allUpgraded(ctx context.Context) (all bool, err error) {
 	if inc.members.ClusterVersion() < protocol.Second && enrol.CommonVersion(inc.members, 0) >= protocol.Second {
 		err = enrol.RaiseVersion(ctx, inc.db, inc.members)
 	}

@@ -71,9 +71,14 @@ func (h *reader) export(c *Call) Wait {
 			MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
 		})
 	}
+	// A majority had synced each version before it could be read, and said so with their positions (F5).
+	var reached []*wire.Reached
+	if export.ChangesOnly && h.env.Reached != nil {
+		reached = h.env.Reached(r.state.Range)
+	}
 	return h.finish(c, r, &wire.Response{
 		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,
-		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow, Skipped: uint64(page.Scanned),
+		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow, Skipped: uint64(page.Scanned), Reached: reached,
 	}, err)
 }
 

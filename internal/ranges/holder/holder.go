@@ -41,6 +41,8 @@ type Env struct {
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Reached, if set, returns how far the logs of a range's voters are known to have come.
+	Reached func(*wire.Descriptor) []*wire.Reached
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64
 	// AwaitedImports gets the ID of a promised import whenever a request waits for it, unless the channel is full.

@@ -26,6 +26,23 @@ func (m *machine) runs(now instant) []*wire.LogPosition {
 	return append(slices.Clone(m.lineage.Ends), &wire.LogPosition{Incarnation: m.incarnation, Position: position})
 }
 
+// Reached returns how far the logs of a range's voters are known to have come. It takes no lock.
+func (t *Table) Reached(d *wire.Descriptor) (reached []*wire.Reached) {
+	for _, r := range d.Replicas {
+		at := t.Echo(r.Store)
+		if r.Store == t.cfg.Self {
+			at = &wire.LogPosition{Incarnation: t.Incarnation(), Position: t.cfg.Disk.Position()}
+		}
+		if at != nil && r.Role != wire.Replica_LEARNER {
+			reached = append(reached, &wire.Reached{Store: r.Store, Incarnation: at.Incarnation, Position: at.Position})
+		}
+	}
+	if len(reached) == 1 {
+		reached[0].Sole = true
+	}
+	return reached
+}
+
 // Lacks reports whether this disk lacks some of the history that a result of Runs shows.
 func (t *Table) Lacks(runs []*wire.LogPosition) (lacks bool) {
 	if len(runs) > 0 {

@@ -116,8 +116,8 @@ func Open(cfg Config) (*Store, error) {
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
-		AwaitedImports: make(chan uint64, 16),
-		LostUntil:      cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
+		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached,
+		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))

@@ -1,0 +1,94 @@
+package feed
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// A feed gives a marked position only once the cluster's own tables have a receipt for it, which is written after all
+// its versions were read (F5). So disks that lack any of those either lack the receipt too, or are named in it.
+
+// positionAt returns the first position that the feed can give at or after a time.
+func (f *reader) positionAt(ctx context.Context, at hlc.Timestamp) (hlc.Timestamp, error) {
+	if !f.receipted && keys.Users.Covers(f.Span) {
+		resp, err := f.askReceipts(ctx, &wire.ReceiptsRequest{})
+		if err != nil {
+			return 0, err
+		}
+		f.receipted = resp.GetKept()
+	}
+	if f.receipted {
+		return f.mark.next(at), nil
+	}
+	return f.mark.avoid(at), nil
+}
+
+// needsAllLogs reports whether a receipt is due that has none before it. That must name the logs of idle ranges too,
+// since the consumer may have their rows from a scan.
+func (f *reader) needsAllLogs() bool {
+	return f.receipted && f.present && !f.mark.isOn(f.resumed) && len(f.logs.list()) == 0
+}
+
+// readReceipts fails if the feed starts at a marked position that has none, and else takes over the logs that they name.
+func (f *reader) readReceipts(ctx context.Context) error {
+	if !f.mark.isOn(f.resumed) {
+		return nil
+	}
+	resp, err := f.askReceipts(ctx, &wire.ReceiptsRequest{Position: f.resumed, Span: uint64(f.mark)})
+	if err != nil || resp == nil {
+		return err
+	}
+	if len(resp.Found) == 0 {
+		return f.errLost("the cluster has no record of giving the position %s. Its disks have been put back or recovered since, or the position "+
+			"is older than its history: build the consumer again from a scan. If no feed gave that time, start a nanosecond earlier", hlc.Format(f.resumed))
+	}
+	for _, receipt := range resp.Found {
+		f.logs.note(receipt.Reached)
+	}
+	return nil
+}
+
+func (f *reader) errLost(format string, args ...any) error {
+	err, now := api.Errorf(api.Code_NOT_COVERED, format, args...), f.router.Time()
+	err.Windows = []*api.Window{{Start: now, End: now}}
+	return err
+}
+
+// writeReceipt records the period's end, unless the caller chose that.
+func (f *reader) writeReceipt(ctx context.Context) error {
+	if !f.receipted || !f.present || !f.mark.isOn(f.Until) {
+		return nil
+	}
+	if f.receipt == nil || f.Until > hlc.Add(f.receipt.First, longestReceipt) {
+		f.receipt = &wire.Receipt{Span: uint64(f.mark), Feed: rand.Uint64(), First: f.Until}
+	}
+	f.receipt.Last, f.receipt.Reached = f.Until, f.logs.list()
+	resp, err := f.askReceipts(ctx, &wire.ReceiptsRequest{Write: f.receipt})
+	if err == nil && resp == nil {
+		return f.errLost("the nodes have gone back to an earlier release: build the consumer again from a scan")
+	}
+	return err
+}
+
+// askReceipts returns nil if the node is of a release that keeps none.
+func (f *reader) askReceipts(ctx context.Context, req *wire.ReceiptsRequest) (resp *wire.ReceiptsResponse, err error) {
+	failures := 0
+	err = f.persist(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, recordTimeout<<min(failures, 3))
+		defer cancel()
+		answer, err := f.askAny(ctx, failures, &wire.IdleRequest{Receipts: req})
+		if resp, failures = answer.GetReceipts(), failures+1; err == nil {
+			return nil
+		}
+		if e := api.AsError(err); e.Code != api.Code_OUTCOME_UNKNOWN {
+			return e
+		}
+		return api.Errorf(api.Code_UNAVAILABLE, "the cluster's own tables did not take the feed's position: %v", err) // It is safe to write again.
+	})
+	return resp, err
+}

@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/test/known"
+)
+
+// resume reads a feed of some keys up to the present, and returns its new position.
+func (s stage) resume(of waybill.Span, since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
+	for event, err := range s.db.Changes(s.within(patience), of, since, 0) {
+		if resolved = event.Resolved; err != nil {
+			return 0, err
+		}
+	}
+	return resolved, nil
+}
+
+func (s stage) requireResumed(since waybill.Timestamp) waybill.Timestamp {
+	s.t.Helper()
+	resolved, err := s.resume(waybill.Span{}, since)
+	require.NoError(s.t, err)
+	return resolved
+}
+
+func (s stage) requireNotResumed(since waybill.Timestamp) {
+	s.t.Helper()
+	_, err := s.resume(waybill.Span{}, since)
+	require.ErrorIs(s.t, err, waybill.ErrNotCovered)
+}
+
+// written writes a key, and returns the commit's timestamp.
+func (s stage) written(key string) waybill.Timestamp {
+	at, err := s.db.Put(s.within(patience), []byte(key), []byte("v"))
+	require.NoError(s.t, err)
+	return at
+}
+
+// copyRunning copies some nodes' disks at one instant. It returns a function that cuts the power of all, and puts those back.
+func (s stage) copyRunning(nodes ...int) (putBack func()) {
+	copies := map[int]*crashfs.FS{}
+	for _, node := range nodes {
+		copies[node] = s.node(node).copyDisk(s.dice)
+	}
+	return func() {
+		for _, m := range s.machines {
+			m.crash()
+		}
+		for node, copied := range copies {
+			s.node(node).disk = copied
+		}
+		for _, m := range s.machines {
+			m.start(0)
+		}
+	}
+}
+
+// nextResolved reads a follower up to a resolved time at or after another.
+func nextResolved(next func() (waybill.Event, error, bool), at waybill.Timestamp) (waybill.Timestamp, error) {
+	for {
+		if event, err, _ := next(); err != nil || event.Resolved >= at {
+			return event.Resolved, err
+		}
+	}
+}
+
+// F5, here and below.
+func TestPositionFromMomentsAfterACopyOfAllDisksIsRefused(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		kept := s.requireResumed(s.written("kept"))
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, kept))
+		defer stop()
+		followed, err := nextResolved(next, kept)
+		require.NoError(t, err)
+
+		putBack := s.copyRunning(1, 2, 3)
+		lost, err := nextResolved(next, s.written("lost"))
+		require.NoError(t, err)
+		putBack()
+		_, err = nextResolved(next, lost+1)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+		for range 2 {
+			s.requireResumed(kept)
+			s.requireResumed(followed)
+			s.requireNotResumed(lost)
+			s.powerCut()
+		}
+	})
+}
+
+// The nodes that go on crash before gossip has told them anything.
+func TestPositionFromMomentsAfterACopyOfItsRangesDisksIsRefused(t *testing.T) {
+	onStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		kept := s.requireResumed(s.written("kept"))
+		putBack := s.copyRunning(4, 5, 6)
+		lost := s.requireResumed(s.written("lost") - 1)
+		later := s.requireResumed(lost)
+		putBack()
+		_, err := s.db.Get(s.within(patience), []byte("lost"))
+		require.ErrorIs(t, err, waybill.ErrNotFound)
+		s.requireNotResumed(lost)
+		s.requireNotResumed(later)
+		require.Less(t, time.Duration(later-kept), time.Second)
+		s.requireResumed(s.requireResumed(s.written("new")))
+	})
+}
+
+// The consumer has the row from a scan, and the feed finds all ranges idle.
+func TestPositionCoversWhatWasWrittenBeforeTheFeedBegan(t *testing.T) {
+	onStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		putBack := s.copyRunning(4, 5, 6)
+		lost := s.requireResumed(s.written("lost"))
+		putBack()
+		s.requireNotResumed(lost)
+	})
+}
+
+func TestPositionIsRefusedThoughTheDisksThatWentBackHaveBeenReplaced(t *testing.T) {
+	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
+		return
+	}
+	onStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		putBack := s.copyRunning(4, 5, 6)
+		lost := s.requireResumed(s.written("lost") - 1)
+		putBack()
+		for _, node := range []int{4, 5, 6} {
+			require.NoError(t, s.awaitHealth())
+			s.node(node).crash()
+			s.node(node).disk = crashfs.New()
+			s.node(node).start(0)
+			time.Sleep(30 * time.Second)
+		}
+		s.requireNotResumed(lost)
+	})
+}
+
+// setUsersApart moves users' ranges to the last three of six nodes, and the others to the first three.
+func (s stage) setUsersApart() {
+	s.place(func(d *wire.Descriptor) []wire.StoreID {
+		if keys.Users.Contains(d.Start) {
+			return []wire.StoreID{4, 5, 6}
+		}
+		return []wire.StoreID{1, 2, 3}
+	})
+}
+
+func TestPowerCutMomentsAfterAPositionRefusesNothing(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, 0))
+		defer stop()
+		_, err := nextResolved(next, 1)
+		require.NoError(t, err)
+		for range 5 {
+			commit := s.written("k")
+			followed, err := nextResolved(next, commit)
+			require.NoError(t, err)
+			resolved := s.requireResumed(commit)
+			s.powerCut()
+			for _, since := range []waybill.Timestamp{commit, followed, resolved} {
+				s.requireResumed(since)
+				_, err := s.resume(waybill.Span{From: []byte("j")}, since)
+				require.NoError(t, err)
+			}
+		}
+	})
+}
+
+func TestReceiptsLastAsLongAsTheHistory(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		count := func() (n int) {
+			for _, err := range s.node(1).process.node.KV().Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
+				require.NoError(t, err)
+				n++
+			}
+			return n
+		}
+		first := s.requireResumed(s.written("k"))
+		time.Sleep(130 * time.Minute)
+		s.requireResumed(s.requireResumed(first))
+		require.Equal(t, 3, count())
+
+		s.setHistory("1m")
+		time.Sleep(time.Minute)
+		s.requireResumed(s.written("k"))
+		require.Equal(t, 3, count(), "the first is gone")
+	})
+}
+
+// The same disks and the same timestamp are left by a power cut with no write, after which the feed must start.
+func TestCommitTimestampFromMomentsAfterACopyIsRefused(t *testing.T) {
+	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		putBack := s.copyRunning(1, 2, 3)
+		lost := s.written("lost") | 1
+		putBack()
+		s.requireNotResumed(lost)
+	})
+}
