@@ -15,11 +15,14 @@ func (r *planning) drain() {
 	}
 }
 
-// handOver gives the lease to another voter, at home if possible.
+// handOver gives the lease to another voter: if possible one that has not been slow to take a lease, and then one at home.
 func (r *planning) handOver(c *candidate, why string) {
 	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
 	if len(others) == 0 && r.self.Draining {
 		others = filter(c.voters, (*store).usable)
+	}
+	if prompt := filter(others, func(s *store) bool { return r.now >= r.slowUntil[s.ID] }); len(prompt) > 0 {
+		others = prompt
 	}
 	if atHome := filter(others, func(s *store) bool { return s.cell == c.home }); len(atHome) > 0 {
 		others = atHome

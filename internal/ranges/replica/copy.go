@@ -42,11 +42,14 @@ func (r *Replica) missing(to *wire.Replica) {
 	r.sendCopy(to)
 }
 
-// strand acts on Raft's word that the log no longer reaches back to a follower.
+// strand acts on Raft's word that the log no longer reaches back to a follower. A copy is as of the saved applied index,
+// which may lie before a damaged entry, so this is a chore: those wait for that index to be saved.
 func (r *Replica) strand(serial uint32) {
-	if to := r.member(serial); to != nil && !r.sendCopy(to) && r.copies[serial] != copyUnderWay {
-		r.group.Copied(serial, 0, 0)
-	}
+	r.chores = append(r.chores, func() {
+		if to := r.member(serial); r.lead != nil && to != nil && !r.sendCopy(to) && r.copies[serial] != copyUnderWay {
+			r.group.Copied(serial, 0, 0)
+		}
+	})
 }
 
 func (r *Replica) allowCopy(serial uint32, from time.Duration) {
