@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
 import { Bounds, type Bytes, checkFields, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import { hasCode, invalid, WaybillError } from "./error.js";
-import { Contention, type Locks } from "./locks.js";
+import { Contention, newOwner, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
 import { type CallOptions, type ClientOptions, type Deadline, NoAnswer, passes, Transport } from "./transport.js";
@@ -153,7 +153,8 @@ export class Client {
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */
   private async commit(id: string, request: Json, deadline: Deadline, lock_owner?: Json): Promise<Result> {
-    for (let doubt = false; ; ) {
+    const began = `${Date.now()}000000`;
+    for (let doubt = false, ownersKnown = true; ; ) {
       try {
         return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline));
       } catch (error) {
@@ -161,10 +162,12 @@ export class Client {
         if (hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
         // An older node does not know the field, which is no part of what the ID names.
         if (lock_owner && hasCode(error, "invalid")) {
-          lock_owner = undefined;
+          [lock_owner, ownersKnown] = [undefined, false];
           continue;
         }
         doubt ||= error instanceof NoAnswer || hasCode(error, "outcome_unknown");
+        // It may have been waiting its turn, and would otherwise go to the back of the queue.
+        if (doubt && ownersKnown) lock_owner ??= newOwner(began, 0);
         if (passes(error) && (await deadline.backOff())) continue;
         if (!doubt) throw error;
         const message = `transaction ${id} may or may not have committed: ${(error as Error).message}`;

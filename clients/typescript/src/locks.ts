@@ -11,6 +11,11 @@ const releaseMs = 1000;
 
 export type Wanted = { keys: Json[] } | { scan: Json };
 
+/** Names one run of a transaction, whose place in a queue goes by `since`. */
+export function newOwner(since: Timestamp, conflicts: number) {
+  return { id: String(randomBytes(8).readBigUInt64BE() | 1n), since, conflicts };
+}
+
 /** Decides what each run of one transaction locks, as the Go client does: nothing, then what the first wrote, then all that it reads. */
 export class Contention {
   private conflicts = 0;
@@ -27,7 +32,7 @@ export class Contention {
   begin(): Locks | undefined {
     this.began = performance.now();
     if (!this.since) return undefined;
-    const owner = { id: String(randomBytes(8).readBigUInt64BE() | 1n), since: this.since, conflicts: this.conflicts };
+    const owner = newOwner(this.since, this.conflicts);
     const renewForMs = this.conflicts >= renewAfter && this.longestMs >= longRunMs ? 2 * this.longestMs : 0;
     return new Locks(this.transport, this.deadline, owner, this.contested, renewForMs);
   }

@@ -104,3 +104,24 @@ test("nodes that know no locks cost an update nothing", async () => {
     assert.deepEqual([runs, await count(db, key)], [3, 3]);
   }
 });
+
+test("a put keeps its place in a queue that is longer than a node may be silent", async () => {
+  const post = (path: string, body: unknown) => fetch(`http://${cluster.endpoints[0]}/v1/${path}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+  }).then((answer) => answer.json() as Promise<Record<string, unknown>>);
+  let [turns, stop] = [0, false];
+  // Unlike an update, these lock in their first run, so the queue never empties.
+  const crowd = Array.from({ length: 30 }, async () => {
+    while (!stop) {
+      const owner = { id: String(++turns), since: `${Date.now()}000000`, conflicts: 3 };
+      assert.equal((await post("lock", { owner, keys: [{ key: "queue" }] })).error, undefined);
+      if (!stop) await sleep(50);
+      assert.equal((await post("txn", { then: [{ put: { key: "queue", value: "1" } }], lock_owner: owner })).error, undefined);
+    }
+  });
+  await sleep(1000);
+  const hasty = new Client(cluster.endpoints, { nodeTimeoutMs: 400, timeoutMs: 20_000 });
+  await hasty.put("queue", "0").finally(() => ((stop = true), Promise.all(crowd)));
+});
