@@ -247,3 +247,4 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve` replaces that of eleven, and `TestWitnessesOnlyMakeUpForMissingPeers` expects one more | Bug 213 adds a witness that changes. Both begin with a confirmed time, since a store asks all until then. The counts are still exact |
 | `TestNineDaysKeepWhatIsYoungAndDropWhatIsOld` keeps jobs for two days, and looks for old ones every 10 s | Retirement never ran in it. It has more assertions, and lost none |
 | `TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem` keeps its unsent buffers | It dropped them, and dropped ones [are now freed](bug-217-dropped-answers.md). No assertion changed |
+| `servertest.Never` replaces testify's | That left its last check running after it had returned, which raced with the stop of the nodes in one run of CI. The times are the same, and the last check now counts |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 // B9, here and below.
@@ -37,7 +38,7 @@ func TestScheduleExpiresNothingAfterARecoveryUntilItIsSetAgain(t *testing.T) {
 	c.eventually("a schedule that keeps all", func() bool { return kept() == 0 })
 	require.True(t, told())
 	set(1000 * time.Hour)
-	require.Never(t, func() bool { return kept() == 0 }, 2*time.Second, 200*time.Millisecond)
+	servertest.Never(t, func() bool { return kept() == 0 }, 2*time.Second, 200*time.Millisecond)
 	require.False(t, told())
 }
 

@@ -57,7 +57,7 @@ func (c cluster) requireAsideStays(i int) {
 		require.NoError(t, err)
 		require.Regexp(t, fmt.Sprintf("Node %d has less room .*: /store/aside-1", i+1), status.Notes)
 	})
-	require.Never(c.t, func() bool { return !c.hasSetAside(i) }, 2*time.Second, 50*time.Millisecond)
+	servertest.Never(c.t, func() bool { return !c.hasSetAside(i) }, 2*time.Second, 50*time.Millisecond)
 }
 
 // R13: had one of the others started from an old disk, this one would have the only copy of some writes.
@@ -106,7 +106,7 @@ func TestSpareStoreStaysWhileARangeHasOneReplica(t *testing.T) {
 	c.Stop(0)
 	crowded.Store(true)
 	c.Launch(0)
-	require.Never(t, func() bool { return !c.hasSetAside(0) }, 6*time.Second, 50*time.Millisecond)
+	servertest.Never(t, func() bool { return !c.hasSetAside(0) }, 6*time.Second, 50*time.Millisecond)
 	c.Launch(1)
 	c.Launch(2)
 	eventually(t, func(t *assert.CollectT) { require.False(t, c.hasSetAside(0)) })

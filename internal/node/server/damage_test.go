@@ -259,7 +259,7 @@ func TestTwoStoresThatCannotStartKeepTheirLivesWhileARangeNeedsThem(t *testing.T
 	}
 	c.Launch(3)
 	c.Launch(4)
-	require.Never(t, func() bool { return c.hasSetAside(3) || c.hasSetAside(4) }, 8*time.Second, 100*time.Millisecond)
+	servertest.Never(t, func() bool { return c.hasSetAside(3) || c.hasSetAside(4) }, 8*time.Second, 100*time.Millisecond)
 	for _, i := range []int{3, 4} {
 		c.Stop(i)
 		require.NoError(t, c.Disk(i).Rename(away, log))

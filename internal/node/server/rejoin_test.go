@@ -134,7 +134,7 @@ func TestDataStaysUntilTheClusterGrantsANewLife(t *testing.T) {
 	c.Stop(2)
 	require.NoError(t, c.Disk(2).RemoveAll(data+"/log"))
 	c.Launch(2)
-	require.Never(t, func() bool { return c.Node(2).Store() != 0 }, time.Second, 50*time.Millisecond)
+	servertest.Never(t, func() bool { return c.Node(2).Store() != 0 }, time.Second, 50*time.Millisecond)
 	require.False(t, c.hasSetAside(2))
 	require.ErrorContains(t, c.Node(2).Ready(), "waiting to rejoin")
 	c.Launch(1)

@@ -103,7 +103,7 @@ func TestNodeOfAnotherClusterIsNotLetIn(t *testing.T) {
 	theirs.Stop(0)
 	require.NoError(t, theirs.Disk(0).RemoveAll(data+"/log"))
 	theirs.Launch(0)
-	require.Never(t, func() bool { return theirs.Node(0).Store() != 0 }, time.Second, 50*time.Millisecond)
+	servertest.Never(t, func() bool { return theirs.Node(0).Store() != 0 }, time.Second, 50*time.Millisecond)
 	nodes, err := ours.db.Nodes(ours.ctx)
 	require.NoError(t, err)
 	require.Len(t, nodes, 1)

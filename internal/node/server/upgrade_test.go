@@ -47,7 +47,7 @@ func TestClusterVersionRisesOnlyWhenEveryMemberHasIt(t *testing.T) {
 	}
 	c.requireServedBy(2, "mixed")
 	c.Stop(2)
-	require.Never(t, func() bool { return c.version() != protocol.Newest }, 3*time.Second, 200*time.Millisecond, "a member that is off counts too")
+	servertest.Never(t, func() bool { return c.version() != protocol.Newest }, 3*time.Second, 200*time.Millisecond, "a member that is off counts too")
 
 	versions[2] = nextRelease
 	c.Restart(2)
@@ -88,7 +88,7 @@ func TestProgramsWithNoVersionInCommonRefuseEachOther(t *testing.T) {
 	_, err := waybill.Open(c.ctx, c.Endpoints()[2:3])
 	require.ErrorIs(t, err, waybill.ErrRefused)
 	requireBoth(t, err)
-	require.Never(t, func() bool { return c.Node(2).Ready() == nil }, 2*time.Second, 100*time.Millisecond)
+	servertest.Never(t, func() bool { return c.Node(2).Ready() == nil }, 2*time.Second, 100*time.Millisecond)
 	c.requireValue("kept")
 }
 

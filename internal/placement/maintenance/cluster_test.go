@@ -135,7 +135,7 @@ func TestOldVersionsGoOnceNoChainNeedsThem(t *testing.T) {
 	require.NoError(t, err)
 
 	require.Eventually(t, gone("a", later), servertest.Patience, 50*time.Millisecond)
-	require.Never(t, gone("b", first), 2*time.Second, 50*time.Millisecond)
+	servertest.Never(t, gone("b", first), 2*time.Second, 50*time.Millisecond)
 	_, err = db.Backup(ctx, url, waybill.BackupOptions{Span: new(waybill.Prefix("b"))})
 	require.NoError(t, err)
 	require.Eventually(t, gone("b", first), servertest.Patience, 50*time.Millisecond)

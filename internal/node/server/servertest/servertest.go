@@ -146,6 +146,15 @@ func (c *Cluster) AwaitReady(i int) {
 	}
 }
 
+// Never fails if a condition comes true within a time. Unlike testify's, it leaves no check running beside the rest of the test.
+func Never(t testing.TB, condition func() bool, within, every time.Duration, message ...any) {
+	t.Helper()
+	for end := time.Now().Add(within); time.Now().Before(end); {
+		time.Sleep(every)
+		require.False(t, condition(), message...)
+	}
+}
+
 // Restart stops a node if it runs, starts it, and waits until it is ready. When a majority is down,
 // use Launch for all and then AwaitReady.
 func (c *Cluster) Restart(i int) {
