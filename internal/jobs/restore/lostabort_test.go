@@ -96,11 +96,11 @@ func TestImportCancelledBeforeItStagedARowStaysCancelled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := seeded(t, 1)
 			c.backUp()
-			require.NoError(t, c.store("s3://drop").Put(t.Context(), "rows.jsonl", []byte(`{"key":"m/1","value":"v"}`)))
+			require.NoError(t, c.store("s3://test/drop").Put(t.Context(), "rows.jsonl", []byte(`{"key":"m/1","value":"v"}`)))
 			reading := c.gate(1, func(call blobtest.Call) bool {
 				return call.Op != blobtest.OpList && strings.HasSuffix(call.Name, "rows.jsonl")
 			})
-			started, err := c.db.ImportFiles(t.Context(), []string{"s3://drop/rows.jsonl"}, waybill.ImportOptions{Detach: true})
+			started, err := c.db.ImportFiles(t.Context(), []string{"s3://test/drop/rows.jsonl"}, waybill.ImportOptions{Detach: true})
 			require.NoError(t, err)
 			reading.await(t)
 			saved := c.copyDisks(0)
