@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -56,5 +57,73 @@ func TestRangesWithAMajorityFailOverBesideThoseWithout(t *testing.T) {
 		running.Wait()
 		s.t.Log(longest, len(slices.DeleteFunc(served, func(is bool) bool { return !is })))
 		assert.Less(s.t, longest, 3*time.Second)
+	})
+}
+
+// loseSomeRanges crashes two of five nodes. It returns a key in each of two ranges that go on, and in one that does not.
+func (s stage) loseSomeRanges() (anchor, served, lost string) {
+	keys := numbered(40)
+	for _, key := range keys {
+		require.NoError(s.t, s.db.Split(s.within(patience), []byte(key)))
+	}
+	time.Sleep(30 * time.Second)
+	var others []string
+	for _, key := range keys {
+		if replicas := s.rangeOf(key).Replicas; slices.Contains(replicas, 4) && slices.Contains(replicas, 5) {
+			lost = key
+		} else {
+			others = append(others, key)
+		}
+	}
+	require.NotEmpty(s.t, lost)
+	s.node(4).crash()
+	s.node(5).crash()
+	time.Sleep(5 * time.Second)
+	return others[0], others[1], lost
+}
+
+// longestGetBeside returns the longest that a key takes to read in 30 s, while callers each try to commit a transaction.
+func (s stage) longestGetBeside(key string, callers int, txn func(caller int) *waybill.Txn) time.Duration {
+	require.NoError(s.t, s.put(key))
+	ctx := s.within(30 * time.Second)
+	doomed := s.crowd(callers, func(_ context.Context, caller int) error {
+		_, err := s.db.Exec(ctx, txn(caller))
+		assert.Error(s.t, err)
+		return err
+	})
+	reader := s.crowd(1, func(ctx context.Context, _ int) error {
+		time.Sleep(20 * time.Millisecond)
+		_, err := s.db.Get(ctx, []byte(key))
+		assert.NoError(s.t, err)
+		return err
+	})
+	<-ctx.Done()
+	doomed.disperse()
+	reader.disperse()
+	longest := time.Duration(reader.longest.Load())
+	s.t.Log(longest)
+	return longest
+}
+
+// X2: more time does not help an attempt that waits for a range with no holder.
+func TestTransactionThatWaitsForALostRangeKeepsNoKeysElsewhere(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		anchor, served, lost := s.loseSomeRanges()
+		require.Less(s.t, s.longestGetBeside(served, 1, func(int) *waybill.Txn {
+			return waybill.NewTxn().Put([]byte(anchor), nil).Put([]byte(served), nil).Put([]byte(lost), nil)
+		}), 3*time.Second)
+	})
+}
+
+// P10: together they are larger than a node's budget, and the reader shares their stream.
+func TestTransactionsThatWaitForALostRangeKeepNoRoomFromOthers(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		s.limits.Admission.Bytes = 8 << 20
+		s.powerCut()
+		require.NoError(s.t, s.awaitHealth())
+		anchor, _, lost := s.loseSomeRanges()
+		require.Less(s.t, s.longestGetBeside(anchor, 50, func(caller int) *waybill.Txn {
+			return waybill.NewTxn().Put(fmt.Append(nil, anchor, "/", caller), nil).Put(fmt.Append(nil, lost, "/", caller), make([]byte, 64<<10))
+		}), 5*time.Second)
 	})
 }

@@ -56,6 +56,19 @@ func (s *holderSearches) covers(route *wire.Route) bool {
 	return found != nil && (route.Holder == 0 || route.Holder == found.missed)
 }
 
+// Absent reports whether calls have been looking for the holder of a key's range for longer than a lease takes to move.
+func (r *Router) Absent(key []byte) bool {
+	s := &r.searches
+	if s.active.Load() == 0 {
+		return false
+	}
+	route := r.table.Find(key, false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found := s.searches[route.GetRange().GetId()]
+	return found != nil && time.Since(found.began) > searchTime
+}
+
 // join waits until the caller is the searcher for the route's range, and must leave. It returns nil if the search or
 // ctx has ended first.
 func (s *holderSearches) join(ctx context.Context, route *wire.Route) *searcher {

@@ -14,9 +14,17 @@ import (
 type callers struct {
 	born time.Time
 
-	mu       sync.Mutex
-	waiting  map[uint64][]*context.CancelFunc
+	mu sync.Mutex
+	// waiting has each wait under its commit's ticket, and under its attempt's nonce.
+	waiting  map[uint64][]*wait
 	departed txn.Departed
+}
+
+type wait struct {
+	cancel context.CancelFunc
+	// keys are those of the prepares that it is for, if any.
+	keys  [][]byte
+	small bool
 }
 
 // Abandon notes that the caller of the commit with that ticket has gone. The commit may still apply.
@@ -25,27 +33,35 @@ func (c *Coordinator) Abandon(ticket uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.departed.Add(ticket, time.Since(cs.born))
-	for _, cancel := range cs.waiting[ticket] {
-		(*cancel)()
+	for _, w := range cs.waiting[ticket] {
+		w.cancel()
 	}
 }
 
-// whileWanted bounds a wait for the transaction's turn, or for its votes. Several may run at once.
-func (t *transaction) whileWanted(parent context.Context) (context.Context, context.CancelFunc) {
+// whileWanted bounds a wait for the transaction's turn, or for some prepares. Several may run at once.
+func (t *transaction) whileWanted(parent context.Context, prepares ...*exchange) (context.Context, context.CancelFunc) {
 	cs, ticket := &t.callers, t.commit.Ticket()
 	ctx, cancel := context.WithDeadline(parent, t.wanted)
+	w, names := &wait{cancel: cancel, small: t.small}, [...]uint64{ticket, t.id.Nonce}
+	for _, x := range prepares {
+		w.keys = append(w.keys, x.req.Key)
+	}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.waiting[ticket] = append(cs.waiting[ticket], &cancel); cs.departed.Has(ticket, time.Since(cs.born)) {
+	for _, name := range names {
+		cs.waiting[name] = append(cs.waiting[name], w)
+	}
+	if cs.departed.Has(ticket, time.Since(cs.born)) {
 		cancel()
 	}
 	return ctx, func() {
 		cancel()
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		cs.waiting[ticket] = slices.DeleteFunc(cs.waiting[ticket], func(c *context.CancelFunc) bool { return c == &cancel })
-		if len(cs.waiting[ticket]) == 0 {
-			delete(cs.waiting, ticket)
+		for _, name := range names {
+			if cs.waiting[name] = slices.DeleteFunc(cs.waiting[name], func(other *wait) bool { return other == w }); len(cs.waiting[name]) == 0 {
+				delete(cs.waiting, name)
+			}
 		}
 	}
 }

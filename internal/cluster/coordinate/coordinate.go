@@ -44,6 +44,7 @@ type Router interface {
 	Conclude(*wire.Response) (served *wire.Response, doubt bool)
 	Cached(key []byte, reverse bool) *wire.Route
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)
+	Absent(key []byte) bool
 	Time() hlc.Timestamp
 	Node() *route.NodeConfig
 }
@@ -69,7 +70,7 @@ type Coordinator struct {
 // New returns a coordinator.
 func New(router Router, store Store) *Coordinator {
 	return &Coordinator{self: router.Node().Self, router: router, store: store, tasks: route.NewTasks(),
-		callers: callers{born: time.Now(), waiting: map[uint64][]*context.CancelFunc{}}}
+		callers: callers{born: time.Now(), waiting: map[uint64][]*wait{}}}
 }
 
 // Close ends the transactions in progress, and leaves their parts for others to settle.

@@ -43,6 +43,8 @@ func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
 
 func (s *script) Conclude(resp *wire.Response) (*wire.Response, bool) { return resp, resp == nil }
 
+func (s *script) Absent([]byte) bool { return false }
+
 func (s *script) Cached([]byte, bool) *wire.Route { return nil }
 
 func (s *script) Locate(_ context.Context, key []byte, _ bool) (*wire.Route, error) {

@@ -101,7 +101,7 @@ func (t *transaction) persist(all []*exchange) {
 		release := func() {}
 		prepare := all[0].req.Prepare
 		if prepare != nil {
-			ctx, release = t.whileWanted(ctx)
+			ctx, release = t.whileWanted(ctx, all...)
 		}
 		t.sendAll(ctx, all)
 		if prepare.GetAlone() {

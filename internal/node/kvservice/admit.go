@@ -133,6 +133,7 @@ func (st *stream) await(wanted share) (share, error) {
 			case <-admitted:
 				return wanted, nil
 			case <-time.After(reassureEvery):
+				st.server.coordinator.MakeRoom()
 			case <-st.conn.Context().Done():
 				if c.Cancel(ticket) {
 					wanted = share{}

@@ -42,6 +42,7 @@ const (
 
 var (
 	probeStuck     = probe.New("request_sent_away_by_stuck_workers")
+	probeStalled   = probe.New("stalled_attempt_not_spared")
 	probeAbandoned = probe.New("request_dropped_for_want_of_a_caller")
 
 	errExpired    = api.Errorf(api.Code_UNAVAILABLE, "the request waited at the node for longer than its timeout")
@@ -194,6 +195,11 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:
 		s.commit(req, waited, to, done)
+	case req.Settle.GetBarOrphan() && s.coordinator.Stalled(req.Settle.Attempt):
+		probeStalled.Hit()
+		req = req.CloneVT()
+		req.Settle.Bar = true
+		to(req, done)
 	case req.Unlock.GetGone():
 		s.coordinator.Abandon(req.Unlock.LockOwner)
 		to(req, done)
