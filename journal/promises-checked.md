@@ -310,7 +310,27 @@ No record under random faults showed a lost write or a wrong answer. The longest
 
 | Verdict | Promises |
 |---|---|
-| Broken | One old disk loses no write (P9.2, and by it P1.1, P5.1, P8.1): a leftover replica. `abandon` goes on (P9.4): 175. `now` covers commits (P5.3): 186. Lost history is told (P7.2, P7.6, F1 to F3, R9): 171, 178, 179. Overload (P10.1, P10.3): 184, 193, a client that stayed down. No starving (P2.6, C3): 188. Bad files (P6.6): 170, 180. Exit codes and `status` (P8.3, C1, C4, R8): 181, 194, a node with no replicas |
+| Broken | One old disk loses no write (P9.2, and by it P1.1, P5.1, P8.1): 199. `abandon` goes on (P9.4): 175. `now` covers commits (P5.3): 186. Lost history is told (P7.2, P7.6, F1 to F3, R9): 171, 178, 179. Overload (P10.1, P10.3): 184, 193, 196. No starving (P2.6, C3): 188. Bad files (P6.6): 170, 180. Exit codes and `status` (P8.3, C1, C4, R8): 181, 194, 202 |
 | Held | P1.2, P1.3, P2.1 to P2.5, P3, P4, P5.2, P6.1 to P6.5, P7.1, P7.3, P7.4, P8.4, P9.1, P9.3, P10.5, R1 to R5, U1, U3, C2 |
 | Held in the part that was tried | P2.7, P7.5, P7.8, P8.2, P10.2, R6, U2, M1, S2 to S5 |
 | Not judged | P7.7, P10.4, R7, S1, Z1, Z2. The README's known issues were not run again |
+
+### At 6a041ed
+
+| Part | Runs |
+|---|---|
+| Core | Six records of 846,408 operations and 87 faults. About 200,000 steps against an exact model, amid changes of nodes, kills of all, and old, empty and damaged disks |
+| Clients | 10,816 runs of TypeScript updates under lost and repeated requests, 26 faults of nodes and 738 changes of ranges; about 1,590 commands under 20 faults |
+| Tools | Twelve runs of about 100,000 commits and 1,600 links in all, six of them across upgrades from either release; six upgrades amid large jobs; 52 recoveries; ten times all disks put back |
+| Disks and clocks | The scenes of ten recent fixes, and one record of 73,523 calls on seven nodes |
+
+No record showed a lost write or a wrong read. Only the core's first checker was tried with planted faults. One record had waits of 5.9 s on contended cores, which is [bug 80](bug-080-long-calls.md).
+The longest timed failover took 2.52 s. The checker no longer times a crash beside a dead node, which now waits by design. Aimed scenes broke these:
+
+| Verdict | Promises |
+|---|---|
+| Broken | Own IDs after a restore (P4.4, P4.6): 212. Damage is told (P8.2): 208. Lost history is told (F2, R9): 223, 226, 233. A chain holds its history (P7.5): 224. Exit codes (P4.3, C1): 228. No starving (P2.6, C3): 210, 218, 231. Overload (P10.1, P10.3, P10.4): 209, 217, 227. Full disks (P10.5, R6): 222, 232. No hang (R3): 211, 229 |
+| Broken by known issues, which were not run again | P9.2, and by it P1.1, P5.1 and P8.1; P7.6, R1, M1. All held outside those cases |
+| Held | P1.3, P2.1 to P2.5, P2.7, P3, P4.1, P4.2, P4.5, P5.2, P5.3, P6.1 to P6.5, P7.1 to P7.4, P8.3, P8.4, P9.1, P9.3, P9.4, R2, R4, R5, R8, F1, F3, U1, U3, S1 |
+| Held in the part that was tried | P6.6, P7.7, P7.8, P10.2, R7, S2, C2, C4 |
+| Not judged | P1.2, U2, S3 to S5, Z1, Z2 |
