@@ -80,10 +80,19 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
+	holds := t.spec.Hold && !h.Released()
+	if holds && h.Inherited() {
+		// The order to commit may lie in lost history, and the ranges have carried it out (I8).
+		committed, err := r.cfg.Protocol.HasCommitted(ctx, h.ID())
+		if err != nil {
+			return nil, err
+		}
+		holds = !committed
+	}
 	var hold error
 	switch {
 	case t.spec.DryRun:
-	case t.spec.Hold && !h.Released():
+	case holds:
 		hold = job.Hold(holdLimit)
 	default:
 		if result, err = t.commit(ctx, result); err != nil {

@@ -75,10 +75,16 @@ func (p *Protocol) giveUp(ctx context.Context, id uint64, why string) error {
 	if _, err := p.recall(ctx, id, false); err != nil {
 		return err
 	}
-	if entry, err := p.confirmed(ctx, id, 0); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
+	if committed, err := p.HasCommitted(ctx, id); err != nil || committed {
 		return err
 	}
 	return api.Errorf(api.Code_ABORTED, "the end of job %d may lie in lost history, as after a recovery, and %s: run it again if it is wanted", id, why)
+}
+
+// HasCommitted reports whether the status table has a commit of an import that counts.
+func (p *Protocol) HasCommitted(ctx context.Context, id uint64) (bool, error) {
+	entry, err := p.confirmed(ctx, id, 0)
+	return entry.GetOutcome() == wire.ImportEntry_COMMITTED, err
 }
 
 func (p *Protocol) confirmed(ctx context.Context, id uint64, aborted hlc.Timestamp) (*wire.ImportEntry, error) {

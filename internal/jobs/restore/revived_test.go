@@ -25,8 +25,9 @@ import (
 	"github.com/tallowmere/waybill/test/known"
 )
 
-// lastWords loses all that one node sends, from the first message that has some bytes.
+// lastWords loses all that one node sends, or with deaf all that it receives, from the first message that has some bytes.
 type lastWords struct {
+	deaf    bool
 	address atomic.Value
 	words   atomic.Pointer[[]byte]
 	said    atomic.Bool
@@ -63,12 +64,30 @@ type mutableConn struct {
 	node string
 }
 
-func (c mutableConn) Write(b []byte) (int, error) {
-	if words := c.w.words.Load(); words != nil && c.w.address.Load() == c.node && (c.w.said.Load() || bytes.Contains(b, *words)) {
+func (c mutableConn) loses(b []byte) bool {
+	words := c.w.words.Load()
+	if words == nil || c.w.address.Load() != c.node {
+		return false
+	}
+	if bytes.Contains(b, *words) {
 		c.w.said.Store(true)
+	}
+	return c.w.said.Load()
+}
+
+func (c mutableConn) Write(b []byte) (int, error) {
+	if !c.w.deaf && c.loses(b) {
 		return len(b), nil
 	}
 	return c.Conn.Write(b)
+}
+
+func (c mutableConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.w.deaf && c.loses(b[:n]) {
+		return 0, net.ErrClosed
+	}
+	return n, err
 }
 
 // place gives the first node the lease of a tagged key, which the balancer then leaves there.
@@ -203,4 +222,25 @@ func TestRecoveryLeavesNoTransactionInPart(t *testing.T) {
 	c.keepOnly(0, "m")
 	c.recoverWithout(1)
 	require.Len(t, c.scan("n/"), len(c.scan("m/")))
+}
+
+// I8: the survivor last heard of the import when it had staged its rows, and was about to be held.
+func TestImportThatTheRangesShowIsNotHeldAfterARecovery(t *testing.T) {
+	w := lastWords{deaf: true}
+	c := apart(t, w.listen)
+	c.place(keys.System("import", nil))
+	rows := numbered("m/", 777, 1, "imported")
+	staged, err := (&wire.ImportEntry{OnExisting: wire.ImportStep_REPLACE, Rows: new(uint64(len(rows)))}).MarshalVT()
+	require.NoError(t, err)
+	w.address.Store(c.Endpoints()[2])
+	w.words.Store(&staged)
+	id := c.hold(rows)
+	c.Crash(2)
+	w.words.Store(nil)
+	_, err = c.db.CommitImport(c.patience(), id)
+	require.NoError(t, err)
+
+	c.recoverWithout(0, 1)
+	c.awaitState(id, waybill.JobSucceeded)
+	require.Equal(t, rows, c.scan(""))
 }
