@@ -248,3 +248,4 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | `TestNineDaysKeepWhatIsYoungAndDropWhatIsOld` keeps jobs for two days, and looks for old ones every 10 s | Retirement never ran in it. It has more assertions, and lost none |
 | `TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem` keeps its unsent buffers | It dropped them, and dropped ones [are now freed](bug-217-dropped-answers.md). No assertion changed |
 | `servertest.Never` replaces testify's | That left its last check running after it had returned, which raced with the stop of the nodes in one run of CI. The times are the same, and the last check now counts |
+| `ghost` in `test/sim` drains node 3 before that returns | In about 1 run of 20 the balancer gave it current replicas at once. It then had no leftover, and rightly served the last write. No assertion changed |

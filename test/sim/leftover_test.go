@@ -6,7 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // Node 3 returns with replicas that were rebuilt without it, and whose other stores are node 1's and an earlier one of node 2.
@@ -38,7 +43,7 @@ func TestLeftoverReplicasDoNotKeepANodeFromBeingAbandoned(t *testing.T) {
 
 // ghost leaves nodes 1 and 3 running with old replicas of a range whose third was on an earlier disk of node 2. The range
 // went on without node 3, and node 1's disk is a copy from before then. Nodes 2 and 4 are down, and have the last write.
-func (s stage) ghost() {
+func (s stage) ghost(beforeTheCrash ...func()) {
 	_, err := s.db.SetSetting(s.within(patience), "dead_after", "5s")
 	require.NoError(s.t, err)
 	require.NoError(s.t, s.put("k"))
@@ -53,17 +58,23 @@ func (s stage) ghost() {
 	require.Equal(s.t, []int{1, 2, 4}, s.rangeOf("k").Replicas)
 	_, err = s.db.Put(s.within(patience), []byte("k"), []byte("new"))
 	require.NoError(s.t, err)
+	require.NoError(s.t, s.db.Drain(s.within(patience), 3)) // or the balancer may give it new replicas as soon as it is back
 
 	s.node(1).crash()
 	s.node(3).start(0)
 	time.Sleep(1500 * time.Millisecond)
+	for _, do := range beforeTheCrash {
+		do()
+	}
 	s.node(2).crash()
 	s.node(4).crash()
 	s.node(1).disk = copied
 	s.node(1).start(0)
 	s.requireNoGhost()
+}
 
-	// What they know must outlast a restart, which also makes them forget the range's later routes.
+// restartGhost shows that what they know outlasts a restart, which also makes them forget the range's later routes.
+func (s stage) restartGhost() {
 	s.node(1).crash()
 	s.node(3).crash()
 	s.node(1).start(0)
@@ -91,8 +102,10 @@ func (s stage) readAfresh() (string, error) {
 func TestOldDiskAndLeftoverReplicaMakeNoMajority(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.ghost()
+		s.restartGhost()
 		s.node(2).start(0)
 		s.node(4).start(0)
+		require.NoError(t, s.db.Undrain(s.within(patience), 3))
 		s.requireServed("other")
 		value, err := s.db.Get(s.within(patience), []byte("k"))
 		require.NoError(t, err)
@@ -103,6 +116,7 @@ func TestOldDiskAndLeftoverReplicaMakeNoMajority(t *testing.T) {
 func TestOldDiskAndLeftoverReplicaGoOnAtTheOperatorsWord(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.ghost()
+		s.restartGhost()
 		require.NoError(t, s.db.Abandon(s.within(patience), 2))
 		value, err := s.readAfresh()
 		require.NoError(t, err)
@@ -136,4 +150,93 @@ func TestDisksThatGoBackToBeforeAThirdWasReplacedWaitForTheOperator(t *testing.T
 		require.NoError(t, s.put("k"))
 		require.EqualValues(t, 1, s.status().Nodes[2].Life, "its present life goes on")
 	})
+}
+
+func TestRangeThatWentBackAtTheOperatorsWordIsFoundByThoseWhoKnewItsLaterRoutes(t *testing.T) {
+	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		scan := func() {
+			for _, err := range s.node(3).process.node.KV().Scan(s.within(patience), keys.All, kv.ScanOptions{}) {
+				require.NoError(t, err)
+			}
+			for _, err := range s.db.Scan(s.within(patience), waybill.Span{}) {
+				require.NoError(t, err)
+			}
+		}
+		s.ghost(scan)
+		require.NoError(t, s.db.Abandon(s.within(patience), 2))
+		require.NoError(t, s.db.Undrain(s.within(patience), 3))
+		// Node 1 is in the later routes too, so a range is found while that serves it.
+		_ = s.db.Drain(s.within(10*time.Second), 1) // It gives its leases away, but is still needed.
+		scan()
+	})
+}
+
+// briefGhost is ghost with a disk that runs for only a moment after its copy, in which the range moves on without node 3.
+// It then leaves node 1 too, and node 2 loses its disk some time later. If deaf, nodes 4 and 5 do not hear node 1 meanwhile.
+func (s stage) briefGhost(later time.Duration, deaf bool) {
+	require.NoError(s.t, s.put("k"))
+	k, router := keys.User([]byte("k")), s.node(2).process.node.KV().Router()
+	s.place(func(d *wire.Descriptor) []wire.StoreID {
+		if d.Span().Contains(k) {
+			return []wire.StoreID{2, 1, 3}
+		}
+		return []wire.StoreID{2, 4, 5}
+	})
+	_, err := router.Do(s.within(patience), &wire.Request{Key: k, TransferLease: &wire.TransferLease{Store: 2}})
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.put("k"))
+	time.Sleep(20 * time.Millisecond) // All three have it.
+	s.node(3).crash()
+	if deaf {
+		one, four, five := s.node(1).address, s.node(4).address, s.node(5).address
+		defer s.network.block([]path{{one, four}, {one, five}, {four, one}, {five, one}})()
+	}
+	move := func(from, to wire.StoreID) {
+		d, err := describe(s.within(patience), router, k)
+		require.NoError(s.t, err)
+		require.NoError(s.t, moveReplica(s.within(patience), router, d, to, from))
+	}
+	copied := s.node(1).copyDisk(s.dice)
+	move(3, 4)
+	s.node(1).crash()
+	move(1, 5)
+	_, err = s.db.Put(s.within(patience), []byte("k"), []byte("new"))
+	require.NoError(s.t, err)
+
+	time.Sleep(later)
+	s.node(2).crash()
+	s.node(2).disk = crashfs.New()
+	s.node(2).start(0)
+	time.Sleep(30 * time.Second)
+	require.EqualValues(s.t, 1, s.status().Nodes[1].Life, "%v", s.status().Problems)
+	for _, node := range []int{4, 5} {
+		s.node(node).crash()
+	}
+	s.node(3).start(0)
+	time.Sleep(1500 * time.Millisecond)
+	s.node(2).crash()
+	s.node(3).crash()
+	s.node(1).disk = copied
+	s.node(1).start(0)
+	s.node(3).start(0)
+	time.Sleep(time.Minute) // With most clocks away, they wait as long as they were down (T3).
+	s.requireNoGhost()
+}
+
+func TestDiskThatRanForAMomentAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
+	onStage(t, 5, func(s stage) { s.briefGhost(0, false) })
+}
+
+func TestDiskThatOnlyTheHolderHeardAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
+	onStage(t, 5, func(s stage) { s.briefGhost(3*time.Second, true) })
+}
+
+func TestDiskThatOnlyALostDiskHeardAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
+	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+		return
+	}
+	onStage(t, 5, func(s stage) { s.briefGhost(0, true) })
 }

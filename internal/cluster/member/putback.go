@@ -61,6 +61,20 @@ func (t *Table) SetRuns(runs []*wire.LogPosition) {
 	}
 }
 
+// Heard raises the position in a store's record to one that this node has had from the store itself. Otherwise the last
+// moments of a store that falls silent would leave no sign. A run that has not shown itself stays unknown: no range may have admitted it.
+func (t *Table) Heard(store wire.StoreID, at *wire.LogPosition) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.nodes[wire.NodeOf(store)]
+	if e == nil || e.record.Store != store || incarnation(e.record) != at.Incarnation || !liveness.Further([]*wire.LogPosition{at}, e.record.Runs) {
+		return
+	}
+	m := e.record.CloneVT()
+	m.Runs = []*wire.LogPosition{at}
+	t.put(m, time.Since(e.heard))
+}
+
 // judge returns the WentBack for two records of one store, which it raises if they are from different histories.
 func (t *Table) judge(a, b *wire.Member) (wentBack hlc.Timestamp, forked bool) {
 	wentBack, forked = max(a.WentBack, b.WentBack), liveness.Forked(a.Runs, b.Runs)

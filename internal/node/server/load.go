@@ -71,11 +71,17 @@ func (inc *incarnation) publish() {
 
 // keepShowingRuns tells gossip how far the store's log has come (F4). An old copy that is refused has made no history
 // that could be lost, so it says nothing: the sound store would look like a disk that was put back.
+// It also speaks for the peers that have fallen silent (R6).
 func (inc *incarnation) keepShowingRuns(ctx context.Context) {
 	admitted := false
 	pace.Every(ctx, liveness.Tick, func() {
 		if admitted = admitted || inc.store.Admitted(); admitted {
 			inc.members.SetRuns(inc.liveness.Runs())
+		}
+		for _, store := range inc.members.Stores() {
+			if at := inc.liveness.Echo(store); at != nil && !inc.store.Heard(store) {
+				inc.members.Heard(store, at)
+			}
 		}
 	})
 }
