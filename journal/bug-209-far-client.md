@@ -4,10 +4,10 @@
 
 **Cause.** A node counted as silent after 0.4 s, however far away it was. A call's patience doubled each time, but a lookup and a question for the time began anew at each try.
 
-**Fix.** Each connection learns its round trip from a ping that is answered late, and silence counts from there, for every kind of request. Any quicker answer lowers it again.
+**Fix.** Each connection of a client learns its round trip from a ping that is answered late, and silence counts from there, for every kind of request. Any quicker answer lowers it again.
 
 **Not taken.** Doubling for lookups too would have left each request to be sent twice.
 
-**Cost.** A node that was paused, and then dies before it has answered anything quickly, is given up after at most 1.6 s, not 0.4. A far client still sends its first request to each node twice.
+**Cost.** See also [bug 237](bug-237-pause-taken-for-distance.md), which this caused. A far client still sends its first request to each node twice.
 
 **Test.** `TestFarClientIsServed`.

@@ -238,6 +238,22 @@ A model that wrote none of these changes read them from their diffs. It ran only
 | The two tests of released links lost their marks | Bugs 37 and 112. Each has more assertions, and lost none |
 | `TestFeedIsToldThatAllDisksWerePutBackThoughAllWereWipedSince` replaces the marked test that wiped two | Bug 128. It has the same steps, wipes a third, asks after each, and requires that a sound position passes |
 | `TestAPositionIsJudgedByTheStoresThatMayHaveServed` has `DDDWW` and `DDD--AA` refused, where they passed | A lost history gives just those answers, and safety goes first |
+
+A model that wrote none of the changes in the last two tables read them from their diffs, with all others since 2c72d74. It found no weaker assertion of safety. These stage a little less than before:
+
+| Change | What is no longer run |
+|---|---|
+| `TestChainsThatOverlapAreNotTakenForLostWrites` (4a757d7) | One link after the other; they now overlap |
+| `TestUnreadScanLosesItsRoomOnlyToOthersWhoNeedIt` (b49e42d) | A stall behind socket buffers |
+| `disks-back` (3b2b0c3) | Cancels of other jobs during its two restores |
+| The tests on a shared disk (5b63ecf) | The race of bug 182, which two new tests stage |
+| `TestNodeThatIsStoppedFailsNoImport` (0ac593a) | An input that ends during the stop |
+| CI's step for seeds (9435f66) | The staged tests, which `go test ./...` and the race detector still run |
+
+## Bugs 203 and later
+
+| Change | Why |
+|---|---|
 | `electAfterAVainPoll` also drops the answers to a poll of the old holder | One that was under way when the filter changed let the wrong store win, in 3 runs of 150, before the scene had begun. None of 800 since. No assertion changed |
 | `TestReadErrorsThatPassLeaveNoNodeDamaged` also lets the errors pass once no status is to be had and a node says that it waits for its disk | In one run of CI all three stores needed a table to apply an entry, and stopped, before `status` had named the damage. The test then waited for a status with every read still failing. What it requires afterwards is unchanged |
 | In `TestPartsFollowTheAnchorsDecision`, the second part's vote comes last | Bug 203. A refusal that came first would now abort the other part twice. Its steps and assertions stay, and `recall_test.go` has the other order |

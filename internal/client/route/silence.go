@@ -16,8 +16,10 @@ const (
 	tickEvery = 100 * time.Millisecond
 	// After silentTicks without an answer to a ping, a node gets no new calls and loses those it has.
 	silentTicks = 4
-	// A node that is far away gets up to mostLag more. That is less than the loss of its leases takes anyway.
-	mostLag = 12
+	// A client gives a node that is far away up to mostLag more. Nodes give each other none, since a call's hops would add up.
+	mostLag = 10
+	// It may only have been paused, so it is pinged again after recheckTicks.
+	recheckTicks = mostLag + silentTicks
 	// After deadTicks, its connection is replaced.
 	deadTicks = 60
 	// A link with no calls is pinged every idleTicks, and more rarely once it has had none for unusedTicks.
@@ -109,8 +111,8 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	}
 	switch {
 	case s.heard.Swap(false):
-		// Only after a long silence is what comes first sure to answer the ping.
-		if s.quiet > 0 && s.idle >= idleTicks || s.overdue() >= silentTicks {
+		// Only once all else has landed is what comes first sure to answer the ping.
+		if s.link.router.node == nil && (s.quiet > 0 && s.idle >= recheckTicks || s.overdue() >= silentTicks) {
 			s.lag = min(s.quiet-1, mostLag)
 		}
 		s.quiet, s.idle = 0, 0
@@ -133,7 +135,10 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 func (s *session) overdue() int { return s.quiet - s.lag }
 
 func (s *session) pingEvery() int {
-	if s.unused > unusedTicks {
+	switch {
+	case s.lag > 0:
+		return recheckTicks
+	case s.unused > unusedTicks:
 		return rareTicks
 	}
 	return idleTicks
