@@ -173,7 +173,10 @@ type Manifest struct {
 	// If scope has the outcomes under callers' own IDs: none is missing that was stored after this time.
 	OwnIdsFrom uint64 `protobuf:"fixed64,30,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
 	// The time as of which the import status table was read. The next link lists what has changed since.
-	LedgerAsOf    uint64 `protobuf:"fixed64,31,opt,name=ledger_as_of,json=ledgerAsOf,proto3" json:"ledger_as_of,omitempty"`
+	LedgerAsOf uint64 `protobuf:"fixed64,31,opt,name=ledger_as_of,json=ledgerAsOf,proto3" json:"ledger_as_of,omitempty"`
+	// Between these times the cluster may have given versions that it then lost, and that the link lacks. Both are 0 if it knew of none.
+	LostFrom      uint64 `protobuf:"fixed64,32,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	LostUntil     uint64 `protobuf:"fixed64,33,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +389,20 @@ func (x *Manifest) GetOwnIdsFrom() uint64 {
 func (x *Manifest) GetLedgerAsOf() uint64 {
 	if x != nil {
 		return x.LedgerAsOf
+	}
+	return 0
+}
+
+func (x *Manifest) GetLostFrom() uint64 {
+	if x != nil {
+		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *Manifest) GetLostUntil() uint64 {
+	if x != nil {
+		return x.LostUntil
 	}
 	return 0
 }
@@ -1262,7 +1279,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xfa\x05\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb6\x06\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1295,7 +1312,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\fown_ids_from\x18\x1e \x01(\x06R\n" +
 	"ownIdsFrom\x12 \n" +
 	"\fledger_as_of\x18\x1f \x01(\x06R\n" +
-	"ledgerAsOf\"\x96\x01\n" +
+	"ledgerAsOf\x12\x1b\n" +
+	"\tlost_from\x18  \x01(\x06R\blostFrom\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18! \x01(\x06R\tlostUntil\"\x96\x01\n" +
 	"\x03Tip\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +

@@ -489,8 +489,10 @@ func (x *ReceiptsRequest) GetSpan() uint64 {
 type ReceiptsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To an empty request: all nodes can keep receipts.
-	Kept          bool       `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
-	Found         []*Receipt `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	Kept  bool       `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	Found []*Receipt `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	// The position is so old that its receipts may have been deleted.
+	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *ReceiptsResponse) GetFound() []*Receipt {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *ReceiptsResponse) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 // Outage is a period, without its ends, in which a store was not running.
@@ -609,7 +618,7 @@ func (x *Outage) GetStore() uint32 {
 	return 0
 }
 
-// Outages is the file in which a store keeps its latest, and the row that has a copy of those in which it was down.
+// Outages is the file in which a store keeps its latest, and the row that has a copy of those in which it was down or its node was yet to be made.
 type Outages struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Outage              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
@@ -757,10 +766,11 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x0fReceiptsRequest\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.waybill.wire.ReceiptR\x05write\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04span\x18\x03 \x01(\x06R\x04span\"S\n" +
+	"\x04span\x18\x03 \x01(\x06R\x04span\"m\n" +
 	"\x10ReceiptsResponse\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\bR\x04kept\x12+\n" +
-	"\x05found\x18\x02 \x03(\v2\x15.waybill.wire.ReceiptR\x05found\"\xaa\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x15.waybill.wire.ReceiptR\x05found\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\"\xaa\x01\n" +
 	"\x06Outage\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.waybill.wire.Outage.StateR\x05state\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x10\n" +

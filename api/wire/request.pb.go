@@ -713,7 +713,7 @@ type Response struct {
 	Origin uint64 `protobuf:"varint,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// ImportStep INQUIRE.
 	Stage ImportStep_Stage `protobuf:"varint,70,opt,name=stage,proto3,enum=waybill.wire.ImportStep_Stage" json:"stage,omitempty"`
-	// With it: the keys of the range that a shown import covers, if any, and when the range was last recovered.
+	// With it: the keys of the range that a shown import covers, if any, and when the range was last recovered. Witness has the latter too.
 	Covered   *Span  `protobuf:"bytes,71,opt,name=covered,proto3" json:"covered,omitempty"`
 	Recovered uint64 `protobuf:"fixed64,72,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder

@@ -210,3 +210,25 @@ func TestCommitTimestampFromMomentsAfterACopyIsRefused(t *testing.T) {
 		s.requireNotResumed(lost)
 	})
 }
+
+// F3: a node that was added since did not serve, whatever has become of it.
+func TestClusterOfOneThatWasPutBackRemembersItThoughItGrewAndLostADisk(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		kept := s.written("kept") | 1
+		putBack := s.copyRunning(1)
+		time.Sleep(5 * time.Second)
+		lost := s.written("lost") | 1
+		putBack()
+		for range 2 {
+			s.addMachine().start(0)
+		}
+		time.Sleep(30 * time.Second)
+		s.node(2).crash()
+		s.node(2).disk = crashfs.New()
+		s.node(2).start(0)
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 1, s.status().Nodes[1].Life)
+		s.requireNotResumed(lost)
+		s.requireResumed(kept)
+	})
+}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -89,6 +90,9 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 	m.Joined, m.Root, m.Bytes, m.Writers, m.Earlier = nil, nil, 0, nil, namedBy(links)
 	for _, l := range links {
 		m.Joined = append(m.Joined, l.hashes()...)
+		if l.LostUntil != 0 {
+			m.LostFrom, m.LostUntil = min(cmp.Or(m.LostFrom, l.LostFrom), l.LostFrom), max(m.LostUntil, l.LostUntil)
+		}
 	}
 	return m, c.Versions(links...)
 }

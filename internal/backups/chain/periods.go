@@ -15,6 +15,7 @@ type Period struct {
 
 // Periods returns, in order, what to read for every version of want in (since, until]. Either time may be
 // [Latest]. There is at least one period, and there are none unless the links cover all of the time.
+// Nor are there any if since may be a position of a history that the cluster has lost (F6).
 func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, error) {
 	last, err := c.Plan(until, want)
 	if err != nil {
@@ -29,6 +30,9 @@ func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, e
 		return nil, api.Errorf(api.Code_INVALID, "the changes' start, %d, lies after their end, %d", since, until)
 	} else if since == until {
 		return []Period{{since, &chainpb.Plan{AsOf: until}}}, nil
+	}
+	if err := c.checkPosition(since); err != nil {
+		return nil, err
 	}
 	var periods []Period
 	statusLists := map[uint32]Statuses{}
@@ -48,4 +52,17 @@ func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, e
 		periods, since = append(periods, Period{since, plan}), plan.AsOf
 	}
 	return periods, nil
+}
+
+// checkPosition asks all chains, since one that reaches back over a loss may not know of it.
+func (c Catalog) checkPosition(since hlc.Timestamp) error {
+	for _, chain := range c {
+		for _, l := range chain.Links {
+			if l.LostFrom < since && since < l.LostUntil && hlc.IsPosition(since) {
+				return api.Errorf(api.Code_NOT_COVERED, "the cluster lost writes between %s and %s, so it may have given some that the backup lacks: "+
+					"build the consumer again from a scan. If you chose the start, round it to a millisecond", describeTime(l.LostFrom), describeTime(l.LostUntil))
+			}
+		}
+	}
+	return nil
 }

@@ -88,8 +88,11 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 			changed = idle.changed(f.Since, f.Until)
 		}
 		for versions, err := range f.export(ctx, changed) {
-			if err != nil || !yield(Batch{Versions: versions}) {
-				return err
+			if err != nil {
+				return f.explain(ctx, err, lastDone.IsZero())
+			}
+			if !yield(Batch{Versions: versions}) {
+				return nil
 			}
 		}
 		if err := f.prove(ctx, began, lastDone); err != nil {
@@ -114,13 +117,30 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 	}
 }
 
+// explain puts lost history before age, since the consumer of a feed that is only behind will catch up from a backup (F6).
+// Only the error for that has windows.
+func (f *reader) explain(ctx context.Context, err error, first bool) error {
+	if e := api.AsError(err); e.Code != api.Code_NOT_COVERED || len(e.Windows) == 0 || f.Since >= e.Windows[0].Start || !keys.Users.Covers(f.Span) {
+		return err
+	}
+	if first {
+		if lost := f.readReceipts(ctx, true); lost != nil {
+			return lost
+		}
+	}
+	if lost := f.checkPosition(ctx, f.Since); lost != nil {
+		return lost
+	}
+	return cmp.Or(f.checkLogs(ctx), err)
+}
+
 // prove fails if what the feed has given may be from a history that the cluster has lost, and else leaves a receipt for the period.
 func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
 	if !keys.Users.Covers(f.Span) {
 		return nil
 	}
 	if lastDone.IsZero() {
-		if err := f.readReceipts(ctx); err != nil {
+		if err := f.readReceipts(ctx, false); err != nil {
 			return err
 		}
 	}

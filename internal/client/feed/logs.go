@@ -77,7 +77,7 @@ func (f *reader) checkLogs(ctx context.Context) error {
 	for try := 1; ; try++ {
 		v := f.askLogs(ctx)
 		if v.lost() {
-			return f.errLost("the disks of the nodes %v have been put back, and writes that the feed gave up to %s may be lost: "+
+			return api.Errorf(api.Code_NOT_COVERED, "the disks of the nodes %v have been put back, and writes that the feed gave up to %s may be lost: "+
 				"build the consumer again from a scan", nodesOf(v.lacking), hlc.Format(f.Until))
 		}
 		doubt := len(v.lacking) > 0 && len(v.silent) > 0

@@ -33,7 +33,7 @@ func (m mark) next(at hlc.Timestamp) hlc.Timestamp {
 
 // avoid returns the first time at or after another that F3 checks, and that needs no receipt.
 func (m mark) avoid(at hlc.Timestamp) hlc.Timestamp {
-	if m.isOn(at) || !isPosition(at) {
+	if m.isOn(at) || !hlc.IsPosition(at) {
 		return at + 1
 	}
 	return at

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -19,12 +18,9 @@ const (
 	outageTries    = 10
 )
 
-// isPosition tells a timestamp that a cluster gave from a time that somebody chose, which may well lie in an outage.
-func isPosition(at hlc.Timestamp) bool { return at%hlc.Timestamp(time.Millisecond) != 0 }
-
-// checkPosition fails if a timestamp is from a history that the cluster has lost.
+// checkPosition fails if a timestamp is from a history that the cluster has lost. A time that somebody chose may well lie in an outage.
 func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
-	if !isPosition(at) {
+	if !hlc.IsPosition(at) {
 		return nil
 	}
 	for try := 1; ; try++ {
@@ -62,7 +58,7 @@ func (f *reader) judgeWithRecord(ctx context.Context, at hlc.Timestamp, stores [
 	stores = slices.Clone(stores)
 	for _, outage := range recorded {
 		if i := slices.IndexFunc(stores, func(id wire.StoreID) bool { return wire.NodeOf(id) == wire.NodeOf(outage.Store) }); i >= 0 {
-			answers[i] = outage
+			stores[i], answers[i] = outage.Store, outage
 		} else {
 			stores, answers = append(stores, outage.Store), append(answers, outage)
 		}
@@ -75,14 +71,13 @@ func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage
 	var down, added int
 	var silent []uint32
 	var lastNode uint32
-	var end hlc.Timestamp
 	for i, answer := range answers {
 		lastNode = max(lastNode, wire.NodeOf(stores[i]))
 		switch answer.GetState() {
 		case wire.Outage_UP:
 			return true, nil
 		case wire.Outage_DOWN:
-			down, end = down+1, max(end, answer.End)
+			down++
 		case wire.Outage_NEW:
 			if wire.LifeOf(stores[i]) == 0 { // A later life stands for a store that may have served.
 				added++
@@ -102,10 +97,8 @@ func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage
 	default:
 		return len(silent) == 0, nil
 	}
-	err := api.Errorf(api.Code_NOT_COVERED, "no node was running at %s, as far as the disks know. If the cluster gave that timestamp, they have been "+
+	return true, api.Errorf(api.Code_NOT_COVERED, "no node was running at %s, as far as the disks know. If the cluster gave that timestamp, they have been "+
 		"put back, and writes are lost: build the consumer again from a scan. If you chose it, round it to a millisecond", hlc.Format(at))
-	err.Windows = []*api.Window{{Start: end, End: end}}
-	return true, err
 }
 
 // noneServed takes how many of n stores were down. It takes two to serve, so one may be unknown, and more in a large cluster.

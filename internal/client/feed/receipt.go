@@ -35,7 +35,8 @@ func (f *reader) needsAllLogs() bool {
 }
 
 // readReceipts fails if the feed starts at a marked position that has none, and else takes over the logs that they name.
-func (f *reader) readReceipts(ctx context.Context) error {
+// A position that is known to be behind the history need have none once they have expired.
+func (f *reader) readReceipts(ctx context.Context, behind bool) error {
 	if !f.mark.isOn(f.resumed) {
 		return nil
 	}
@@ -43,20 +44,14 @@ func (f *reader) readReceipts(ctx context.Context) error {
 	if err != nil || resp == nil {
 		return err
 	}
-	if len(resp.Found) == 0 {
-		return f.errLost("the cluster has no record of giving the position %s. Its disks have been put back or recovered since, or the position "+
+	if len(resp.Found) == 0 && (!behind || !resp.Expired) {
+		return api.Errorf(api.Code_NOT_COVERED, "the cluster has no record of giving the position %s. Its disks have been put back or recovered since, or the position "+
 			"is older than its history: build the consumer again from a scan. If no feed gave that time, start a nanosecond earlier", hlc.Format(f.resumed))
 	}
 	for _, receipt := range resp.Found {
 		f.logs.note(receipt.Reached)
 	}
 	return nil
-}
-
-func (f *reader) errLost(format string, args ...any) error {
-	err, now := api.Errorf(api.Code_NOT_COVERED, format, args...), f.router.Time()
-	err.Windows = []*api.Window{{Start: now, End: now}}
-	return err
 }
 
 // writeReceipt records the period's end, unless the caller chose that.
@@ -70,7 +65,7 @@ func (f *reader) writeReceipt(ctx context.Context) error {
 	f.receipt.Last, f.receipt.Reached = f.Until, f.logs.list()
 	resp, err := f.askReceipts(ctx, &wire.ReceiptsRequest{Write: f.receipt})
 	if err == nil && resp == nil {
-		return f.errLost("the nodes have gone back to an earlier release: build the consumer again from a scan")
+		return api.Errorf(api.Code_NOT_COVERED, "the nodes have gone back to an earlier release: build the consumer again from a scan")
 	}
 	return err
 }

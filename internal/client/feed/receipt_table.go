@@ -39,6 +39,7 @@ func (s *Server) receipts(ctx context.Context, req *wire.ReceiptsRequest) (_ *wi
 		err = s.write(ctx, req.Write)
 	case req.Position != 0:
 		resp.Found, err = s.find(ctx, req.Span, min(req.Position, hlc.Max-1))
+		resp.Expired = req.Position < hlc.Add(s.DB.Router().Time(), 2*longestReceipt-s.History()-receiptGrace)
 	default:
 		resp.Kept, err = s.KeepsReceipts(ctx)
 	}

@@ -49,6 +49,8 @@ type run struct {
 	// rivals is the most other backups of the URL that have run at once, and racingSince is as in wire.Witness.
 	rivals      int
 	racingSince hlc.Timestamp
+	// recovered is the latest recovery of any range that has witnessed the draft.
+	recovered hlc.Timestamp
 }
 
 func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {

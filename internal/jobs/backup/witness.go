@@ -51,6 +51,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
+	r.recovered = 0
 	lacking, err := r.prove(ctx, end, proofs(catalog, draft, proof{draft.Chain, parentEnd, scope, parentScope}))
 	if err != nil {
 		return err
@@ -72,7 +73,14 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 			draft.Reason = reasonUnknown
 		}
 	}
-	draft.End = end
+	// A feed may have given more than any link holds. When disks went back, nobody knows how far that went (F6).
+	lost := min(r.recovered, end)
+	if diverged {
+		lost = end
+	}
+	if draft.End, draft.LostFrom, draft.LostUntil = end, 0, 0; lost > draft.Start {
+		draft.LostFrom, draft.LostUntil = draft.Start, lost
+	}
 	return nil
 }
 
@@ -194,6 +202,7 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
 		}, func(_ span.Span, resp *wire.Response) error {
+			r.recovered = max(r.recovered, resp.Recovered)
 			diverged = diverged || resp.Diverged && !chain.Overlaps(added, s)
 			return nil
 		})

@@ -28,7 +28,8 @@ func (o *outages) downs(store wire.StoreID) (down []*wire.Outage) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, outage := range o.list {
-		if outage.State == wire.Outage_DOWN {
+		// A later life stands for a store that may have served, but before its first the node did not exist.
+		if outage.State == wire.Outage_DOWN || wire.LifeOf(store) == 0 {
 			down = append(down, &wire.Outage{State: outage.State, Start: outage.Start, End: outage.End, Store: store})
 		}
 	}

@@ -33,7 +33,7 @@ func (h *reader) export(c *Call) Wait {
 			return respond(&wire.Response{Diverged: true})
 		}
 		if recovered := h.state.Recovered(); export.ChangesOnly && export.Start < recovered {
-			return refuse(errRecovered(recovered, now))
+			return refuse(errRecovered(recovered))
 		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
@@ -83,9 +83,8 @@ func (h *reader) export(c *Call) Wait {
 }
 
 // errRecovered refuses a feed that may have given versions which the range has lost, or would leave them out (F2).
-func errRecovered(at, now hlc.Timestamp) error {
-	err := api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
+// It names no window, so that nobody takes it for a feed that is only behind (F6).
+func errRecovered(at hlc.Timestamp) error {
+	return api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
 		"build the consumer again from a scan, and follow from its time", showTime(at))
-	err.Windows = []*api.Window{{Start: at, End: max(at, now)}}
-	return err
 }

@@ -24,6 +24,7 @@ func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 		return v
 	}
 	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}
+	response.Recovered = h.state.Recovered()
 	cmd := &command.Command{Timestamp: link.End, State: h.state.WithWitnessed(link, r.span)}
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)
