@@ -19,9 +19,13 @@ func (c cluster) fillDoor(ctx context.Context) {
 		conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { conn.Close() })
-		for range 500 {
-			watch, err := health.NewHealthClient(conn).Watch(ctx, &health.HealthCheckRequest{})
+		// On a busy machine, a round trip for each would take minutes.
+		var watches [500]health.Health_WatchClient
+		for i := range watches {
+			watches[i], err = health.NewHealthClient(conn).Watch(ctx, &health.HealthCheckRequest{})
 			require.NoError(c.t, err)
+		}
+		for _, watch := range watches {
 			if _, err = watch.Recv(); err != nil {
 				require.ErrorContains(c.t, err, "gRPC calls open")
 				return
