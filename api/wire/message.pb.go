@@ -137,6 +137,8 @@ type RangeMessage struct {
 	// A vote or BACKING: nobody has vouched for the sender since it started. CLAIM: the epoch only lets the follower
 	// follow this term, whose leader does not serve yet.
 	Doubtful bool `protobuf:"varint,23,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// RAFT: an append of a range whose commits have stalled. Even a follower that is short of room takes it.
+	Awaited bool `protobuf:"varint,24,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
 	Withheld      *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -330,6 +332,13 @@ func (x *RangeMessage) GetHandoff() bool {
 func (x *RangeMessage) GetDoubtful() bool {
 	if x != nil {
 		return x.Doubtful
+	}
+	return false
+}
+
+func (x *RangeMessage) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -581,7 +590,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xa4\x06\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xbe\x06\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -610,7 +619,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x06urgent\x18\x14 \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
 	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x12\x1a\n" +
-	"\bdoubtful\x18\x17 \x01(\bR\bdoubtful\x122\n" +
+	"\bdoubtful\x18\x17 \x01(\bR\bdoubtful\x12\x18\n" +
+	"\aawaited\x18\x18 \x01(\bR\aawaited\x122\n" +
 	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"p\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +

@@ -113,7 +113,7 @@ func (b *backlog) next(id uint64) *wire.RangeMessage {
 		more := waiting[taken]
 		b.bytes -= more.Weight()
 		more.Withheld.Bytes += m.Withheld.Bytes
-		m.Withheld, m.Commit = more.Withheld, more.Commit
+		m.Withheld, m.Commit, m.Awaited = more.Withheld, more.Commit, more.Awaited
 	}
 	b.byRange[id] = slices.Delete(waiting, 0, taken)
 	return m
@@ -152,6 +152,19 @@ func (t *Transport) awaitEntrySlot(from wire.StoreID) (free func(), err error) {
 	return sync.OnceFunc(free), err
 }
 
+// reserveEntries leaves the last of a disk alone for as long as the range gets on without this follower. If it does not,
+// a refusal would hold up the very deletes and aborts that free space.
+func (t *Transport) reserveEntries(m *wire.RangeMessage) (release func(), err error) {
+	switch {
+	case !m.Awaited:
+		return t.cfg.Disk.Reserve(t.ctx, m.Withheld.Bytes, diskspace.Replicated)
+	case m.Withheld.LastIndex < m.Commit: // A backlog may be of any length.
+		return t.cfg.Disk.Reserve(t.ctx, m.Withheld.Bytes, diskspace.Reclaimed)
+	default: // The log has its reserve for these, as the leader's had.
+		return func() {}, nil
+	}
+}
+
 // fetchEntries holds room for the entries, in memory and on disk, until the log has them.
 func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error {
 	freeSlot, err := t.awaitEntrySlot(from)
@@ -164,7 +177,7 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		return err
 	}
 	defer t.cfg.Admission.Release(admission.Replication, cost)
-	release, err := t.cfg.Disk.Reserve(t.ctx, m.Withheld.Bytes, diskspace.Replicated)
+	release, err := t.reserveEntries(m)
 	if err != nil {
 		return err
 	}

@@ -178,3 +178,20 @@ func TestFetchOutlivesItsPeersRestartAndEndsWithAPartition(t *testing.T) {
 		chatter.Wait()
 	})
 }
+
+func TestFollowerWithAFullDiskTakesWhatItsRangeAwaits(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, tight, brimful := w.start(1), w.start(2, withDisk(99<<20, 1<<20)), w.start(3, withDisk(100<<20, 0))
+		takes := func(e *end, commit uint64) bool {
+			m := appendOf(1, 1, largeBytes)
+			m.Awaited, m.Commit = true, commit
+			a.Send(e.cfg.Self, m)
+			synctest.Wait()
+			return e.drain() == 1
+		}
+		require.True(t, takes(tight, 0))
+		require.True(t, takes(brimful, 0))
+		require.True(t, takes(tight, 9))
+		require.False(t, takes(brimful, 9), "a backlog must fit")
+	})
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -59,4 +60,43 @@ func TestSmallDiskRefusesWritesWhileCompactionsStillHaveRoom(t *testing.T) {
 		_, err := c.db.Put(c.ctx, []byte("other"), nil)
 		require.ErrorIs(t, err, waybill.ErrDiskFull)
 	})
+}
+
+// deleteBatch deletes so many keys that followers have to fetch the entry.
+func (c cluster) deleteBatch() {
+	c.t.Helper()
+	txn := waybill.NewTxn()
+	for i := range 1000 {
+		txn.Delete(fmt.Appendf(nil, "k%0300d", i))
+	}
+	_, err := c.db.Exec(c.ctx, txn)
+	require.NoError(c.t, err)
+}
+
+func TestLargeDeletesGoOnWhenEveryDiskIsFull(t *testing.T) {
+	t.Parallel()
+	var percent atomic.Uint64
+	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) { cfg.FS = gauged{cfg.FS, &percent} }))
+	c.awaitHealthy()
+	percent.Store(100)
+	c.deleteBatch()
+	c.deleteBatch()
+}
+
+func TestFullFollowerCatchesUpOnceItsRangeNeedsIt(t *testing.T) {
+	t.Parallel()
+	var percents [3]atomic.Uint64
+	started := 0
+	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
+		cfg.FS = gauged{cfg.FS, &percents[started]}
+		started++
+	}))
+	c.awaitHealthy()
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, c.db.TransferLease(c.ctx, []byte("k"), 1)) })
+	percents[2].Store(99)
+	for range 4 {
+		c.deleteBatch()
+	}
+	c.Stop(1)
+	c.deleteBatch()
 }

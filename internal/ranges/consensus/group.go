@@ -96,15 +96,17 @@ type Status struct {
 	Leads bool
 	// Leader is the serial number of the replica that this one follows, or zero.
 	Leader uint32
+	// Commit is the last index that it knows to be committed.
+	Commit uint64
 }
 
 // Status returns the group's role.
 func (g *Group) Status() Status {
 	if s := &g.steady; g.node == nil {
-		return Status{Term: s.state.Term, Leads: s.role == leading, Leader: s.leader}
+		return Status{Term: s.state.Term, Leads: s.role == leading, Leader: s.leader, Commit: s.state.Commit}
 	}
 	s := g.node.BasicStatus()
-	return Status{Term: s.GetTerm(), Leads: s.RaftState == raft.StateLeader, Leader: uint32(s.Lead)}
+	return Status{Term: s.GetTerm(), Leads: s.RaftState == raft.StateLeader, Leader: uint32(s.Lead), Commit: s.GetCommit()}
 }
 
 // Steady reports whether the group is.

@@ -41,6 +41,7 @@ const (
 type leadership struct {
 	*lease.Tenure
 	longCatchUp
+	stall stall
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool
@@ -323,6 +324,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 		}
 		known.match = f.Match
 	})
+	lead.stall.note(r.group.Status().Commit, lead.last, now)
 	lead.last = last
 	if !stuck {
 		lead.probes.heeded(now)

@@ -89,6 +89,7 @@ func (r *Replica) send(m *wire.RangeMessage) {
 		// The successor has had the order for as long as the vote took to sync, and now holds requests itself.
 		r.setHint(lease.ID{Holder: to.Store, Term: m.Term})
 	}
+	m.Awaited = r.lead != nil && r.lead.stall.awaits(m)
 	r.mail = r.address(r.mail, m)
 }
 

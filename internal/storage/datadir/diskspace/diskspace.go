@@ -23,7 +23,7 @@ const (
 	Replicated
 	// Compacted is that for compactions, which may be what frees space.
 	Compacted
-	// Reclaimed is that for small rewrites that are sure to.
+	// Reclaimed is that for small rewrites that are sure to, and for a backlog that a range cannot go on without.
 	Reclaimed
 )
 
