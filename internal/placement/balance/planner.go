@@ -28,6 +28,11 @@ const (
 	// range is unserved for that long.
 	slowLease = 2 * time.Second
 	slowRest  = 15 * time.Second
+	// A store whose new replica failed after stuckMove or longer is shunned for shunFactor times as long, up to longestShun.
+	// That leaves the time to try several others. Quicker failures are usual, and say nothing of the store.
+	stuckMove   = 10 * time.Second
+	shunFactor  = 10
+	longestShun = time.Hour
 )
 
 // Range is one of the store's own replicas.
@@ -72,6 +77,8 @@ type Planner struct {
 	moving    map[uint64]Move
 	resting   map[uint64]time.Duration
 	slowUntil map[wire.StoreID]time.Duration
+	// shunned says until when a store is a last resort for replicas.
+	shunned map[wire.StoreID]time.Duration
 	// finished is the moves that gossip may not show yet, oldest first.
 	finished []timedMove
 	// paced is the replica moves that began within the last second.
@@ -98,6 +105,7 @@ type timedMove struct {
 func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
 	return &Planner{
 		self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}, slowUntil: map[wire.StoreID]time.Duration{},
+		shunned: map[wire.StoreID]time.Duration{},
 	}
 }
 
@@ -148,7 +156,10 @@ func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
 	}
 	if succeeded {
 		p.finished = append(p.finished, timedMove{m, now})
-	} else {
-		p.resting[m.Range.Id] = now + failureRest
+		return
+	}
+	p.resting[m.Range.Id] = now + failureRest
+	if took := now - m.began; m.Add != 0 && took >= stuckMove {
+		p.shunned[m.Add] = now + min(shunFactor*took, longestShun)
 	}
 }

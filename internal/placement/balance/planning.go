@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -65,6 +66,8 @@ func (p *Planner) newPlanning(now time.Duration, c *Cluster, ranges []Range) *pl
 			delete(p.resting, id)
 		}
 	}
+	// A store that has been away gets a fresh chance.
+	maps.DeleteFunc(p.shunned, func(id wire.StoreID, until time.Duration) bool { return now >= until || !c.find(id).Live })
 	voters := make([]*store, 0, Replicas*len(ranges))
 	for _, own := range ranges {
 		voters = r.consider(own, voters)

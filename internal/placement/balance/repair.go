@@ -2,7 +2,6 @@ package balance
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -72,10 +71,36 @@ func (r *planning) leastNeeded(c *candidate) *store {
 	})
 }
 
-// bestPlace returns a store to join the voters that are kept. Room for the range counts for more than zones, and those for
-// more than cells. Sizes are estimates, so a store that seems to lack the room is still better than none.
+// fitness is how likely a store is to take a replica and have room left.
+type fitness int
+
+const (
+	// shunned: a replica lately failed to get there.
+	shunned fitness = iota
+	// tight: it seems to lack the room. Sizes are estimates, so it is still better than none.
+	tight
+	// roomy: it has the room, unless other holders spend it too.
+	roomy
+	// ample: it has the room even if every store of its cell gives it as much as this one. They all plan by the same gossip.
+	ample
+)
+
+func (r *planning) fitness(s *store, c *candidate) fitness {
+	room, given := s.Room-(roomFactor-1)*c.Bytes, r.gave[s].bytes+c.Bytes
+	switch {
+	case r.now < r.shunned[s.ID]:
+		return shunned
+	case s.Room == 0 || room >= given*float64(max(s.cell.open-1, 1)):
+		return ample
+	case room >= given:
+		return roomy
+	}
+	return tight
+}
+
+// bestPlace returns a store to join the voters that are kept. Its fitness counts for more than zones, and those for more than cells.
 func (r *planning) bestPlace(c *candidate, kept []*store) *store {
-	for _, need := range []float64{roomFactor * c.Bytes, math.Inf(-1)} {
+	for need := ample; need >= shunned; need-- {
 		for sharing := range len(kept) + 1 {
 			for _, among := range []*cell{c.home, &r.cluster.all} {
 				if to := r.placeIn(among, c, kept, sharing, need); to != nil {
@@ -87,14 +112,14 @@ func (r *planning) bestPlace(c *candidate, kept []*store) *store {
 	return nil
 }
 
-// placeIn returns a store of the cell that can take a replica, has the room that is needed, and shares its zone with no more than
+// placeIn returns a store of the cell that can take a replica, is as fit as is needed, and shares its zone with no more than
 // that many of the voters that are kept. It passes over cramped disks, and then over slow ones, if there are others.
-func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int, need float64) *store {
+func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int, need fitness) *store {
 	if among == nil {
 		return nil
 	}
 	stores := filter(among.stores, func(s *store) bool {
-		return s.mayTakeReplicas() && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing && (s.Room == 0 || s.Room-r.gave[s].bytes >= need)
+		return s.mayTakeReplicas() && !slices.Contains(c.voters, s) && inZone(kept, s.Zone) <= sharing && r.fitness(s, c) >= need
 	})
 	most := 0.0
 	for _, s := range stores {
@@ -132,7 +157,7 @@ func (r *planning) tidy(c *candidate) {
 	}
 	if _, zones := remaining(c.voters); zones < r.cluster.zones {
 		from := r.leastNeeded(c)
-		if to := r.placeIn(c.home, c, c.voters, 0, roomFactor*c.Bytes); to != nil {
+		if to := r.placeIn(c.home, c, c.voters, 0, ample); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "two replicas share a zone"})
 			return
 		}
@@ -154,5 +179,5 @@ func (r *planning) tidy(c *candidate) {
 // replacement returns a store of the cell that can take over from a voter with no loss of zones.
 func (r *planning) replacement(among *cell, c *candidate, from *store) *store {
 	kept := without(c.voters, from)
-	return r.placeIn(among, c, kept, inZone(kept, from.Zone), roomFactor*c.Bytes)
+	return r.placeIn(among, c, kept, inZone(kept, from.Zone), ample)
 }

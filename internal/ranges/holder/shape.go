@@ -22,6 +22,8 @@ type Followers struct {
 	// given generation.
 	Ready      []wire.StoreID
 	Generation uint64
+	// Failing ones keep failing to take a copy of the range.
+	Failing []wire.StoreID
 }
 
 // shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.

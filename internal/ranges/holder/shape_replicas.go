@@ -53,6 +53,10 @@ func (s *shaper) changeReplicas(c *Call) move {
 	if !added && !slices.Contains(s.followers.Live, req.Add) && s.now > s.wanted+learnerPatience/2 {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot join range %d: it is not in touch with the holder", wire.NodeOf(req.Add), d.Id))}
 	}
+	if !added && s.followers.Generation == d.Generation && slices.Contains(s.followers.Failing, req.Add) {
+		s.keepUntil = 0
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot join range %d: its copy keeps failing", wire.NodeOf(req.Add), d.Id))}
+	}
 	if slices.Contains(s.followers.Live, req.Add) {
 		s.wanted = s.now
 	}

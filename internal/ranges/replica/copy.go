@@ -30,6 +30,33 @@ type copies map[uint32]time.Duration
 
 const copyUnderWay = Never
 
+// A learner is given up once so many copies in a row have failed, over so long a time.
+const (
+	copyTries    = 3
+	copyPatience = 10 * time.Second
+)
+
+// failedCopies is the copies to one follower that have failed since one last arrived.
+type failedCopies struct {
+	count       int
+	first, last time.Duration
+}
+
+func (f *failedCopies) note(err error, now time.Duration) {
+	if err == nil {
+		*f = failedCopies{}
+		return
+	}
+	if f.count++; f.count == 1 {
+		f.first = now
+	}
+	f.last = now
+}
+
+func (f *failedCopies) persistent() bool {
+	return f.count >= copyTries && f.last-f.first >= copyPatience
+}
+
 // missing acts on a store's word that it does not have its replica. Even a candidate sends one then,
 // or a range whose replica skipped its split could lose its majority with a single node.
 func (r *Replica) missing(to *wire.Replica) {
@@ -77,6 +104,7 @@ func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
 			if r.lead == nil {
 				return
 			}
+			r.lead.follower(to.Serial).failed.note(err, r.env.Mono())
 			if err != nil || r.lead.Term != term {
 				index = 0
 			}

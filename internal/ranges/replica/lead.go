@@ -63,6 +63,7 @@ type follower struct {
 	lag
 	// retained is when the log was last asked to keep the entries that it lacks.
 	retained time.Duration
+	failed   failedCopies
 }
 
 func (l *leadership) follower(serial uint32) *follower {
@@ -346,6 +347,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			return
 		}
 		followers.Live = append(followers.Live, store)
+		if known.failed.persistent() {
+			followers.Failing = append(followers.Failing, store)
+		}
 		// A follower backs its leader anew after each restart, and says then whether it is vouched for.
 		if known.note(f.Match, last, now); !r.lead.Backs(store, now) || known.doubtful {
 			return
