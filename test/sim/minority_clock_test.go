@@ -2,11 +2,13 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
@@ -153,5 +155,29 @@ func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
 		requireCovered(max(ahead, put()))
 		time.Sleep(30 * time.Second)
 		s.requireServed("k")
+	})
+}
+
+func TestStatusAdvisesNoAbandonmentThatIsRefused(t *testing.T) {
+	onStage(t, 7, func(s stage) {
+		s.spreadRanges()
+		for _, m := range s.machines {
+			m.crash()
+		}
+		time.Sleep(10 * time.Minute)
+		for _, m := range s.machines[:3] {
+			m.start(0)
+		}
+		time.Sleep(20 * time.Second)
+		s.requireProblem("clock is not confirmed")
+		db, err := s.open(s.within(patience))
+		require.NoError(t, err)
+		defer db.Close()
+		for node := 4; node <= 7; node++ {
+			require.ErrorIs(t, db.Abandon(s.within(patience), node), waybill.ErrRefused)
+		}
+		status, err := db.Status(s.within(patience))
+		require.NoError(t, err)
+		require.NotContains(t, strings.Join(status.Problems, "\n"), "abandon")
 	})
 }

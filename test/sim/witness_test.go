@@ -237,7 +237,7 @@ func TestRestartBesideAbsentWitnessesIsNamedAndEndsWithAnAbandonment(t *testing.
 		}
 		s.restartAfter(time.Hour)
 		time.Sleep(10 * time.Second)
-		s.requireProblem("clock is not confirmed")
+		s.requireProblem("clock is not confirmed[^']*'waybill node abandon [456]'")
 		require.NoError(t, s.db.Abandon(s.within(patience), 6))
 		_, err := s.putAtFirst()
 		require.NoError(t, err)

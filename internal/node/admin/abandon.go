@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -73,12 +74,9 @@ func checkAbandon(nodes []*api.Node, node uint32) error {
 
 // checkAllRangesSeen refuses while some range has no replica on a node that answers: nobody can say whether it needs this one.
 func (s *Service) checkAllRangesSeen(ctx context.Context, nodes []*api.Node, node uint32) error {
-	unseen := func(d *wire.Descriptor) bool {
-		return !slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Live && d.ReplicaOn(wire.NewStoreID(n.Id, n.Life)) != nil })
-	}
 	var away []*wire.Descriptor
-	err := s.visitSomeRanges(ctx, keys.All, unseen, func(r *wire.Route) error {
-		if r.Holder == 0 && unseen(r.Range) {
+	err := s.visitSomeRanges(ctx, keys.All, func(d *wire.Descriptor) bool { return !seen(nodes, d) }, func(r *wire.Route) error {
+		if allAway(nodes, r) {
 			away = append(away, r.Range)
 		}
 		return nil
@@ -88,6 +86,22 @@ func (s *Service) checkAllRangesSeen(ctx context.Context, nodes []*api.Node, nod
 			"nodes first or, if their disks are gone for good, see 'waybill recover --help'", count(len(away), "range"), node, examples(away))
 	}
 	return err
+}
+
+// seen reports whether a range has a replica on a node that answers.
+func seen(nodes []*api.Node, d *wire.Descriptor) bool {
+	return slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Live && d.ReplicaOn(wire.NewStoreID(n.Id, n.Life)) != nil })
+}
+
+func allAway(nodes []*api.Node, r *wire.Route) bool { return r.Holder == 0 && !seen(nodes, r.Range) }
+
+// orAbandon goes on from the advice to start a node. It offers to abandon the first of these for which that would not be refused.
+func (f findings) orAbandon(absent ...uint32) string {
+	i := slices.IndexFunc(absent, func(node uint32) bool { return checkAbandon(f.nodes, node) == nil })
+	if i < 0 || slices.ContainsFunc(f.ranges, func(r *wire.Route) bool { return allAway(f.nodes, r) }) {
+		return ""
+	}
+	return fmt.Sprintf(" or, if that cannot be done, go on without node %d: 'waybill node abandon %[1]d'", absent[i])
 }
 
 // awaitedBy returns, in order, the nodes whose checks any of these wait for.
@@ -107,8 +121,8 @@ func (f findings) judgeAwaited(r report) {
 				"Start those nodes or, if they never were members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
 		}
 		if n.Voucher != 0 && !runs(f.nodes, n.Voucher) {
-			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again or, "+
-				"if that cannot be done, go on without it: 'waybill node abandon %[2]d'.", n.Id, n.Voucher)
+			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again%s.",
+				n.Id, n.Voucher, f.orAbandon(n.Voucher))
 		}
 	}
 	if f.rangesErr == nil && !slices.ContainsFunc(f.ranges, func(route *wire.Route) bool { return route.Holder == 0 }) {
@@ -123,7 +137,7 @@ func (f findings) judgeAwaited(r report) {
 			continue
 		}
 		r.problem("Ranges wait for node %d, because another of their nodes has restarted and only it can confirm that this disk is "+
-			"up to date. Start it again or, if that cannot be done, go on without it: 'waybill node abandon %[1]d'.", node)
+			"up to date. Start it again%s.", node, f.orAbandon(node))
 	}
 }
 

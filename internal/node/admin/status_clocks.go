@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -13,16 +14,22 @@ func (f findings) judgeClocks(r report) {
 	passes := func(id uint32) bool {
 		return slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == id && n.Live && !n.ClockBad })
 	}
-	someAway := slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return !n.Live })
+	var away []uint32
+	for _, n := range f.nodes {
+		if !n.Live {
+			away = append(away, n.Id)
+		}
+	}
+	orAbandon := sync.OnceValue(func() string { return f.orAbandon(away...) })
 	var promised hlc.Timestamp
 	named := false
 	for _, n := range f.nodes {
 		if n.ClockBad {
 			continue
 		}
-		if waitsForClocks(n) && someAway || n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
-			r.problem("Node %d's clock is not confirmed, since half of the nodes that it compares with are away. It serves once they are back or "+
-				"abandoned, or once it has waited for as long as it was down, or as its clock has jumped.", n.Id)
+		if waitsForClocks(n) && len(away) > 0 || n.ClockUnconfirmed && len(n.UnheardNodes) > 0 {
+			r.problem("Node %d's clock is not confirmed, since half of the nodes that it compares with are away. It serves once it has waited "+
+				"for as long as it was down, or as its clock has jumped. To end the wait, start those nodes%s.", n.Id, orAbandon())
 		}
 		promised = max(promised, n.WaitsForTime)
 		if i := slices.IndexFunc(n.DisagreeingNodes, passes); i >= 0 && !named {
