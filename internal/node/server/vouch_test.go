@@ -16,10 +16,16 @@ import (
 // requireWaitFor checks that the key is not served, and that the status names the node that it waits for.
 func (c cluster) requireWaitFor(node int) {
 	c.t.Helper()
+	c.requireWait(fmt.Sprint("waybill node abandon ", node))
+}
+
+// requireWait checks that the key is not served, and that the status has some words.
+func (c cluster) requireWait(words string) {
+	c.t.Helper()
 	eventually(c.t, func(t *assert.CollectT) {
 		status, err := c.db.Status(c.ctx)
 		require.NoError(t, err)
-		require.Contains(t, strings.Join(status.Problems, "\n"), fmt.Sprint("waybill node abandon ", node))
+		require.Contains(t, strings.Join(status.Problems, "\n"), words)
 	})
 	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
