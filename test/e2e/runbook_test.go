@@ -53,6 +53,10 @@ func (d *drill) refused(command, code string) {
 
 func (d *drill) start(n *dev.Node) {
 	require.NoError(d.t, n.Start())
+	d.awaitReady(n)
+}
+
+func (d *drill) awaitReady(n *dev.Node) {
 	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
 	defer cancel()
 	require.NoError(d.t, n.AwaitReady(ctx))
@@ -116,6 +120,7 @@ func TestRunbookLostMajority(t *testing.T) {
 	d.run(blocks(t, "docs/runbook.md", "Awaited node")[0], "NODE=3")
 	require.Equal(t, d.sum, d.run("waybill fingerprint"))
 
+	d.awaitReady(moved) // Only once its address is recorded does an empty disk there count as node 2.
 	d.destroy(moved)
 	d.Nodes[0].Stop(patience)
 	require.Contains(t, d.run(d.steps[1]+d.steps[2], "STORE="+d.Nodes[0].Store, "NODE=1", "LOST=2,3"), "writes up to")
