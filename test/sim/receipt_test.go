@@ -97,6 +97,25 @@ func TestPositionFromMomentsAfterACopyOfAllDisksIsRefused(t *testing.T) {
 	})
 }
 
+// A follower is held up in a period that ends before the copy, so it loses nothing, and goes on.
+func TestSlowFollowerDoesNotVouchForAnothersLostPosition(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, s.written("kept")-1))
+		defer stop()
+		_, err, _ := next()
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+
+		putBack := s.copyRunning(1, 2, 3)
+		lost := s.requireResumed(s.written("lost") - 1)
+		putBack()
+		s.requireNotResumed(lost)
+		_, err = nextResolved(next, lost)
+		require.NoError(t, err)
+		s.requireNotResumed(lost)
+	})
+}
+
 // The nodes that go on crash before gossip has told them anything.
 func TestPositionFromMomentsAfterACopyOfItsRangesDisksIsRefused(t *testing.T) {
 	onStage(t, 6, func(s stage) {
@@ -221,8 +240,8 @@ func TestClusterOfOneThatWasPutBackRemembersItThoughItGrewAndLostADisk(t *testin
 		putBack()
 		for range 2 {
 			s.addMachine().start(0)
+			time.Sleep(15 * time.Second) // so that their numbers are in order
 		}
-		time.Sleep(30 * time.Second)
 		s.node(2).crash()
 		s.node(2).disk = crashfs.New()
 		s.node(2).start(0)

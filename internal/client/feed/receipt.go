@@ -59,7 +59,8 @@ func (f *reader) writeReceipt(ctx context.Context) error {
 	if !f.receipted || !f.present || !f.mark.isOn(f.Until) {
 		return nil
 	}
-	if f.receipt == nil || f.Until > hlc.Add(f.receipt.First, longestReceipt) {
+	// A receipt vouches for other feeds' positions between its own, so it must not span a time in which disks could have gone back.
+	if r := f.receipt; r == nil || f.Until > min(hlc.Add(r.First, longestReceipt), hlc.Add(r.Last, shortestOutage)) {
 		f.receipt = &wire.Receipt{Span: uint64(f.mark), Feed: rand.Uint64(), First: f.Until}
 	}
 	f.receipt.Last, f.receipt.Reached = f.Until, f.logs.list()
