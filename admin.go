@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -57,7 +58,7 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 		cluster = resp.GetCluster()
 		if api.HasCode(err, api.Code_UNAVAILABLE) && conn.GetState() == connectivity.Ready {
 			next-- // The node is there, and says what it waits for.
-			if ctx.Err() == nil {
+			if pace.InTime(ctx) {
 				reason = err
 			}
 		}
@@ -80,7 +81,7 @@ func whileUnavailable(ctx context.Context, call func() error) error {
 		if !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return err
 		}
-		if last == nil || ctx.Err() == nil {
+		if last == nil || pace.InTime(ctx) {
 			last = err // It says more than that time ran out.
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
@@ -209,7 +210,7 @@ func (c *call) responseOf(ctx context.Context, got reply) *wire.Response {
 	}
 	if got.resp == nil {
 		c.doubt, c.shed = c.doubt || got.sent, got.shed
-		if c.cause == nil || ctx.Err() == nil {
+		if c.cause == nil || pace.InTime(ctx) {
 			c.cause = got.err
 		}
 		return nil

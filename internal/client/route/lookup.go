@@ -71,7 +71,7 @@ func whileUnavailable[T any](ctx context.Context, r *Router, try func(tries int)
 		if !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return result, err
 		}
-		if cause == nil || ctx.Err() == nil {
+		if cause == nil || pace.InTime(ctx) {
 			cause = err
 		}
 		if r.ended(ctx) != nil || !Soon.Wait(ctx, tries+1) {
