@@ -12,7 +12,7 @@ Three more backups did not look, and each lost a link in the same way:
 
 | The backup | Now |
 |---|---|
-| Had lost a race for a manifest, and then its node | It still counted as having sent a manifest, and so as past the look. That mark now ends with the race |
+| Had lost a race for a manifest, and then its node | It still counted as having sent a manifest, and so as past the look. That mark now ends with the race. It had also kept a backup from starting a new chain after disks were put back |
 | Looked while the heir's files were away | A later chain that is damaged counts as an heir |
 | Ran on a node of `6de72b7`. Shown with that program, and a proxy that held the marker back | Until the upgrade has ended, an expiry spares whole chains |
 

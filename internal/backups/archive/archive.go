@@ -44,16 +44,16 @@ func get(ctx context.Context, store blob.Store, name string) ([]byte, error) {
 }
 
 // create stores a file unless its name is taken, and returns what the name then holds. A failed write
-// may still have taken effect, so it is settled by reading back. After DISK_FULL, no try has or will.
+// may still have taken effect, so it is settled by reading back. After a refusal, no try has or will.
 func create(ctx context.Context, store blob.Store, name string, file []byte) (stored []byte, err error) {
 	for try := range attempts {
 		if err = store.PutIfAbsent(ctx, name, file); err == nil {
 			return file, nil
 		}
-		if try > 0 && api.HasCode(err, api.Code_DISK_FULL) {
-			break
-		}
 		if !api.HasCode(err, api.Code_ALREADY_EXISTS) && !api.HasCode(err, api.Code_UNAVAILABLE) {
+			if try > 0 && ctx.Err() == nil {
+				break
+			}
 			return nil, fmt.Errorf("storing %s: %w", name, err)
 		}
 		if stored, _ = get(ctx, store, name); stored != nil {

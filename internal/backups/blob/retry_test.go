@@ -168,3 +168,18 @@ func TestFullStorageIsNoSureRefusalAfterATryOfUnknownFate(t *testing.T) {
 		require.Equal(t, want, api.AsError(store.PutIfAbsent(t.Context(), "x", nil)).Code)
 	}
 }
+
+func TestRefusalAfterAnUnansweredTrySettlesNothing(t *testing.T) {
+	var tries atomic.Int32
+	store := storeAt(t, mock(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && tries.Add(1) == 1 {
+			refuse(w, http.StatusGatewayTimeout, "GatewayTimeout")
+		} else {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		}
+	}), false)
+	for _, want := range []api.Code{api.Code_UNAVAILABLE, api.Code_PERMISSION_DENIED} {
+		err := store.PutIfAbsent(t.Context(), "name", []byte("data"))
+		require.True(t, api.HasCode(err, want), "%v", err)
+	}
+}

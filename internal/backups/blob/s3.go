@@ -34,25 +34,26 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	tries, err := s.put(ctx, name, data, options)
-	if tries > 1 && api.HasCode(err, api.Code_DISK_FULL) {
+	doubt, err := s.put(ctx, name, data, options)
+	if doubt && err != nil && !api.HasCode(err, api.Code_ALREADY_EXISTS) && !api.HasCode(err, api.Code_UNAVAILABLE) && ctx.Err() == nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "%v, but an earlier try may still be stored", err)
 	}
 	return err
 }
 
-func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (tries int, err error) {
+// put also reports whether any try ended without a final answer.
+func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (doubt bool, err error) {
 	// The library sends no checksum by itself.
 	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
 	err = s.onObject(ctx, name, func(key string) error {
-		tries++
 		info, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
-		if err != nil || info.ETag != "" {
-			return err
+		if err == nil && info.ETag == "" {
+			err = s.confirm(ctx, key, data)
 		}
-		return s.confirm(ctx, key, data)
+		doubt = doubt || err != nil && s.classify(name, err).Code == api.Code_UNAVAILABLE
+		return err
 	})
-	return tries, err
+	return doubt, err
 }
 
 // confirm follows a write whose answer had no ETag. That is how a proxy answers that has lost its server, but also

@@ -256,11 +256,13 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		if err := protectInCase(lasting, r.DB, run.location, run.saved.Draft); err != nil {
 			return err
 		}
-		// Unless the server refused the manifest, it may still be on its way.
-		if code := h.Failure().Code; err == nil && code != api.Code_UNAVAILABLE && code != api.Code_ABORTED {
+		// The manifest may be on its way until another has its place, unless the server refused the only owner that sent it.
+		place := chain.ID{Chain: run.saved.Draft.Chain, Link: run.saved.Draft.Link}
+		refused := !h.Inherited() && h.Failure().Code != api.Code_UNAVAILABLE && h.Failure().Code != api.Code_ABORTED
+		if err == nil && (refused || catalog.Has(place)) {
 			return nil
 		}
-		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, chain.Link{Manifest: run.saved.Draft}.ID()))
+		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, place))
 	default:
 		r.tidy(ctx, run.store, h.ID(), func() ([]string, error) { return catalog.Writers(), err })
 		return nil

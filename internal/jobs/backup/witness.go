@@ -50,6 +50,9 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 		return err
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
+	if !hlc.IsPosition(end) {
+		end++ // A feed may resume from it (F3).
+	}
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
 	r.recovered = 0
 	lacking, err := r.prove(ctx, end, proofs(catalog, draft, proof{draft.Chain, parentEnd, scope, parentScope}))

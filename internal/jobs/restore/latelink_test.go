@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // dial connects to one node, which runs the jobs that it is asked for.
@@ -178,4 +179,62 @@ func TestBackupsGoOnAfterAFullLinkThatArrivedLate(t *testing.T) {
 	windows := c.catalog().Windows(nil)
 	require.Len(t, windows, 1)
 	require.EqualValues(t, first.Start, windows[0].Start)
+}
+
+// B10: the disks go back to when a backup was sending a manifest, whose place a rival then took.
+func TestBackupThatLostItsPlaceInLostHistoryStartsANewChain(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	sending := c.holdManifest(chain.ID{Chain: 1, Link: 1})
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	sending.await(t)
+	saved := c.copyDisks(0)
+	c.write(state{"lost": "only in the rival's link"})
+	c.backUp()
+
+	c.putBack(saved)
+	link, err := c.db.WaitBackup(c.patience(), id, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, link.Chain)
+	c.requireLatest()
+}
+
+// A refusal answers only the last try. The one before it may still be on its way.
+func TestBackupThatIsRefusedAfterItSentItsManifestHasAnUnknownOutcome(t *testing.T) {
+	for name, restart := range map[string]bool{"same owner": false, "next owner": true} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, 1)
+			var sent atomic.Bool
+			c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+				switch {
+				case !calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false)(call):
+					return nil
+				case sent.Swap(true):
+					return api.Errorf(api.Code_PERMISSION_DENIED, "the credentials have ended")
+				case restart:
+					<-ctx.Done()
+				}
+				return blobtest.Unreachable()
+			})
+			id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+			require.NoError(t, err)
+			if c.eventually("the first try", sent.Load); restart {
+				c.putBack(c.copyDisks(0))
+			}
+			_, err = c.db.WaitBackup(c.patience(), id, nil)
+			require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+			require.ErrorContains(t, err, "the credentials have ended")
+		})
+	}
+}
+
+// F3 checks no time that is a whole millisecond, and `backup changes` gives links' ends as positions.
+func TestLinkNeverEndsOnAWholeMillisecond(t *testing.T) {
+	c := seeded(t, 1, func(cfg *server.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Truncate(time.Millisecond) }
+	})
+	for range 50 {
+		require.NotZero(t, c.backUp().End%waybill.Timestamp(time.Millisecond))
+	}
 }

@@ -24,7 +24,7 @@ func jobCommands(a *app) []*cobra.Command {
 		Example: "  waybill job show 7546055405369590866",
 		RunE:    a.request(withJob(a.showJob)),
 	}, &cobra.Command{
-		Use: "wait JOB", Short: "Wait until a job is held or finished; exit 1 if it failed or was cancelled", Args: oneJob,
+		Use: "wait JOB", Short: "Wait until a job is held or finished; exit 1 if it was undone", Args: oneJob,
 		Example: `  job=$(waybill backup create s3://backups/ledger --detach) && waybill job wait "$job"`,
 		RunE:    a.job(withJob(a.waitJob)),
 	}, &cobra.Command{
@@ -94,6 +94,9 @@ func (a *app) waitJob(ctx context.Context, db *waybill.DB, id waybill.JobID) err
 	}
 	if err := a.printJob(j); err != nil || j.Err == nil {
 		return err
+	}
+	if errors.Is(j.Err, waybill.ErrOutcomeUnknown) {
+		return j.Err
 	}
 	return failure{j.Err}
 }
