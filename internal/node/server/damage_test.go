@@ -193,8 +193,19 @@ func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
 
 func TestDamagedLogEntryThatAFollowerNeedsStopsNoNode(t *testing.T) {
 	t.Parallel()
+	needDamagedEntry(t, func(*rotten) {})
+}
+
+// With the second node drained, the lease has nowhere to go until the third has caught up.
+func TestDamagedHolderItselfGetsAFollowerPastTheEntry(t *testing.T) {
+	t.Parallel()
+	needDamagedEntry(t, func(r *rotten) { require.NoError(t, r.db.Drain(r.ctx, 2)) })
+}
+
+func needDamagedEntry(t *testing.T, prepare func(*rotten)) {
 	r := &rotten{cluster: connect(t, servertest.Start(t, 3, func(cfg *server.Config) { cfg.Limits.LogCacheBytes = 1 }))}
 	r.awaitHealthy()
+	prepare(r)
 	r.Stop(2)
 	r.lend(0)
 	r.fill(5 << 20) // That is more than a leader sends to a follower that does not answer.
