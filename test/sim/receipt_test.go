@@ -2,6 +2,7 @@ package sim
 
 import (
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,6 +194,69 @@ func TestPowerCutMomentsAfterAPositionRefusesNothing(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
+	})
+}
+
+// Clients still reach the node, and some ask it for their receipts.
+func TestFeedsGoOnWhileANodeIsCutOffFromItsPeers(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for _, m := range s.machines {
+			next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, 0))
+			position, err := nextResolved(next, 1)
+			require.NoError(t, err)
+			open := s.network.block(slices.DeleteFunc(s.pathsOf(m), func(p path) bool { return p.from[0] == 'c' || p.to[0] == 'c' }))
+			time.Sleep(5 * time.Second)
+			defer time.AfterFunc(time.Minute, open).Stop()
+			began := time.Now()
+			position = s.requireResumed(position)
+			_, err = nextResolved(next, position)
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), 15*time.Second)
+
+			began = time.Now()
+			for range 10 {
+				position, err = nextResolved(next, position+1)
+				require.NoError(t, err)
+			}
+			require.Less(t, time.Since(began), 6*time.Second, "it keeps to the node that answered")
+			stop()
+			time.Sleep(time.Minute)
+			require.NoError(t, s.awaitHealth())
+		}
+	})
+}
+
+// R6 covers one old disk, and a node that left in good order long ago is no second.
+func TestOneOldDiskAfterADecommissionEndsNoFeed(t *testing.T) {
+	onStage(t, 4, func(s stage) {
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, 0))
+		defer stop()
+		_, err := nextResolved(next, 1)
+		require.NoError(t, err)
+		require.NoError(t, s.db.Decommission(s.within(patience), 4, nil))
+		s.node(4).crash()
+		for range 200 {
+			_, err = nextResolved(next, 1)
+			require.NoError(t, err)
+		}
+		position, err := nextResolved(next, s.written("k"))
+		require.NoError(t, err)
+
+		copied := s.node(1).copyDisk(s.dice)
+		s.written("k")
+		position = s.requireResumed(position)
+		for _, m := range s.machines[:3] {
+			m.crash()
+		}
+		s.node(1).disk, s.node(1).mayRejoin = copied, true
+		for _, m := range s.machines[1:3] {
+			require.NoError(t, m.forgetPositions())
+		}
+		for _, m := range s.machines[:3] {
+			m.start(0)
+		}
+		time.Sleep(10 * time.Second)
+		s.requireResumed(position)
 	})
 }
 

@@ -160,7 +160,7 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []by
 
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
 	resp, err := f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
-	f.logs.note(resp.GetReached())
+	f.logs.note(resp.GetReached(), true)
 	return resp, err
 }
 

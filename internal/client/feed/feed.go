@@ -74,6 +74,8 @@ type reader struct {
 	receipted bool
 	receipt   *wire.Receipt
 	logs      logs
+	// turn picks the node that askAny uses, and failures counts its calls since the last that succeeded.
+	turn, failures int
 }
 
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
@@ -162,6 +164,10 @@ func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
 			return err
 		}
 		lastDone = time.Now()
+	} else if f.logs.namesOthersThan(f.router.Stores()) {
+		if err := f.checkLogs(ctx); err != nil {
+			return err
+		}
 	}
 	if err := f.writeReceipt(ctx); err != nil || !heldUp() {
 		return err

@@ -22,6 +22,9 @@ import (
 // idlePatience is how long a store may take to name its idle keys, before its ranges are asked one by one.
 const idlePatience = hlc.MaxOffset + 50*time.Millisecond
 
+// tablePatience is how long a node may take at first to use the cluster's own tables, before another is asked.
+const tablePatience = time.Second
+
 // countEvery is how often a feed of few ranges looks whether they have become many.
 const countEvery = 10 * time.Second
 
@@ -213,9 +216,18 @@ func (f *reader) askOnce(ctx context.Context, id wire.StoreID, req *wire.IdleReq
 	return (&idleStream{ctx: ctx, close: cancel}).ask(f.router, id, req)
 }
 
-// askAny has any node answer a request that has failed so many times. The caller must cancel the context afterwards.
-func (f *reader) askAny(ctx context.Context, failures int, req *wire.IdleRequest) (*wire.IdleResponse, error) {
-	conn, err := f.router.AnyWatchedConn(ctx, failures)
+// askAny has some node answer a request that needs the cluster's own tables. It keeps to one node until that fails, and
+// gives the nodes more time as long as all do.
+func (f *reader) askAny(ctx context.Context, req *wire.IdleRequest) (_ *wire.IdleResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, tablePatience<<min(f.failures/3, 4))
+	defer func() {
+		if cancel(); err != nil {
+			f.turn, f.failures = f.turn+1, f.failures+1
+		} else {
+			f.failures = 0
+		}
+	}()
+	conn, err := f.router.ConnInTurn(ctx, f.turn)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ type logs struct {
 	runs map[run]*wire.Reached
 	// silent are the stores that the last check went without. The next does not wait for them again.
 	silent []wire.StoreID
+	// voting are those that an export has named since then. They are not gone, whatever the list of nodes says.
+	voting map[wire.StoreID]bool
 }
 
 type run struct {
@@ -25,15 +27,17 @@ type run struct {
 	incarnation uint64
 }
 
-func (l *logs) note(reached []*wire.Reached) {
+// note takes what an export named or, unless voting, a receipt.
+func (l *logs) note(reached []*wire.Reached, voting bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.runs == nil {
-		l.runs = map[run]*wire.Reached{}
+		l.runs, l.voting = map[run]*wire.Reached{}, map[wire.StoreID]bool{}
 	}
 	for _, r := range reached {
 		of := run{r.Store, r.Incarnation}
 		old := l.runs[of]
+		l.voting[r.Store] = l.voting[r.Store] || voting
 		l.runs[of] = &wire.Reached{Store: r.Store, Incarnation: r.Incarnation, Position: max(r.Position, old.GetPosition()), Sole: r.Sole || old.GetSole()}
 	}
 }
@@ -48,17 +52,23 @@ func (l *logs) list() []*wire.Reached {
 	})
 }
 
-// passed keeps only each node's last run, whose log holds the others', and nothing that is known to be lost without harm.
+func (l *logs) namesOthersThan(members []wire.StoreID) bool {
+	return slices.ContainsFunc(l.list(), func(r *wire.Reached) bool { return !slices.Contains(members, r.Store) })
+}
+
+// passed keeps only each node's last run, whose log holds the others', and nothing that is known to be lost or gone without harm.
 func (l *logs) passed(v verdict) {
 	list := l.list()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.silent = v.silent
 	for i, r := range list {
-		if slices.Contains(v.lacking, r.Store) || i+1 < len(list) && wire.NodeOf(list[i+1].Store) == wire.NodeOf(r.Store) {
+		left := slices.Contains(v.gone, r.Store) && !l.voting[r.Store]
+		if left || slices.Contains(v.lacking, r.Store) || i+1 < len(list) && wire.NodeOf(list[i+1].Store) == wire.NodeOf(r.Store) {
 			delete(l.runs, run{r.Store, r.Incarnation})
 		}
 	}
+	clear(l.voting)
 }
 
 // A verdict lists the stores that do not confirm their logs.

@@ -49,7 +49,7 @@ func (f *reader) readReceipts(ctx context.Context, behind bool) error {
 			"is older than its history: build the consumer again from a scan. If no feed gave that time, start a nanosecond earlier", hlc.Format(f.resumed))
 	}
 	for _, receipt := range resp.Found {
-		f.logs.note(receipt.Reached)
+		f.logs.note(receipt.Reached, false)
 	}
 	return nil
 }
@@ -73,12 +73,9 @@ func (f *reader) writeReceipt(ctx context.Context) error {
 
 // askReceipts returns nil if the node is of a release that keeps none.
 func (f *reader) askReceipts(ctx context.Context, req *wire.ReceiptsRequest) (resp *wire.ReceiptsResponse, err error) {
-	failures := 0
 	err = f.persist(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, recordTimeout<<min(failures, 3))
-		defer cancel()
-		answer, err := f.askAny(ctx, failures, &wire.IdleRequest{Receipts: req})
-		if resp, failures = answer.GetReceipts(), failures+1; err == nil {
+		answer, err := f.askAny(ctx, &wire.IdleRequest{Receipts: req})
+		if resp = answer.GetReceipts(); err == nil {
 			return nil
 		}
 		if e := api.AsError(err); e.Code != api.Code_OUTCOME_UNKNOWN {

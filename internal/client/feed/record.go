@@ -47,8 +47,6 @@ func recordedAt(ctx context.Context, db *kv.DB, at hlc.Timestamp) (found []*wire
 
 // askRecord has a node call recordedAt, since a client may not read that table.
 func (f *reader) askRecord(ctx context.Context, at hlc.Timestamp) ([]*wire.Outage, error) {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	resp, err := f.askAny(ctx, 0, &wire.IdleRequest{Position: at, Recorded: true})
+	resp, err := f.askAny(ctx, &wire.IdleRequest{Position: at, Recorded: true})
 	return resp.GetRecorded(), err
 }

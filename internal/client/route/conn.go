@@ -28,11 +28,16 @@ func (r *Router) Conn(ctx context.Context, store wire.StoreID) (grpc.ClientConnI
 
 // AnyConn returns a connection, as Conn does, to a node that answers. It waits until one does.
 func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) {
+	return r.ConnInTurn(ctx, 0)
+}
+
+// ConnInTurn is AnyConn for a caller that wants another node at each turn: one that answers may be cut off from the rest.
+func (r *Router) ConnInTurn(ctx context.Context, turn int) (grpc.ClientConnInterface, error) {
 	if r.node != nil {
 		return r.Conn(ctx, r.node.Self)
 	}
 	for tries := 0; ; tries++ {
-		l, err := r.anyLink(tries)
+		l, err := r.anyLink(turn + tries)
 		if err == nil {
 			return nodeConn{l}, nil
 		}
