@@ -267,3 +267,4 @@ A model that wrote none of the changes in the last two tables read them from the
 | `ghost` in `test/sim` drains node 3 before that returns | In about 1 run of 20 the balancer gave it current replicas at once. It then had no leftover, and rightly served the last write. No assertion changed |
 | `TestAbandonIsRefusedWhileARangeIsOutOfSight` requires that `status` names node 1 with no advice to abandon it | It had required that advice, and then its refusal, which is [bug 236](bug-236-advice-that-is-refused.md). The refused read and the refusal are checked as before |
 | `TestRunbookLostMajority` waits until the node that has moved is ready | In one run of CI its disk was destroyed before its address had been recorded, so the empty disk there joined as a new node, and the test waited for the old one. No step or assertion was lost |
+| `TestRestartsThatNeedNoOperator` waits after its power cut until both stores are vouched for, before the third dies | In 2% of runs a range that no request needed was still electing, and a store that stops in doubt rightly waits for the dead one. The wait is bounded, and no assertion changed |

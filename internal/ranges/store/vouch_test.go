@@ -70,6 +70,10 @@ func TestRestartsThatNeedNoOperator(t *testing.T) {
 			c.Restart(1)
 			c.Restart(2)
 			restart(c, c.Crash, 3)
+			// Ranges that the write did not need may still be electing, and a store in doubt would need store 1.
+			for began := time.Now(); c.Store(2).Unvouched() || c.Store(3).Unvouched(); time.Sleep(10 * time.Millisecond) {
+				require.Less(c.T, time.Since(began), 5*time.Second)
+			}
 			c.Split("m")
 			c.Crash(1)
 			restart(c, c.Stop, 2, 3)
