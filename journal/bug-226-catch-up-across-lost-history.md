@@ -19,3 +19,6 @@ After a new chain, that includes a consumer which was rebuilt before the chain's
 and a position is then judged like a scan's time, which is in the README's known issues.
 
 **Tests.** `TestCatchUpFromAChainDoesNotPassOverARecovery`, `TestAgeOfAPositionDoesNotHideThatItIsLost`.
+
+**A sibling.** A tester saw by reading that an expired receipt passed for a lost one, while a chain kept the position readable or after `history` was raised again. The node that deletes receipts
+now records how far that has gone. See `TestPositionThatABackupChainKeepsReadableResumes` and `TestReceiptsLastAsLongAsTheHistory`.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -278,6 +279,26 @@ func TestReceiptsLastAsLongAsTheHistory(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.requireResumed(s.written("k"))
 		require.Equal(t, 3, count(), "the first is gone")
+
+		// That is no sign of a loss, whether or not the history still has the position, and whatever the setting is now.
+		s.setHistory("25h")
+		time.Sleep(time.Minute)
+		if _, err := s.resume(waybill.Span{}, first); err != nil {
+			require.NotEmpty(t, api.AsError(err).Windows, "%v", err)
+		}
+	})
+}
+
+// B8 keeps the position readable for longer than its receipt.
+func TestPositionThatABackupChainKeepsReadableResumes(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		s.setHistory("1m")
+		_, err := s.db.Backup(s.within(patience), backupURL, waybill.BackupOptions{})
+		require.NoError(t, err)
+		first := s.requireResumed(s.written("k"))
+		time.Sleep(130 * time.Minute)
+		s.requireResumed(s.written("k"))
+		s.requireResumed(first)
 	})
 }
 

@@ -126,7 +126,7 @@ func (f *reader) explain(ctx context.Context, err error, first bool) error {
 		return err
 	}
 	if first {
-		if lost := f.readReceipts(ctx, true); lost != nil {
+		if lost := f.readReceipts(ctx); lost != nil {
 			return lost
 		}
 	}
@@ -142,7 +142,7 @@ func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
 		return nil
 	}
 	if lastDone.IsZero() {
-		if err := f.readReceipts(ctx, false); err != nil {
+		if err := f.readReceipts(ctx); err != nil {
 			return err
 		}
 	}

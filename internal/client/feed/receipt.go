@@ -35,8 +35,8 @@ func (f *reader) needsAllLogs() bool {
 }
 
 // readReceipts fails if the feed starts at a marked position that has none, and else takes over the logs that they name.
-// A position that is known to be behind the history need have none once they have expired.
-func (f *reader) readReceipts(ctx context.Context, behind bool) error {
+// One whose receipts have expired is judged like any other time.
+func (f *reader) readReceipts(ctx context.Context) error {
 	if !f.mark.isOn(f.resumed) {
 		return nil
 	}
@@ -44,9 +44,9 @@ func (f *reader) readReceipts(ctx context.Context, behind bool) error {
 	if err != nil || resp == nil {
 		return err
 	}
-	if len(resp.Found) == 0 && (!behind || !resp.Expired) {
-		return api.Errorf(api.Code_NOT_COVERED, "the cluster has no record of giving the position %s. Its disks have been put back or recovered since, or the position "+
-			"is older than its history: build the consumer again from a scan. If no feed gave that time, start a nanosecond earlier", hlc.Format(f.resumed))
+	if len(resp.Found) == 0 && !resp.Expired {
+		return api.Errorf(api.Code_NOT_COVERED, "the cluster has no record of giving the position %s. Its disks have been put back or recovered since: "+
+			"build the consumer again from a scan. If no feed gave that time, start a nanosecond earlier", hlc.Format(f.resumed))
 	}
 	for _, receipt := range resp.Found {
 		f.logs.note(receipt.Reached, false)

@@ -26,6 +26,9 @@ const (
 	sweepEvery, sweepRows = 10 * time.Second, 2000
 )
 
+// sweptKey holds a receipt whose Last is the latest of all that were deleted.
+var sweptKey = keys.System("receipts_swept", nil)
+
 // receiptsFrom returns the key before all receipts that begin at a time.
 func receiptsFrom(at hlc.Timestamp) []byte {
 	return keys.System(receiptTable, binary.BigEndian.AppendUint64(nil, at))
@@ -39,7 +42,12 @@ func (s *Server) receipts(ctx context.Context, req *wire.ReceiptsRequest) (_ *wi
 		err = s.write(ctx, req.Write)
 	case req.Position != 0:
 		resp.Found, err = s.find(ctx, req.Span, min(req.Position, hlc.Max-1))
-		resp.Expired = req.Position < hlc.Add(s.DB.Router().Time(), 2*longestReceipt-s.History()-receiptGrace)
+		if err == nil && len(resp.Found) == 0 {
+			row, readErr := s.DB.Get(ctx, sweptKey, 0)
+			var swept *wire.Receipt
+			swept, err = systable.Decode[wire.Receipt](row, readErr, receiptVersion)
+			resp.Expired = req.Position <= swept.GetLast()
+		}
 	default:
 		resp.Kept, err = s.KeepsReceipts(ctx)
 	}
@@ -55,14 +63,7 @@ func (s *Server) write(ctx context.Context, r *wire.Receipt) error {
 	}
 	key := binary.BigEndian.AppendUint64(receiptsFrom(r.First), r.Feed)
 	row := &wire.Receipt{Version: receiptVersion, Span: r.Span, Feed: r.Feed, First: r.First, Last: r.Last, Reached: r.Reached}
-	_, err := s.DB.Update(ctx, func(tx *kv.Tx) error {
-		// An earlier call that was given up may arrive after this one.
-		stored, err := tx.Get(key)
-		if old, err := systable.Decode[wire.Receipt](stored, err, receiptVersion); err != nil || old.GetLast() >= r.Last {
-			return err
-		}
-		return systable.Put(tx, key, row)
-	})
+	_, err := s.DB.Update(ctx, func(tx *kv.Tx) error { return raise(tx, key, row) })
 	if now, last := time.Now(), s.swept.Load(); err == nil && (last == nil || now.Sub(*last) > sweepEvery) && s.swept.CompareAndSwap(last, &now) {
 		_ = s.sweep(ctx) // The next one has the same rows to delete.
 	}
@@ -90,15 +91,30 @@ func (s *Server) sweep(ctx context.Context) error {
 		return nil
 	}
 	_, err := s.DB.Update(ctx, func(tx *kv.Tx) error {
+		var last hlc.Timestamp
 		for row, err := range s.DB.Scan(ctx, span.Span{Start: receiptsFrom(0), End: receiptsFrom(before)}, kv.ScanOptions{Limit: sweepRows}) {
+			r, err := systable.Decode[wire.Receipt](row, err, receiptVersion)
 			if err != nil {
 				return err
 			}
 			if err := tx.Delete(row.Key); err != nil {
 				return err
 			}
+			last = max(last, r.GetLast())
 		}
-		return nil
+		if last == 0 {
+			return nil
+		}
+		return raise(tx, sweptKey, &wire.Receipt{Version: receiptVersion, Last: last})
 	})
 	return err
+}
+
+// raise stores a receipt unless the row goes as far already. A call that was given up may arrive after a later one.
+func raise(tx *kv.Tx, key []byte, r *wire.Receipt) error {
+	stored, err := tx.Get(key)
+	if old, err := systable.Decode[wire.Receipt](stored, err, receiptVersion); err != nil || old.GetLast() >= r.Last {
+		return err
+	}
+	return systable.Put(tx, key, r)
 }
