@@ -1084,7 +1084,7 @@ type Get struct {
 	Claim     *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	// With a lock, and of the present: the read may see a commit that is not yet durable.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
-	// If not zero, nothing is read, and this owner's locks on the key and on the range's pages last anew.
+	// If not zero, nothing is read, and all this owner's locks in the range last anew. The answer has the range's route.
 	Renews uint64 `protobuf:"fixed64,6,opt,name=renews,proto3" json:"renews,omitempty"`
 	// If not zero, the longest value that the sender has memory for.
 	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,7 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 	tx.snapshot.at, tx.snapshot.reads = req.ReadTimestamp, reads
 	switch {
 	case len(req.Renew) > 0:
+		slices.SortFunc(named, bytes.Compare)
 		db.renewLocks(ctx, tx.lockOwner, named)
 		return &api.LockResponse{}, nil
 	case len(req.Release) > 0:

@@ -1,7 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -23,7 +26,8 @@ type renewal struct {
 
 	mu    sync.Mutex
 	owner uint64
-	keys  [][]byte
+	// added has the keys that have come since the last pass.
+	added [][]byte
 }
 
 // renew begins a renewal. It ends after a time, since the run may hang.
@@ -33,6 +37,7 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 	go func() {
 		ticker := time.NewTicker(renewEvery)
 		defer ticker.Stop()
+		var keys [][]byte
 		for {
 			select {
 			case <-ctx.Done():
@@ -40,20 +45,48 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 			case <-ticker.C:
 			}
 			r.mu.Lock()
-			owner, keys := r.owner, r.keys
+			owner, added := r.owner, r.added
+			r.added = nil
 			r.mu.Unlock()
+			if len(added) > 0 {
+				keys = append(keys, added...)
+				slices.SortFunc(keys, bytes.Compare)
+			}
 			db.renewLocks(ctx, owner, keys)
 		}
 	}()
 	return r
 }
 
+// renewLocks sends one request to each range that has some of the keys, which are sorted.
 func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
+	var groups [][][]byte
+	for len(keys) > 0 {
+		route, err := db.router.Locate(ctx, keys[0], false)
+		if err != nil {
+			return // A lost lock costs a run at most.
+		}
+		n := countIn(route, keys)
+		groups, keys = append(groups, keys[:n]), keys[n:]
+	}
 	get := &wire.Get{Renews: owner}
-	_ = inParallel(ctx, len(keys), fanOut, func(ctx context.Context, i int) error {
-		_, _ = db.router.Do(ctx, &wire.Request{Key: keys[i], Begun: true, Get: get}) // A lost lock costs a run at most.
+	_ = inParallel(ctx, len(groups), fanOut, func(ctx context.Context, i int) error {
+		// The range may have split.
+		for rest := groups[i]; len(rest) > 0; {
+			resp, _ := db.router.Do(ctx, &wire.Request{Key: rest[0], Begun: true, Get: get})
+			if len(resp.GetRoutes()) == 0 { // It failed, or came to an older node, which renews nothing.
+				break
+			}
+			rest = rest[countIn(resp.Routes[0], rest):]
+		}
 		return nil
 	})
+}
+
+// countIn returns how many of the sorted keys lie in the range of the first.
+func countIn(route *wire.Route, keys [][]byte) int {
+	bounds := route.Range.Span()
+	return 1 + sort.Search(len(keys)-1, func(i int) bool { return !bounds.Contains(keys[i+1]) })
 }
 
 // add takes a locked key, or one of a locked page.
@@ -61,7 +94,7 @@ func (r *renewal) add(owner uint64, key []byte) {
 	if r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.owner, r.keys = owner, append(r.keys, key)
+		r.owner, r.added = owner, append(r.added, key)
 	}
 }
 

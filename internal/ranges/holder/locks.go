@@ -83,9 +83,10 @@ func (h *reader) narrow(lock *txn.SpanLock, page span.Span, reverse bool, resume
 	lock.Keep(page)
 }
 
+// renew answers with the range's route, which says what it has covered.
 func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
-	h.txns.Renew(c.Request.Key, c.Request.Get.Renews, c.deadline(), h.env.Mono())
-	return respond(&wire.Response{})
+	h.txns.Renew(c.Request.Get.Renews, c.deadline(), h.env.Mono())
+	return h.describe()
 }
 
 func (h *reader) unlock(c *Call, _ hlc.Timestamp) verdict {

@@ -69,11 +69,15 @@ func (o Owner) lockTime() time.Duration {
 // in a circle.
 type Locks struct {
 	locks index[*lock]
+	// renewed has each owner's last renewal since the last sweep. A lock takes it up when it is next looked at.
+	renewed map[uint64]renewal
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
 	// contended says that a hot key's lock has passed to an owner that waits for replication.
 	contended bool
 }
+
+type renewal struct{ at, deadline time.Duration }
 
 type lock struct {
 	key     []byte
@@ -120,10 +124,28 @@ func (l *Locks) find(key []byte) *lock {
 // current returns a key's lock, after passing it on if it has expired, or nil.
 func (l *Locks) current(key []byte, now time.Duration) *lock {
 	k := l.find(key)
-	if k != nil && k.expires <= now && !l.pass(k, now) {
+	if k == nil {
+		return nil
+	}
+	if r, renewed := l.renewed[k.owner.ID]; renewed {
+		k.owner.putOff(r.deadline)
+		k.expires = max(k.expires, k.owner.Until(r.at, k.owner.lockTime()))
+	}
+	if k.expires <= now && !l.pass(k, now) {
 		return nil
 	}
 	return k
+}
+
+// renew has all of an owner's locks last anew, in a time that does not depend on their number.
+func (l *Locks) renew(owner uint64, deadline, now time.Duration) {
+	if now >= l.sweep {
+		l.expire(now)
+	}
+	if l.renewed == nil {
+		l.renewed = map[uint64]renewal{}
+	}
+	l.renewed[owner] = renewal{now, deadline}
 }
 
 // pass gives a lock to the oldest waiter that is still there, and reports whether there was one. Otherwise
@@ -241,6 +263,7 @@ func (l *Locks) expire(now time.Duration) {
 	for _, k := range l.locks.all() {
 		l.current(k.key, now)
 	}
+	l.renewed = nil
 }
 
 // Empty reports whether no key is locked.

@@ -116,13 +116,10 @@ func (s *Scheduler) dropWants(leave func(*Intent) bool) {
 	s.cuts.Remove(leave)
 }
 
-// Renew has an owner's locks on key and on pages last anew, if it still has them. Its caller waits at least until
+// Renew has an owner's locks on keys and on pages last anew, if it still has them. Its caller waits at least until
 // the renewal's deadline, whatever that of the call which took them.
-func (s *Scheduler) Renew(key []byte, owner uint64, deadline, now time.Duration) {
-	if k := s.Locks.current(key, now); k != nil && k.owner.ID == owner {
-		k.owner.putOff(deadline)
-		k.expires = max(k.expires, k.owner.Until(now, k.owner.lockTime()))
-	}
+func (s *Scheduler) Renew(owner uint64, deadline, now time.Duration) {
+	s.Locks.renew(owner, deadline, now)
 	for _, k := range s.Spans.locks {
 		if k.owner.ID == owner {
 			k.owner.putOff(deadline)
