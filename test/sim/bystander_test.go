@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -62,12 +63,18 @@ func TestRangesWithAMajorityFailOverBesideThoseWithout(t *testing.T) {
 
 // loseSomeRanges crashes two of five nodes. It returns a key in each of two ranges that go on, and in one that does not.
 func (s stage) loseSomeRanges() (anchor, served, lost string) {
+	others, lost := s.rangesToLose()
+	s.loseTwoNodes()
+	return others[0], others[1], lost
+}
+
+// rangesToLose returns a key in each range that will outlive loseTwoNodes, and in one that will not.
+func (s stage) rangesToLose() (others []string, lost string) {
 	keys := numbered(40)
 	for _, key := range keys {
 		require.NoError(s.t, s.db.Split(s.within(patience), []byte(key)))
 	}
 	time.Sleep(30 * time.Second)
-	var others []string
 	for _, key := range keys {
 		if replicas := s.rangeOf(key).Replicas; slices.Contains(replicas, 4) && slices.Contains(replicas, 5) {
 			lost = key
@@ -76,10 +83,13 @@ func (s stage) loseSomeRanges() (anchor, served, lost string) {
 		}
 	}
 	require.NotEmpty(s.t, lost)
+	return others, lost
+}
+
+func (s stage) loseTwoNodes() {
 	s.node(4).crash()
 	s.node(5).crash()
 	time.Sleep(5 * time.Second)
-	return others[0], others[1], lost
 }
 
 // longestGetBeside returns the longest that a key takes to read in 30 s, while callers each try to commit a transaction.
@@ -105,13 +115,51 @@ func (s stage) longestGetBeside(key string, callers int, txn func(caller int) *w
 	return longest
 }
 
-// X2: more time does not help an attempt that waits for a range with no holder.
+// X2: more time does not help an attempt that waits for a range with no hrunning.
 func TestTransactionThatWaitsForALostRangeKeepsNoKeysElsewhere(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		anchor, served, lost := s.loseSomeRanges()
 		require.Less(s.t, s.longestGetBeside(served, 1, func(int) *waybill.Txn {
 			return waybill.NewTxn().Put([]byte(anchor), nil).Put([]byte(served), nil).Put([]byte(lost), nil)
 		}), 3*time.Second)
+	})
+}
+
+// X12: the part that it would wait for is younger, and cannot be decided.
+func TestTransactionBehindAPartWithALostAnchorKeepsNoKeysElsewhere(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		served, lost := s.rangesToLose()
+		anchor, free, behind := served[0], served[1], served[2]
+		ctx, cancel := context.WithCancel(s.within(2 * time.Minute))
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		const callers = 16
+		crashed := make(chan struct{})
+		running.Go(func() {
+			_, err := s.db.Update(ctx, func(tx *waybill.Tx) error {
+				_, _ = tx.Get([]byte(anchor))
+				<-crashed
+				for caller := range callers {
+					_ = tx.Put(fmt.Append(nil, behind, "/", caller), nil)
+				}
+				return errors.Join(tx.Put([]byte(anchor), nil), tx.Put([]byte(free), nil))
+			})
+			assert.Error(s.t, err, "no part was left in its way")
+		})
+		time.Sleep(time.Second)
+		for caller := range callers {
+			running.Go(func() {
+				time.Sleep(time.Duration(caller) * time.Millisecond)
+				for ctx.Err() == nil {
+					_, _ = s.db.Exec(ctx, waybill.NewTxn().Put(fmt.Append(nil, lost, "/", caller), nil).Put(fmt.Append(nil, behind, "/", caller), nil))
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		s.loseTwoNodes()
+		close(crashed)
+		require.Less(s.t, s.longestGetBeside(free, 0, nil), 3*time.Second)
 	})
 }
 

@@ -93,6 +93,9 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		return e, verdict{}
 	case txn.Yields(attempt, in) || h.txns.Intents.YieldsBehind(attempt, in):
 		return e, yield()
+	case attempt != nil && outOfReach(in, h.env.Mono()):
+		anchorOutOfReach.Hit()
+		return e, yield()
 	case in.Part == nil:
 		c.overtaker = in
 		return e, await(in.Gone())

@@ -22,6 +22,8 @@ var (
 	votedEarly    = probe.New("part_voted_before_it_was_durable")
 	partRecalled  = probe.New("prepare_met_its_abort")
 	partRepeated  = probe.New("part_prepared_after_commit")
+
+	anchorOutOfReach = probe.New("attempt_yielded_to_part_with_lost_anchor")
 )
 
 // How long a part may be in others' way before its holder has the anchor decide it. A transaction that
@@ -35,6 +37,12 @@ const (
 func patienceWith(attempt *wire.Attempt) time.Duration {
 	struggled := max(attempt.Born, attempt.Priority) - attempt.Priority
 	return leastPatience + time.Duration(min(struggled, uint64(mostPatience)))
+}
+
+// outOfReach reports whether a part is still there long after its anchor would have barred it. That range may never be
+// back, so nobody waits for the part while keeping other keys (X12).
+func outOfReach(in *txn.Intent, mono time.Duration) bool {
+	return in.Part != nil && !in.Resolving && mono >= in.Came+patienceWith(in.Part.Attempt)+txn.StuckTime
 }
 
 func (h *committer) addPart(part *command.Part) *txn.Intent {

@@ -232,7 +232,7 @@ func TestOnlyYoungerPartsGiveWayToOneThatWaits(t *testing.T) {
 
 	_, turn := s.GivesWay(&Party{Owner: aged(20)}, under("a", writing("m")), true, 0)
 	next := watch(turn)
-	s.AwaitPart(waits, under("b", writing("m")), part, stuckTime)
+	s.AwaitPart(waits, under("b", writing("m")), part, StuckTime)
 	require.True(t, closed(next), "a part that is stuck holds up only those that need its own keys")
 }
 

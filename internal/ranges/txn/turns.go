@@ -21,9 +21,9 @@ import (
 // commits, so each wait for a part leads to a younger transaction. Any other transaction may wait for one that is under
 // way, and for an older one. So no waits form a circle, and the oldest never gives up.
 
-// stuckTime is the age of a part from which its waiters keep no other keys from later parts. Its anchor is then
+// StuckTime is the age of a part from which its waiters keep no other keys from later parts. Its anchor is then
 // probably out of reach, which must not spread.
-const stuckTime = 3 * time.Second
+const StuckTime = 3 * time.Second
 
 // ErrPassedOver is for a commit whose time is nearly up. It says nothing of the transaction's other copies.
 var ErrPassedOver = api.Errorf(api.Code_OVERLOADED, "more transactions queue for these keys than can commit within this one's deadline")
@@ -78,7 +78,7 @@ func (a *Party) rank() *wire.Attempt {
 // AwaitPart returns a signal for when a part is gone. Until the call is withdrawn or sent back, no younger part
 // takes any of the plan's keys, or they might never all be free at once.
 func (s *Scheduler) AwaitPart(a *Party, p *Plan, part *Intent, now time.Duration) *Signal {
-	if now < part.Came+stuckTime {
+	if now < part.Came+StuckTime {
 		s.want(a, p)
 	} else {
 		s.Withdraw(a)
@@ -95,7 +95,7 @@ func (s *Scheduler) want(a *Party, p *Plan) {
 
 // AwaitCut is AwaitPart for a split at key, which wants no part on both its sides.
 func (s *Scheduler) AwaitCut(a *Party, key []byte, part *Intent, now time.Duration) *Signal {
-	if now >= part.Came+stuckTime {
+	if now >= part.Came+StuckTime {
 		s.Withdraw(a)
 	} else if a.want == nil || a.want.slot == 0 {
 		a.want = &Intent{Due: a.Leaves, Part: &command.Part{Key: key, Attempt: a.rank()}}
