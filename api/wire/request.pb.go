@@ -1942,7 +1942,9 @@ type Commit struct {
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a caller's own ID, when the call began. It gives the transaction an age, and tells the copies of
 	// this call from those of others.
-	Began   uint64   `protobuf:"fixed64,9,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint64 `protobuf:"fixed64,9,opt,name=began,proto3" json:"began,omitempty"`
+	// If not zero, the age of a transaction that has no claim, and is older than its ID or call.
+	Since   uint64   `protobuf:"fixed64,11,opt,name=since,proto3" json:"since,omitempty"`
 	Attempt *Attempt `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The highest vote. The commit is at or above it.
 	MinTimestamp uint64 `protobuf:"fixed64,5,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
@@ -2012,6 +2014,13 @@ func (x *Commit) GetDigest() []byte {
 func (x *Commit) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *Commit) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -3270,12 +3279,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xe9\x02\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xff\x02\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05began\x18\t \x01(\x06R\x05began\x12/\n" +
+	"\x05began\x18\t \x01(\x06R\x05began\x12\x14\n" +
+	"\x05since\x18\v \x01(\x06R\x05since\x12/\n" +
 	"\aattempt\x18\x04 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
 	"\rmin_timestamp\x18\x05 \x01(\x06R\fminTimestamp\x12#\n" +
 	"\rmax_timestamp\x18\n" +

@@ -502,6 +502,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Id = m.Id.CloneVT()
 	r.Txn = m.Txn.CloneVT()
 	r.Began = m.Began
+	r.Since = m.Since
 	r.Attempt = m.Attempt.CloneVT()
 	r.MinTimestamp = m.MinTimestamp
 	r.MaxTimestamp = m.MaxTimestamp
@@ -2409,6 +2410,12 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Since != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Since))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.MaxTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxTimestamp))
@@ -4011,6 +4018,9 @@ func (m *Commit) SizeVT() (n int) {
 		n += 9
 	}
 	if m.MaxTimestamp != 0 {
+		n += 9
+	}
+	if m.Since != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -8189,6 +8199,16 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MaxTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+			}
+			m.Since = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Since = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -13853,6 +13873,16 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MaxTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+			}
+			m.Since = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Since = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -6,6 +6,8 @@ import { Deadline, type Transport } from "./transport.js";
 const renewAfter = 3;
 const longRunMs = 1000;
 const renewEveryMs = 100;
+/** A call for more might take longer than a node may be silent, and nothing renews its locks until it has ended. */
+const keysAtOnce = 1000;
 /** Bounds the wait to give back locks, which would also end by themselves. */
 const releaseMs = 1000;
 
@@ -71,7 +73,7 @@ export class Locks {
     if (this.known.has(name) || (this.only && !this.only.has(name))) return undefined;
     this.known.add(name);
     this.unasked.push({ key_base64: name });
-    return () => (this.unasked.length > 0 ? { keys: this.unasked.splice(0) } : undefined);
+    return () => (this.unasked.length > 0 ? { keys: this.unasked.splice(0, keysAtOnce) } : undefined);
   }
 
   forScan(scan: Json): (() => Wanted) | undefined {

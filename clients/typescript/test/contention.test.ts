@@ -105,7 +105,8 @@ test("nodes that know no locks cost an update nothing", async () => {
   }
 });
 
-test("a put keeps its place in a queue that is longer than a node may be silent", async () => {
+/** Runs work through a client that gives a node less time than a turn at the key "queue" takes to come. */
+async function behindQueue(work: (hasty: Client) => Promise<unknown>): Promise<void> {
   const post = (path: string, body: unknown) => fetch(`http://${cluster.endpoints[0]}/v1/${path}`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
@@ -123,5 +124,32 @@ test("a put keeps its place in a queue that is longer than a node may be silent"
   });
   await sleep(1000);
   const hasty = new Client(cluster.endpoints, { nodeTimeoutMs: 400, timeoutMs: 20_000 });
-  await hasty.put("queue", "0").finally(() => ((stop = true), Promise.all(crowd)));
+  await work(hasty).finally(() => ((stop = true), Promise.all(crowd)));
+}
+
+test("a put keeps its place in a queue that is longer than a node may be silent", () => behindQueue((hasty) => hasty.put("queue", "0")));
+
+test("so does an update, though its calls for the lock time out", () => behindQueue((hasty) => hasty.update(async (tx) => {
+  const before = await count(tx, "queue");
+  await sleep(150);
+  tx.put("queue", String(before + 1));
+})));
+
+test("many keys are locked in several calls, each of which a node can answer in time", async () => {
+  const asked: number[] = [];
+  const watched = new Client(cluster.endpoints, {
+    fetch: (url, init) => {
+      const { keys } = JSON.parse(String(init?.body ?? "{}")) as { keys?: unknown[] };
+      if (keys) asked.push(keys.length);
+      return fetch(url, init);
+    },
+    nodeTimeoutMs: 30_000,
+  });
+  let runs = 0;
+  await watched.update(async (tx) => {
+    if (++runs < 3) await tx.get("many").then(() => add("many"));
+    else await Promise.all(Array.from({ length: 1001 }, (_, i) => tx.get(`many/${i}`)));
+    tx.put("many-read", "");
+  });
+  assert.deepEqual([...new Set(asked)], [1000, 1]);
 });

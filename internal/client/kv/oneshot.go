@@ -40,7 +40,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		if len(txn.Gets) > 0 {
 			txn.Room = room
 		}
-		if owner != nil {
+		if c.Since = req.LockOwner.GetSince(); owner != nil {
 			txn.LockOwner, txn.Claim = owner.Id, &wire.Claim{}
 			setClaim(txn.Claim, owner)
 		}
@@ -50,6 +50,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		}
 		if owner != nil && api.HasCode(err, api.Code_CONFLICT) {
 			// With a claim, that may be a guess. The caller takes a conflict as proof that no copy can commit (X4).
+			// The repeat keeps its age, since it learns of the conflict only when it has its turn.
 			owner = nil
 			continue
 		}

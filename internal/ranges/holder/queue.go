@@ -34,7 +34,7 @@ func (h *committer) identifyCommit(c *Call, id *wire.TxnID, attempt *wire.Attemp
 // transaction fails before anything is replicated.
 func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
 	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
-	h.identifyCommit(c, req.Id, req.Attempt, whole.Txn, cmp.Or(req.Id.Born, req.Began))
+	h.identifyCommit(c, req.Id, req.Attempt, whole.Txn, cmp.Or(req.Since, req.Id.Born, req.Began))
 	crosses := !whole.Within(bounds)
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
 		return e, h.crossesRanges()
