@@ -71,6 +71,8 @@ type Locks struct {
 	locks index[*lock]
 	// renewed has each owner's last renewal since the last sweep. A lock takes it up when it is next looked at.
 	renewed map[uint64]renewal
+	// awaited has the locks that somebody has waited for, and some that are gone.
+	awaited []*lock
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
 	// contended says that a hot key's lock has passed to an owner that waits for replication.
@@ -88,6 +90,7 @@ type lock struct {
 	kept    Signal
 	waiters []*waiter // oldest first
 	turns   admission.Turns
+	awaited bool
 }
 
 type waiter struct {
@@ -186,7 +189,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 		l.locks.add(hashOf(key), k)
 	case k.owner.ID == o.ID:
 		if k.commits < o.Claim.GetPosition() {
-			return &k.kept
+			return l.await(k, &k.kept)
 		}
 	case o.Claim.GetSeveral() && o.compare(k.owner) < 0:
 		k.dropWaiter(o)
@@ -197,16 +200,23 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 		}
 		// A call that has been sent back may never return. If it does, its age gives it its place again.
 		k.waiters[i].expires = cmp.Or(o.Leaves, o.Stays(now))
-		return &k.waiters[i].granted
+		return l.await(k, &k.waiters[i].granted)
 	}
 	k.grant(o, o.Until(now, o.lockTime()))
 	return nil
 }
 
+func (l *Locks) await(k *lock, turn *Signal) *Signal {
+	if !k.awaited {
+		k.awaited, l.awaited = true, append(l.awaited, k)
+	}
+	return turn
+}
+
 // Earlier returns a signal to wait for if commits that use the same lock before this one have yet to come.
 func (l *Locks) Earlier(key []byte, o Owner, now time.Duration) *Signal {
 	if k := l.current(key, now); k != nil && k.owner.ID == o.ID && k.commits < o.Claim.GetPosition() {
-		return &k.kept
+		return l.await(k, &k.kept)
 	}
 	return nil
 }
@@ -258,7 +268,13 @@ func (o Owner) Outranks(other Owner) bool {
 	return o.compare(other) < 0
 }
 
+// expire passes on the locks whose time is up. Those that nobody waits for may be a million, so it looks at them only
+// once a second.
 func (l *Locks) expire(now time.Duration) {
+	l.awaited = slices.DeleteFunc(l.awaited, func(k *lock) bool { return l.current(k.key, now) != k })
+	if now < l.sweep {
+		return
+	}
 	l.sweep = now + time.Second
 	for _, k := range l.locks.all() {
 		l.current(k.key, now)
@@ -300,5 +316,5 @@ func (l *Locks) Clear() {
 			w.granted.fire()
 		}
 	}
-	l.locks = index[*lock]{}
+	l.locks, l.awaited = index[*lock]{}, nil
 }
