@@ -129,37 +129,77 @@ func TestTransactionThatWaitsForALostRangeKeepsNoKeysElsewhere(t *testing.T) {
 func TestTransactionBehindAPartWithALostAnchorKeepsNoKeysElsewhere(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		served, lost := s.rangesToLose()
+		served = slices.DeleteFunc(served, func(key string) bool { return s.rangeOf(key).Leaseholder > 3 })
 		anchor, free, behind := served[0], served[1], served[2]
 		ctx, cancel := context.WithCancel(s.within(2 * time.Minute))
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer cancel()
-		const callers = 16
 		crashed := make(chan struct{})
 		running.Go(func() {
 			_, err := s.db.Update(ctx, func(tx *waybill.Tx) error {
 				_, _ = tx.Get([]byte(anchor))
 				<-crashed
-				for caller := range callers {
-					_ = tx.Put(fmt.Append(nil, behind, "/", caller), nil)
-				}
-				return errors.Join(tx.Put([]byte(anchor), nil), tx.Put([]byte(free), nil))
+				return errors.Join(tx.Put([]byte(anchor), nil), tx.Put([]byte(free), nil), tx.Put([]byte(behind), nil))
 			})
 			assert.Error(s.t, err, "no part was left in its way")
 		})
 		time.Sleep(time.Second)
-		for caller := range callers {
-			running.Go(func() {
-				time.Sleep(time.Duration(caller) * time.Millisecond)
-				for ctx.Err() == nil {
-					_, _ = s.db.Exec(ctx, waybill.NewTxn().Put(fmt.Append(nil, lost, "/", caller), nil).Put(fmt.Append(nil, behind, "/", caller), nil))
-				}
-			})
-		}
+		// The younger one comes just after the crash, to a holder that can still prepare it but not decide it.
+		require.NoError(s.t, s.db.TransferLease(ctx, []byte(lost), slices.Min(s.rangeOf(lost).Replicas)))
 		time.Sleep(100 * time.Millisecond)
+		require.NoError(s.t, errors.Join(s.put(lost), s.put(behind)))
+		running.Go(func() {
+			time.Sleep(10 * time.Millisecond)
+			_, _ = s.db.Exec(ctx, waybill.NewTxn().Put([]byte(lost), nil).Put([]byte(behind), nil))
+		})
 		s.loseTwoNodes()
 		close(crashed)
 		require.Less(s.t, s.longestGetBeside(free, 0, nil), 3*time.Second)
+	})
+}
+
+// X10: they would grow old, and then take the keys from each other ahead of every other writer.
+func TestUpdatesThatWriteALostRangeStarveNoWritersElsewhere(t *testing.T) {
+	onStage(t, 5, func(s stage) {
+		first, second, lost := s.loseSomeRanges()
+		handles := s.handles(16)
+		for name, read := range map[string]func(*waybill.Tx){
+			"get": func(tx *waybill.Tx) { _, _ = tx.Get([]byte(first)) },
+			"scan": func(tx *waybill.Tx) {
+				for _, err := range tx.Scan(waybill.Prefix([]byte(first))) {
+					_ = err
+				}
+			},
+			"two locks": func(tx *waybill.Tx) {
+				_, _ = tx.GetForUpdate([]byte(second))
+				_, _ = tx.GetForUpdate([]byte(first))
+				_ = tx.Put([]byte(second), nil)
+			},
+		} {
+			ctx := s.within(25 * time.Second)
+			doomed := s.crowd(len(handles), func(_ context.Context, caller int) error {
+				ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+				defer cancel()
+				_, err := handles[caller].Update(ctx, func(tx *waybill.Tx) error {
+					read(tx)
+					return errors.Join(tx.Put([]byte(first), nil), tx.Put([]byte(lost), nil))
+				})
+				assert.Error(s.t, err)
+				return err
+			})
+			writer := s.crowd(1, func(ctx context.Context, _ int) error {
+				time.Sleep(100 * time.Millisecond)
+				_, err := s.db.Put(ctx, []byte(first), nil)
+				assert.NoError(s.t, err)
+				return err
+			})
+			<-ctx.Done()
+			doomed.disperse()
+			writer.disperse()
+			s.t.Log(name, time.Duration(writer.longest.Load()), writer.succeeded.Load())
+			assert.Greater(s.t, writer.succeeded.Load(), int64(100), "of at most 250, beside %s", name)
+		}
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -60,15 +59,7 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 
 // renewLocks sends one request to each range that has some of the keys, which are sorted.
 func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
-	var groups [][][]byte
-	for len(keys) > 0 {
-		route, err := db.router.Locate(ctx, keys[0], false)
-		if err != nil {
-			return // A lost lock costs a run at most.
-		}
-		n := countIn(route, keys)
-		groups, keys = append(groups, keys[:n]), keys[n:]
-	}
+	groups, _ := db.byRange(ctx, keys) // A lost lock costs a run at most.
 	get := &wire.Get{Renews: owner}
 	_ = inParallel(ctx, len(groups), fanOut, func(ctx context.Context, i int) error {
 		// The range may have split.
@@ -81,25 +72,4 @@ func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
 		}
 		return nil
 	})
-}
-
-// countIn returns how many of the sorted keys lie in the range of the first.
-func countIn(route *wire.Route, keys [][]byte) int {
-	bounds := route.Range.Span()
-	return 1 + sort.Search(len(keys)-1, func(i int) bool { return !bounds.Contains(keys[i+1]) })
-}
-
-// add takes a locked key, or one of a locked page.
-func (r *renewal) add(owner uint64, key []byte) {
-	if r != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.owner, r.added = owner, append(r.added, key)
-	}
-}
-
-func (r *renewal) end() {
-	if r != nil {
-		r.stop()
-	}
 }

@@ -19,6 +19,8 @@ const (
 	settleAfter = 4
 	// earlyRuns is how many runs may read early. Later ones depend on no other transaction's luck.
 	earlyRuns = 3
+	// stalledRun is how long a commit that waits for a lost range keeps its place at least, before it can conflict.
+	stalledRun = 500 * time.Millisecond
 )
 
 // afterConflict has no budget: a conflict means that another transaction has committed.
@@ -78,7 +80,13 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 			return at, err
 		}
 		if !began.IsZero() {
-			longest = max(longest, time.Since(began))
+			took := time.Since(began)
+			// Further runs would lock ever more, for ever longer, in vain if a range that they write is lost (X10).
+			if longest = max(longest, took); took >= stalledRun {
+				if err := db.awaitRanges(ctx, tx.writes.list); err != nil && ctx.Err() != nil {
+					return 0, err
+				}
+			}
 		}
 		if uncovered = nil; tx.snapshot.uncovered {
 			uncovered = tx.snapshot.lost

@@ -145,6 +145,11 @@ func (t *transaction) begin(parts cutting) {
 			lead = parts.others[i]
 		}
 	}
+	// A part whose range may be lost goes ahead alone, so that the attempt waits for it with nothing (X2).
+	if i := slices.IndexFunc(parts.others, func(p *part) bool { return t.router.Absent(p.key) }); i >= 0 {
+		lead = parts.others[i]
+		t.finish(&wire.Finish{Id: t.commit.Id})
+	}
 	t.eldest, t.turn = 0, time.Now()
 	t.attempt = attempt{cutting: parts, commit: t.commit, id: id, hot: t.hot, needs: t.needs}
 	t.carryOut(t.prepare(t.failures == 0, t.since, lead))
