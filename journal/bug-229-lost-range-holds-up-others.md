@@ -13,6 +13,6 @@ When a frame has waited 100 ms for room, the large ones are handed back to their
 
 **Result.** In the tester's scene, run once: the key's slowest get took 1.5 s, and 2 s of 30 went by in slow calls. Beside the large ones, one get took 4.4 s and no other over a second.
 
-**Cost.** Each time such a transaction is sent again, it still has its keys for up to 1.5 s. Large ones that are handed back use their client's budget of retries. An attempt that waits in a healthy range, for a younger part whose anchor is lost, does not count as stalled.
+**Cost.** Each time such a transaction is sent again, it still has its keys for up to 1.5 s. Large ones that are handed back use their client's budget of retries. Bugs [244](bug-244-behind-a-lost-anchor.md) and [246](bug-246-updates-of-a-lost-range.md) were two more of this kind.
 
 **Tests.** `TestTransactionThatWaitsForALostRangeKeepsNoKeysElsewhere`, `TestTransactionsThatWaitForALostRangeKeepNoRoomFromOthers`.

@@ -1,0 +1,15 @@
+# 243. An `Update` that locked very many keys starved
+
+**How it showed.** An independent tester's `Update` of 100,000 keys beside 8 writers took 37 s and 9 runs. With 300,000 it had not committed after 40 s.
+
+**Cause.** A renewal was one request for each key, so a pass took longer than a lock lasts.
+
+**Fix.** One request renews all of an owner's locks in its range, and the answer's route says which keys that covered. `/v1/lock` does the same. An older node renews nothing, as before.
+While calls were parked, a holder also went through all its locks every 20 ms. Now it looks only at those that somebody waits for.
+The TypeScript client locks a thousand keys at a time, since a larger call might never end within `nodeTimeoutMs`.
+
+**Result.** 300,000 keys committed in the fifth run, after 35 s. That is a single run, on four shared cores.
+
+**Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. A split or merge still drops its range's locks, which costs a run. TypeScript still sends every key's name with each renewal.
+
+**Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, and "many keys are locked in several calls".
