@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -28,6 +29,9 @@ func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) 
 		}
 	}
 	nodes := s.nodes(ctx)
+	for began := time.Now(); needed(nodes, req.Node) && time.Since(began) < stallTime && pace.Sleep(ctx, pollTime); {
+		nodes = s.nodes(ctx)
+	}
 	switch {
 	case m.Version == 0 && wire.LifeOf(m.Store) > 0: // A life that has never spoken is what an earlier call leaves.
 	case runs(nodes, req.Node) && slices.Contains(awaitedBy(nodes), req.Node) && s.cfg.Members.GiveUpAgain(req.Node):
@@ -56,17 +60,21 @@ func runs(nodes []*api.Node, node uint32) bool {
 	return slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Id == node && n.Live })
 }
 
+// stallTime is how long nodes that run may be out of touch before their ranges count as having no majority.
+const stallTime = 3 * time.Second
+
+func needed(nodes []*api.Node, node uint32) bool {
+	return slices.ContainsFunc(nodes, func(n *api.Node) bool { return slices.Contains(n.NeededNodes, node) })
+}
+
 func checkAbandon(nodes []*api.Node, node uint32) error {
-	for _, n := range nodes {
-		switch {
-		case n.Id == node && n.Live:
-			return api.Errorf(api.Code_REFUSED, "node %d is running", node)
-		case slices.Contains(n.NeededNodes, node):
-			return api.Errorf(api.Code_REFUSED, "some ranges of node %d have no majority without its disk: start it or another of "+
-				"their nodes or, if their disks are gone for good, see 'waybill recover --help'", node)
-		}
-	}
-	if !slices.Contains(awaitedBy(nodes), node) && !slices.ContainsFunc(nodes, waitsForClocks) {
+	switch {
+	case runs(nodes, node):
+		return api.Errorf(api.Code_REFUSED, "node %d is running", node)
+	case needed(nodes, node):
+		return api.Errorf(api.Code_REFUSED, "some ranges of node %d have no majority without its disk: start it or another of "+
+			"their nodes or, if their disks are gone for good, see 'waybill recover --help'", node)
+	case !slices.Contains(awaitedBy(nodes), node) && !slices.ContainsFunc(nodes, waitsForClocks):
 		return api.Errorf(api.Code_REFUSED, "no range waits for node %d; to remove it, run 'waybill node decommission %[1]d'", node)
 	}
 	return nil
