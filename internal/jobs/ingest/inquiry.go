@@ -30,8 +30,9 @@ type findings struct {
 	shown hlc.Timestamp
 	// promised are the keys of the ranges that wait for its outcome.
 	promised []span.Span
-	// forgotten says that a range may have had the commit that it was asked about, and dropped it since.
-	fenced, forgotten bool
+	// forgotten are those of the ranges that may have had the commit that they were asked about, and dropped it since.
+	forgotten []span.Span
+	fenced    bool
 	// known reaches over all the keys that ranges know it at, and on over recovered ranges that may have missed it.
 	known span.Span
 	// lacking are the keys of the ranges that cannot show it at the timestamp that they were asked about.
@@ -62,7 +63,9 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 		switch {
 		case resp.Stage == wire.ImportStep_UNKNOWN:
 			strangers = append(strangers, stranger{piece, resp.Timestamp, resp.Recovered})
-			f.forgotten = f.forgotten || at != 0 && !lacks(resp.Stage, resp.Timestamp, at)
+			if at != 0 && !lacks(resp.Stage, resp.Timestamp, at) {
+				f.forgotten = append(f.forgotten, piece)
+			}
 		case resp.Covered != nil:
 			f.known = hull(f.known, resp.Covered.Span())
 		default:

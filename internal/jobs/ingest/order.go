@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -87,6 +88,18 @@ func (p *Protocol) HasCommitted(ctx context.Context, id uint64) (bool, error) {
 	return entry.GetOutcome() == wire.ImportEntry_COMMITTED, err
 }
 
+// confirmRunning confirms the decisions of unfinished jobs, which may not have got to that since a loss.
+func (p *Protocol) confirmRunning(ctx context.Context) error {
+	if lost, err := p.LostUntil(ctx, keys.Table(statusTableName)); err != nil || lost == 0 {
+		return err
+	}
+	ids, err := job.UnfinishedIDs(ctx, p.statuses.db)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		_, err = p.confirmed(ctx, ids[i], 0)
+	}
+	return err
+}
+
 func (p *Protocol) confirmed(ctx context.Context, id uint64, aborted hlc.Timestamp) (*wire.ImportEntry, error) {
 	entry, err := p.statuses.get(ctx, id)
 	if err != nil {
@@ -120,9 +133,9 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, aborted
 		return entry, nil
 	case err != nil:
 		return nil, err
-	case f.forgotten:
-		// That range may show the rows, or have cleared them.
-		return p.statuses.noteLost(ctx, id, f.promised)
+	case len(f.forgotten) > 0 && row.Timestamp > aborted:
+		// Those ranges may show the rows, or have cleared them.
+		return p.statuses.noteLost(ctx, id, append(f.promised, f.forgotten...))
 	}
 	return p.statuses.update(ctx, id, func(e *wire.ImportEntry) bool { return proto.Equal(e, entry) },
 		func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = wire.ImportEntry_ABORTED, 0 })

@@ -26,6 +26,15 @@ func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, e
 	return record != nil && !record.Job.State.Finished(), err
 }
 
+// UnfinishedIDs returns the jobs of all kinds that are running or held.
+func UnfinishedIDs(ctx context.Context, db *kv.DB) (ids []uint64, err error) {
+	roster, err := (&table{db: db}).roster(ctx)
+	for _, c := range roster.GetClaims() {
+		ids = append(ids, c.Job)
+	}
+	return ids, err
+}
+
 // Adopted reports whether this owner took the job over from one that had gone, and not on anybody's order.
 func (h *Handle) Adopted() bool { return h.record.Load().OwnersLost > 0 }
 

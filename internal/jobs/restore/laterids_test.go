@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,14 +40,13 @@ func TestRepeatAppliesAsSoonAsARestoreHasCommitted(t *testing.T) {
 	}
 }
 
-// X6. The first release kept outcomes as records, which no backup holds.
-func TestRestoreEndsOnlyTheLaterOutcomesOfTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory().Faulty)
+// recordOutcomes gives the IDs "early" and "late" their outcomes as the first release did.
+func (c *cluster) recordOutcomes() (early, late waybill.Timestamp) {
+	t := c.t
 	c.exec(pay("model"))
 	row, err := c.KV(0).Get(t.Context(), keys.Txn("model"), 0)
 	require.NoError(t, err)
-	early, late := c.now("").at, c.exec(waybill.NewTxn().Put([]byte("paid"), []byte("200"))).Timestamp
+	early, late = c.now("").at, c.exec(waybill.NewTxn().Put([]byte("paid"), []byte("200"))).Timestamp
 	c.Stop(0)
 	store, err := server.OpenStopped(c.Disk(0), servertest.Dir)
 	require.NoError(t, err)
@@ -61,7 +61,33 @@ func TestRestoreEndsOnlyTheLaterOutcomesOfTheFirstRelease(t *testing.T) {
 	batch.Close()
 	require.NoError(t, store.Close())
 	c.Restart(0)
+	return early, late
+}
 
+// X6, U3. Until the upgrade has ended, a range cannot note the time that a restore goes back to.
+func TestRestoreDuringAnUpgradeLeavesNoLaterOutcomeOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	var old atomic.Bool
+	c := start(t, 1, blobtest.NewMemory().Faulty, lastRelease(&old))
+	early, _ := c.recordOutcomes()
+	c.backUp()
+	c.write(state{"paid": ""})
+	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: early})
+	require.ErrorIs(t, err, waybill.ErrRefused)
+
+	old.Store(false)
+	c.Stop(0)
+	c.Restart(0)
+	c.restore(waybill.RestoreOptions{AsOf: early})
+	c.exec(pay("late"))
+	require.Equal(t, state{"paid": "200"}, c.scan(""))
+}
+
+// X6. The first release kept outcomes as records, which no backup holds.
+func TestRestoreEndsOnlyTheLaterOutcomesOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty)
+	early, late := c.recordOutcomes()
 	restore := func(asOf waybill.Timestamp) {
 		c.backUp()
 		c.write(state{"paid": ""})

@@ -19,6 +19,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -134,14 +136,12 @@ func TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook(t *testing.T) {
 	t.Run("all disks put back", func(t *testing.T) { overtakeDecision(t, (*cluster).putBack) })
 }
 
-// overtakeDecision gives lose the disks from when the holder died.
-func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
-	t.Parallel()
-	var w lastWords
-	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+// abortPastDecision aborts an import whose decision to commit is only in the first node's log. It returns the disks from when that node died.
+func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copies) {
+	t := c.t
 	c.write(state{"k": "live"})
 	c.backUp()
-	id := c.hold(numbered("m/", 20, 1, "imported"))
+	id = c.hold(numbered("m/", 20, 1, "imported"))
 	key := keys.System("import", binary.BigEndian.AppendUint64(nil, uint64(id)))
 	row, err := c.KV(0).Get(t.Context(), key, 0)
 	require.NoError(t, err)
@@ -153,21 +153,60 @@ func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
 	adopted := c.gate(1, func(blobtest.Call) bool { return true })
 	c.place(key)
 	conn := c.dial(0)
-	c.strand(&w, decision, func(ctx context.Context) {
+	c.strand(w, decision, func(ctx context.Context) {
 		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
-	saved := c.copyDisks(0, 1, 2)
+	saved = c.copyDisks(0, 1, 2)
 	adopted.await(t)
 	require.NoError(t, c.db.AbortImport(c.patience(), id))
 	c.blobs.SetFault(nil)
 	adopted.open()
+	return id, saved
+}
+
+func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
+	t.Parallel()
+	var w lastWords
+	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+	id, saved := c.abortPastDecision(&w)
 	aborted := c.at("after the abort", c.backUp().End)
 
 	lose(c, saved)
-	_, err = c.db.WaitImport(c.patience(), id, nil)
+	_, err := c.db.WaitImport(c.patience(), id, nil)
 	require.Equal(t, c.record, c.scan(""))
 	require.ErrorContains(t, err, "lost history")
 	c.requireRestores(aborted, c.at("after the recovery", c.backUp().End))
+}
+
+// The import's range is sound, and has long forgotten the abort. Nothing tells that from a commit.
+func TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten(t *testing.T) {
+	var w lastWords
+	c := apart(t, w.listen)
+	id, _ := c.abortPastDecision(&w)
+	m := span.Prefix(keys.User([]byte("m/")))
+	c.eventually("a range that has forgotten", func() bool {
+		router := c.KV(1).Router()
+		_, _ = router.Do(t.Context(), &wire.Request{Key: keys.User([]byte("k")), End: keys.User([]byte("z")), Collect: &wire.Collect{Oldest: uint64(c.now("").at)}})
+		resp, err := router.Do(t.Context(), &wire.Request{Key: m.Start, End: m.End, ImportStep: &wire.ImportStep{Import: uint64(id), Step: wire.ImportStep_INQUIRE}})
+		return err == nil && resp.Stage == wire.ImportStep_UNKNOWN
+	})
+	c.recoverWithout(1, 2)
+	_, err := c.db.WaitImport(c.patience(), id, nil)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	require.Equal(t, c.record, c.scan(""))
+}
+
+// A backup may read the status table before the import's job has looked at its decision.
+func TestLinkListsNoRevivedDecision(t *testing.T) {
+	var w lastWords
+	c := apart(t, w.listen)
+	id, _ := c.abortPastDecision(&w)
+	defer c.gate(1, func(blobtest.Call) bool { return true }).open()
+	c.recoverWithout(1, 2)
+	listed, _, err := ingest.New(c.KV(0), ingest.Limits{}).Outcomes(c.patience(), 0)
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.Equal(t, []uint64{uint64(id), 0}, []uint64{listed[0].Import, listed[0].Committed})
 }
 
 // recoverAbortedWrite recovers a cluster from a node whose log alone has a write that the others have called aborted.
