@@ -199,7 +199,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now})
 		}
 		// A call that has been sent back may never return. If it does, its age gives it its place again.
-		k.waiters[i].expires = cmp.Or(o.Leaves, o.Stays(now))
+		k.waiters[i].expires = o.Until(cmp.Or(o.Leaves, o.Stays(now)), 0)
 		return l.await(k, &k.waiters[i].granted)
 	}
 	k.grant(o, o.Until(now, o.lockTime()))

@@ -1,0 +1,21 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Two such waiters would take the lock from each other, and wake each other, for as long as the instant lasts.
+func TestLockIsNotPassedToAWaiterAtItsDeadline(t *testing.T) {
+	const deadline = time.Second
+	var locks Locks
+	key, a, b := []byte("k"), aged(2), aged(3)
+	a.Deadline, a.Leaves, b.Deadline, b.Leaves = deadline, deadline+1, deadline, deadline+1
+	require.Nil(t, locks.Acquire(key, aged(1), deadline-LockTime))
+	require.NotNil(t, locks.Acquire(key, a, deadline-1))
+	require.NotNil(t, locks.Acquire(key, b, deadline-1))
+	require.Nil(t, locks.Acquire(key, b, deadline))
+	require.Nil(t, locks.Acquire(key, a, deadline))
+}
