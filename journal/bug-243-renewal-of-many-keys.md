@@ -10,6 +10,9 @@ The TypeScript client locks a thousand keys at a time, since a larger call might
 
 **Result.** 300,000 keys committed in the fifth run, after 35 s. That is a single run, on four shared cores.
 
+**Still open.** With 990,000 keys, ten runs in 200 s did not commit. The cause is not known, and no small test shows it. Ranges were splitting meanwhile; with load splits off, only one run with renewals ended in the time allowed, and it lost too.
+A suspect, by reading: the commit gives up its locks at its anchor for a place in the queue, which lasts 3.2 s at most and is not renewed.
+
 **Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. A split or merge still drops its range's locks, which costs a run. TypeScript still sends every key's name with each renewal.
 
 **Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, and "many keys are locked in several calls".
