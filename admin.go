@@ -2,6 +2,7 @@ package waybill
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/connectivity"
 
@@ -107,6 +108,21 @@ func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) 
 			return err
 		}
 		return call(api.NewAdminClient(conn))
+	})
+}
+
+// command is administer for a call that needs ranges. A node that answers may be cut off from those, so each has only
+// so long, which doubles from try to try.
+func (db *DB) command(ctx context.Context, call func(context.Context, api.AdminClient) error) error {
+	patience := 5 * time.Second
+	return db.administer(ctx, func(admin api.AdminClient) error {
+		limited, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		err := call(limited, admin)
+		if !pace.InTime(limited) {
+			patience *= 2
+		}
+		return err
 	})
 }
 

@@ -27,7 +27,7 @@ func (db *DB) transferLease(ctx context.Context, key []byte, node int) error {
 	if done, err := db.handOff(ctx, key, node); done {
 		return err
 	}
-	return db.administer(ctx, func(admin api.AdminClient) error {
+	return db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 		_, err := admin.TransferLease(ctx, &api.TransferLeaseRequest{Key: key, Node: uint32(node)})
 		return err
 	})

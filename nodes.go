@@ -108,7 +108,7 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 		return err
 	}
 	req := &api.OrderNodeRequest{Node: uint32(node), Order: order}
-	if err := db.amend(ctx, func(admin api.AdminClient, next uint64) error {
+	if err := db.amend(ctx, func(ctx context.Context, admin api.AdminClient, next uint64) error {
 		req.NextRevision = next
 		_, err := admin.OrderNode(ctx, req)
 		return err
@@ -117,7 +117,7 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 	}
 	remaining := "the cluster has not said how far it is"
 	for range (retry.Policy{First: 25 * time.Millisecond, Max: 2 * time.Second}).Attempts(ctx) {
-		err := db.administer(ctx, func(admin api.AdminClient) error {
+		err := db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 			resp, err := admin.CheckOrder(ctx, req)
 			if err == nil {
 				remaining = resp.Remaining

@@ -67,7 +67,7 @@ func publicRange(r *api.Range) Range {
 // Split starts a range at each key, and returns once all serve. Only [DB.Merge] removes such a bound.
 // After a failure some of the splits may stand, and the call can be repeated.
 func (db *DB) Split(ctx context.Context, keys ...[]byte) error {
-	return db.administer(ctx, func(admin api.AdminClient) error {
+	return db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 		_, err := admin.SplitRanges(ctx, &api.SplitRangesRequest{Keys: keys})
 		return err
 	})
@@ -90,7 +90,7 @@ func (db *DB) Merge(ctx context.Context, key []byte) error {
 	if len(req.Bound) == 0 {
 		return api.Errorf(api.Code_REFUSED, "one range holds all keys, so there is nothing to merge")
 	}
-	return db.administer(ctx, func(admin api.AdminClient) error {
+	return db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 		_, err := admin.MergeRanges(ctx, req)
 		return err
 	})

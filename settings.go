@@ -23,7 +23,7 @@ func publicSetting(s *api.Setting) Setting {
 
 // Settings lists all of the cluster's settings.
 func (db *DB) Settings(ctx context.Context) (settings []Setting, err error) {
-	err = db.administer(ctx, func(admin api.AdminClient) error {
+	err = db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 		resp, err := admin.ListSettings(ctx, &api.ListSettingsRequest{})
 		for _, s := range resp.GetSettings() {
 			settings = append(settings, publicSetting(s))
@@ -36,7 +36,7 @@ func (db *DB) Settings(ctx context.Context) (settings []Setting, err error) {
 // SetSetting changes a setting, which every node follows within a few seconds. The value "default"
 // goes back to the default.
 func (db *DB) SetSetting(ctx context.Context, name, value string) (setting Setting, err error) {
-	err = db.amend(ctx, func(admin api.AdminClient, next uint64) error {
+	err = db.amend(ctx, func(ctx context.Context, admin api.AdminClient, next uint64) error {
 		resp, err := admin.SetSetting(ctx, &api.SetSettingRequest{Name: name, Value: value, NextRevision: next})
 		setting = publicSetting(resp)
 		return err
@@ -44,11 +44,11 @@ func (db *DB) SetSetting(ctx context.Context, name, value string) (setting Setti
 	return setting, err
 }
 
-// amend is administer for a call that changes a setting or an order.
-func (db *DB) amend(ctx context.Context, call func(admin api.AdminClient, next uint64) error) error {
+// amend is command for a call that changes a setting or an order.
+func (db *DB) amend(ctx context.Context, call func(ctx context.Context, admin api.AdminClient, next uint64) error) error {
 	return inTurn(ctx, func(t *turn) error {
-		return db.administer(ctx, func(admin api.AdminClient) error {
-			return t.take(ctx, admin, func(next uint64) error { return call(admin, next) })
+		return db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
+			return t.take(ctx, admin, func(next uint64) error { return call(ctx, admin, next) })
 		})
 	})
 }

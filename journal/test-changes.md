@@ -268,3 +268,12 @@ A model that wrote none of the changes in the last two tables read them from the
 | `TestAbandonIsRefusedWhileARangeIsOutOfSight` requires that `status` names node 1 with no advice to abandon it | It had required that advice, and then its refusal, which is [bug 236](bug-236-advice-that-is-refused.md). The refused read and the refusal are checked as before |
 | `TestRunbookLostMajority` waits until the node that has moved is ready | In one run of CI its disk was destroyed before its address had been recorded, so the empty disk there joined as a new node, and the test waited for the old one. No step or assertion was lost |
 | `TestRestartsThatNeedNoOperator` waits after its power cut until both stores are vouched for, before the third dies | In 2% of runs a range that no request needed was still electing, and a store that stops in doubt rightly waits for the dead one. The wait is bounded, and no assertion changed |
+
+A model that wrote none of the changes in this table read those up to 9d0fabc from their diffs. It found the others as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `TestReadErrorsThatPassLeaveNoNodeDamaged` | **Looser**, since all stores may stop. `TestBadSectorsOfAllNodesAreNamedAndPass` was then added, which requires the status as before |
+| `TestLossOfTheChainBeforeAReleasedOneIsNoticed` | One more assertion, but it no longer expires at the exact boundary |
+| `TestAuditKeepsAnAbortThatTheClusterLost`, `ghost`, `TestPartsFollowTheAnchorsDecision`, `TestRunbookLostMajority` | The same assertions, in narrower scenes |
+| `TestASurvivorThatWasInStepLosesNothing` | As strict, of a behaviour that bug 221 reversed |

@@ -36,6 +36,12 @@ func (r *Router) ConnInTurn(ctx context.Context, turn int) (grpc.ClientConnInter
 	if r.node != nil {
 		return r.Conn(ctx, r.node.Self)
 	}
+	if stores := r.Stores(); turn > 0 && len(stores) > 0 {
+		l := r.link(stores[(r.started.Nanosecond()/1000+turn)%len(stores)])
+		if _, err := l.await(ctx); err == nil {
+			return nodeConn{l}, nil
+		}
+	}
 	for tries := 0; ; tries++ {
 		l, err := r.anyLink(turn + tries)
 		if err == nil {

@@ -12,7 +12,7 @@ const watchedTries = 3
 // AnyWatchedConn is AnyConn for a call that is safe to repeat, and has failed so many times. The call
 // fails with UNAVAILABLE as soon as its node falls silent, so that the next try can go to another.
 func (r *Router) AnyWatchedConn(ctx context.Context, failures int) (grpc.ClientConnInterface, error) {
-	conn, err := r.AnyConn(ctx)
+	conn, err := r.ConnInTurn(ctx, failures)
 	if plain, ok := conn.(nodeConn); ok && failures < watchedTries {
 		return watchedConn{plain}, nil
 	}

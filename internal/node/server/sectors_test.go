@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -99,6 +100,35 @@ func TestReadErrorsThatPassLeaveNoNodeDamaged(t *testing.T) {
 		}
 	})
 	failing.Store(false)
+	r.awaitHealthy()
+	r.requireWhole()
+}
+
+// Only the reads that have failed go on failing, so no store stops, and the status must name the damage.
+func TestBadSectorsOfAllNodesAreNamedAndPass(t *testing.T) {
+	var bad sync.Map
+	var spreading atomic.Bool
+	r := startRotten(t, 3, func(cfg *server.Config) {
+		node := cfg.Listener.Addr().String()
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			sector := fmt.Sprint(node, op.Path, "@", op.Offset)
+			// A table's first block has the cluster's own keys, which applying an entry may need.
+			if spreading.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".table") && op.Offset > 0 {
+				bad.Store(sector, true)
+			}
+			if _, is := bad.Load(sector); is && op.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+	spreading.Store(true)
+	for node := range 3 {
+		require.Error(t, r.Node(node).ReadAllRows())
+	}
+	spreading.Store(false)
+	r.awaitProblem("a table is damaged")
+	bad.Clear()
 	r.awaitHealthy()
 	r.requireWhole()
 }
