@@ -112,6 +112,10 @@ func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
 
 // Receive takes a message from another store's replica.
 func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
+	if m.To > r.id.Serial && r.removed && m.Kind == wire.RangeMessage_CLAIM {
+		// This replica is slow to go, and may never. The copies that it keeps out tell the leader when to give up.
+		r.mail = append(r.mail, Envelope{store, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_MISSING}})
+	}
 	if m.To > r.id.Serial || m.To == r.id.Serial && m.Kind == wire.RangeMessage_REMOVED {
 		r.Remove()
 	}

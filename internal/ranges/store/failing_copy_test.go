@@ -31,3 +31,20 @@ func TestMoveWhoseCopyKeepsFailingEnds(t *testing.T) {
 		c.ChangeReplicas("k", 4, 3)
 	})
 }
+
+func TestMoveToAStoreThatCannotEraseItsEarlierReplicaEnds(t *testing.T) {
+	storetest.Run(t, 4, func(c *storetest.Cluster) {
+		c.Must(storetest.Put("k", "v"))
+		c.StallEngine(3, true)
+		defer c.StallEngine(3, false)
+		c.ChangeReplicas("k", 4, 3)
+		began, change := time.Now(), &wire.ChangeReplicas{Add: 3, Remove: 2, Generation: c.Route("k").Range.Generation}
+		_, err := c.Do(&wire.Request{Key: storetest.Key("k"), ChangeReplicas: change})
+		require.ErrorContains(c.T, err, "its copy keeps failing")
+		require.Less(c.T, time.Since(began), 15*time.Second)
+
+		c.StallEngine(3, false)
+		time.Sleep(time.Second)
+		c.ChangeReplicas("k", 3, 2)
+	})
+}

@@ -47,6 +47,8 @@ type node struct {
 	skew    atomic.Int64
 	cut     atomic.Bool
 	stalled atomic.Bool
+	// engineStalled is stalled for the engine's files.
+	engineStalled atomic.Bool
 	// old says that the disk has been put back, and retired that the store has found that out.
 	old, retired atomic.Bool
 	abandoned    atomic.Bool
@@ -101,7 +103,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	p := &process{inbox: make(chan func(), 4096), done: make(chan struct{})}
 	net := network{c, n, p}
 	var err error
-	p.engine, err = mvcc.Open(mvcc.Options{FS: n.fs, Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
+	p.engine, err = mvcc.Open(mvcc.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeEngine)), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
 	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, SideFileBytes: command.TableBytes, Logger: quiet})
 	require.NoError(c.T, err)
@@ -207,6 +209,16 @@ func (c *Cluster) Stall(id wire.StoreID, stalled bool) { c.node(id).stalled.Stor
 
 func (n *node) beforeLog(op errorfs.Op) error {
 	for op.Kind == errorfs.OpFileSyncData && n.stalled.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// StallEngine is Stall for the engine's files.
+func (c *Cluster) StallEngine(id wire.StoreID, stalled bool) { c.node(id).engineStalled.Store(stalled) }
+
+func (n *node) beforeEngine(op errorfs.Op) error {
+	for op.Kind == errorfs.OpFileSync && n.engineStalled.Load() {
 		time.Sleep(time.Millisecond)
 	}
 	return nil
