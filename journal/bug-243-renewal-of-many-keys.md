@@ -10,8 +10,11 @@ The TypeScript client locks a thousand keys at a time, since a larger call might
 
 **Result.** 300,000 keys committed in the fifth run, after 35 s. That is a single run, on four shared cores.
 
-**Still open.** With 990,000 keys, ten runs in 200 s did not commit. The cause is not known, and no small test shows it. Ranges were splitting meanwhile; with load splits off, only one run with renewals ended in the time allowed, and it lost too.
-A suspect, by reading: the commit gives up its locks at its anchor for a place in the queue, which lasts 3.2 s at most and is not renewed.
+**Still open.** With 990,000 keys, ten runs in 200 s did not commit; another try committed in its seventh. Its own reads kept splitting the ranges, and a split drops locks.
+`TestLongUpdateGetsThroughWhileItsRangesSplit` shows that this alone starves it, and is expected to fail. Handing the locks to the new range has not been tried.
+It may not be the only cause: with load splits off, the one run with renewals that ended in time lost too.
+
+**What failed.** The commit gives up its locks at its anchor for a place in the queue, which lasts 3.2 s at most. With that renewed too, one try committed in its sixth run and one not in eleven, so the change was dropped.
 
 **Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. A split or merge still drops its range's locks, which costs a run. TypeScript still sends every key's name with each renewal.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -36,5 +37,27 @@ func TestLongUpdateOfManyKeysIsNotStarved(t *testing.T) {
 		})
 		require.NoError(s.t, err, "after %d runs", runs)
 		require.Less(s.t, runs, 6)
+	})
+}
+
+// X10: reading very many keys is itself load enough to split their ranges.
+func TestLongUpdateGetsThroughWhileItsRangesSplit(t *testing.T) {
+	if known.Issue(t, "A long Update can starve while its ranges keep splitting") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		last, splits := []byte("z"), 0
+		defer s.crowd(1, func(ctx context.Context, _ int) error {
+			time.Sleep(time.Second)
+			splits++
+			return s.db.Split(ctx, fmt.Appendf(nil, "y%04d", splits))
+		}).disperse()
+		defer s.crowd(1, func(context.Context, int) error {
+			time.Sleep(100 * time.Millisecond)
+			_, err := s.db.Put(s.within(200*time.Millisecond), last, number())
+			return err
+		}).disperse()
+		runs, err := rewrite(s.within(time.Minute), s.db, string(last), 4*time.Second)
+		require.NoError(s.t, err, "after %d runs", runs)
 	})
 }
