@@ -1,4 +1,6 @@
+import { createHash, type Hash } from "node:crypto";
 import { type Bounds, type Json, type Row, rowOf, type Timestamp, toBytes } from "./data.js";
+import { WaybillError } from "./error.js";
 import { type CallOptions, Deadline, NoAnswer, passes, type Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
@@ -15,12 +17,17 @@ export type Change = { row: Row; deleted: boolean; import?: string } | { resolve
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
 export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
   // A period comes in key order. Of one that was cut short, all was given up to its last row and its newest time.
-  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp } | undefined;
+  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash } | undefined;
   for (let deadline = transport.deadline(call); ; ) {
     const given = cut?.last;
     const period: Json = cut ? { since, until: cut.newest } : { since, until, follow };
     try {
       let [done, first] = [false, true];
+      let skipped = cut && createHash("sha256");
+      const endSkipping = () => {
+        if (skipped && !skipped.digest().equals(cut!.sum.copy().digest())) throw lost(since);
+        skipped = undefined;
+      };
       for await (const { line, headers } of transport.lines("/v1/changes", { ...bounds.json(), ...period }, deadline.leftMs, call.signal)) {
         // Once it has begun, a follower waits out any outage.
         deadline = follow ? new Deadline(Infinity, call.signal) : transport.deadline(call);
@@ -28,14 +35,21 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
         if ((done = line.done === true)) continue;
         if (line.resolved) {
+          endSkipping();
           [since, cut] = [line.resolved as Timestamp, undefined];
-          yield { resolved: since };
+          // The cluster has no record of a time that was chosen here, so a consumer had better keep the next.
+          if (!given || until !== undefined) yield { resolved: since };
           continue;
         }
         const row = rowOf({ value_base64: "", ...line });
-        if (given && (Buffer.compare(row.keyBytes, given.keyBytes) || Number(BigInt(row.timestamp!) - BigInt(given.timestamp!))) <= 0) continue;
+        if (given && (Buffer.compare(row.keyBytes, given.keyBytes) || Number(BigInt(row.timestamp!) - BigInt(given.timestamp!))) <= 0) {
+          skipped?.update(version(row));
+          continue;
+        }
+        endSkipping();
+        const sum = (cut?.sum ?? createHash("sha256")).update(version(row));
         const last = { keyBytes: toBytes(row.keyBytes), timestamp: row.timestamp };
-        cut = { last, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
+        cut = { last, sum, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
         yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
       }
       if (!done) throw new NoAnswer("the changes were cut short");
@@ -46,4 +60,12 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
       if (!passes(error) || !(await deadline.backOff())) throw error;
     }
   }
+}
+
+function version(row: Row): string {
+  return `${Buffer.from(row.keyBytes).toString("hex")} ${row.timestamp}\n`;
+}
+
+function lost(since: string | undefined): WaybillError {
+  return new WaybillError({ code: "not_covered", message: `the cluster has lost changes that were given after ${since}; build the consumer again from a scan` });
 }
