@@ -4,7 +4,7 @@
 
 **Cause.** The node answered pings, so the call was never given up, and a repeat would have gone to the same one.
 
-**Fix.** Settings, orders, splits, merges and lease moves give a node 5 s, and twice as long after each try that ran out. Each repeat goes to another node.
+**Fix.** Settings, orders, splits, merges and lease moves give a node 5 s, and twice as long after each try that ran out. Repeats go round all nodes.
 
 **Cost.** A split at very many keys is begun again a few times, and passes over the splits that stand.
 

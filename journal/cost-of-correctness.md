@@ -26,3 +26,19 @@ The faults count for 10 s longer, probably because `/ready` now waits until a re
 
 The main cost is availability: [ranges wait in more cases](../CHANGELOG.md#changed). Each bug's file has its own. On shared cores, the commit of an import
 of 3 M rows took 250 to 315 ms, against 43 to 50, since it now counts its rows.
+
+## With the fixes up to bug 254
+
+The same machine size, on `6de72b7` and `1043291`, alternately. The host was often overcommitted, so the runs differ more by that than by the program. No run had a wrong answer.
+
+| | `6de72b7` | `1043291` |
+|---|---|---|
+| The machine's wait for its host's cores, s | 497; 3; 2 | 65; 79; 17 |
+| Row operations per core-second | 33,303; 38,967; 37,109 | 33,938; 36,634; 39,342 |
+| Read p99 outside the faults, ms | 11,469; 7.8; 10.0 | 25.6; 401; 8.1 |
+| Transaction p99 outside the faults, ms | 13,042; 41; 57 | 99; 449; 44 |
+| Within the limits | No; yes; no | No; no; yes |
+| Requests that failed, outside the faults and in them | 161,548 and 0; none; none | None; 10,927 and 5,587; none |
+| Seconds that count as faults | 18; 17; 17 | 27; 26; 28 |
+
+The new program's failures were requests still queued at the end of its run. Whether that was only the host is not known. The hot key was not timed again.

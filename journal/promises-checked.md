@@ -334,3 +334,7 @@ The longest timed failover took 2.52 s. The checker no longer times a crash besi
 | Held | P1.3, P2.1 to P2.5, P2.7, P3, P4.1, P4.2, P4.5, P5.2, P5.3, P6.1 to P6.5, P7.1 to P7.4, P8.3, P8.4, P9.1, P9.3, P9.4, R2, R4, R5, R8, F1, F3, U1, U3, S1 |
 | Held in the part that was tried | P6.6, P7.7, P7.8, P10.2, R7, S2, C2, C4 |
 | Not judged | P1.2, U2, S3 to S5, Z1, Z2 |
+
+Five more testers tried the fixes that followed, up to 1043291, and found bugs 237, 238, 241, 242, 246 to 248 and 254 to 257. The fixes of 207, 234, 240, 250 and 252, the exact cases of 225 and 244, and the expiry of receipts were not tried.
+One more record at cefe5ac, of 51,882 operations and 11 faults, had no wrong answer, but waits of up to 9.7 s on three shared cores, as in bug 80.
+The fault suite passed seed 7001 at 85b7438, with `--wide --continuous --handles 16 --moves 50` for 7 minutes. Of 1,600 new simulator seeds at 9d0fabc, two failed: bugs 250 and 252.

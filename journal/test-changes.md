@@ -277,3 +277,5 @@ A model that wrote none of the changes in this table read those up to 9d0fabc fr
 | `TestLossOfTheChainBeforeAReleasedOneIsNoticed` | One more assertion, but it no longer expires at the exact boundary |
 | `TestAuditKeepsAnAbortThatTheClusterLost`, `ghost`, `TestPartsFollowTheAnchorsDecision`, `TestRunbookLostMajority` | The same assertions, in narrower scenes |
 | `TestASurvivorThatWasInStepLosesNothing` | As strict, of a behaviour that bug 221 reversed |
+
+Another read those from there to 1043291. `TestRestartsThatNeedNoOperator` is **slightly narrower**: it no longer has a fault come while a restarted store is still in doubt. The rest are as strict or stricter.

@@ -115,7 +115,7 @@ func (s stage) longestGetBeside(key string, callers int, txn func(caller int) *w
 	return longest
 }
 
-// X2: more time does not help an attempt that waits for a range with no hrunning.
+// X2: more time does not help an attempt that waits for a range with no holder.
 func TestTransactionThatWaitsForALostRangeKeepsNoKeysElsewhere(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		anchor, served, lost := s.loseSomeRanges()

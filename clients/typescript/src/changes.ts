@@ -37,8 +37,7 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         if (line.resolved) {
           endSkipping();
           [since, cut] = [line.resolved as Timestamp, undefined];
-          // The cluster has no record of a time that was chosen here, so a consumer had better keep the next.
-          if (!given || until !== undefined) yield { resolved: since };
+          yield { resolved: since };
           continue;
         }
         const row = rowOf({ value_base64: "", ...line });
