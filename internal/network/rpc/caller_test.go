@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -82,6 +83,48 @@ func TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem(t *test
 		time.Sleep(keepaliveTimeout + time.Second)
 		require.Error(t, conn.checkUnsent())
 		require.ErrorIs(t, caller.SetDeadline(time.Time{}), io.ErrClosedPipe)
+	})
+}
+
+// queueing is a stream that keeps all that is sent, as gRPC does with small messages.
+type queueing struct {
+	grpc.ServerStream
+	ctx    context.Context
+	queued chan mem.BufferSlice
+}
+
+func (q queueing) Context() context.Context { return q.ctx }
+
+func (q queueing) SendMsg(message any) error {
+	buffers, err := codec{}.Marshal(message)
+	q.queued <- buffers
+	return err
+}
+
+func TestStreamOfSmallMessagesWaitsForItsCaller(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		end, _ := net.Pipe()
+		server, conn := NewServer(Options{}), newCallerConn(end, end, nil, func() {})
+		defer server.Stop()
+		defer conn.Close()
+		ctx, cancel := context.WithCancel(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}))
+		q, ended := queueing{ctx: ctx, queued: make(chan mem.BufferSlice, 100)}, make(chan error)
+		go func() {
+			ended <- server.countingStream(func(_ any, stream grpc.ServerStream) (err error) {
+				for i := 0; i < cap(q.queued) && err == nil; i++ {
+					err = stream.SendMsg(&api.KeyValue{})
+				}
+				return err
+			})(nil, q)
+		}()
+		for range 2 {
+			synctest.Wait()
+			require.Len(t, q.queued, unsentPerStream)
+			(<-q.queued).Free()
+		}
+		synctest.Wait()
+		cancel()
+		require.Error(t, <-ended)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
@@ -19,6 +20,8 @@ const (
 	// A connection with unsentPerConn may start no more calls, so that one which is merely slow need not give way.
 	unsentPerConn = 16 << 20
 	unsentInAll   = 128 << 20
+	// A stream waits once it has so many. gRPC would queue a thousand small ones, however well its caller reads.
+	unsentPerStream = 8
 )
 
 var errUnsent = api.Errorf(api.Code_OVERLOADED, "this connection has %d MiB of answers that it has not read", unsentPerConn>>20)
@@ -75,15 +78,30 @@ func (s *Server) countingStream(handle grpc.StreamHandler) grpc.StreamHandler {
 		if err := ConnOf(stream.Context()).checkUnsent(); err != nil {
 			return err
 		}
-		return handle(server, countedStream{stream, s})
+		return handle(server, countedStream{stream, s, make(chan struct{}, unsentPerStream)})
 	}
 }
 
 type countedStream struct {
 	grpc.ServerStream
 	server *Server
+	unsent chan struct{}
 }
 
 func (s countedStream) SendMsg(message any) error {
-	return s.ServerStream.SendMsg(s.server.countUnsent(s.Context(), message))
+	if _, plain := message.(proto.Message); !plain {
+		return s.ServerStream.SendMsg(message)
+	}
+	select {
+	case s.unsent <- struct{}{}:
+	case <-s.Context().Done():
+		return status.FromContextError(s.Context().Err()).Err()
+	}
+	counted := s.server.countUnsent(s.Context(), message).(Watched)
+	freed := counted.Freed
+	counted.Freed = func() {
+		freed()
+		<-s.unsent
+	}
+	return s.ServerStream.SendMsg(counted)
 }
