@@ -281,3 +281,4 @@ A model that wrote none of the changes in this table read those up to 9d0fabc fr
 Another read those from there to 1043291. `TestRestartsThatNeedNoOperator` is **slightly narrower**: it no longer has a fault come while a restarted store is still in doubt. The rest are as strict or stricter.
 
 Since then, the proxy in front of the independent S3 server keeps no idle connections. Once, on a starved machine, that server sent a 400 on one, and a request failed with it. No test changed, and nobody else has read this.
+The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveStarted`, which resumes from a scan's time. Its former test resumes from a feed's position, which F5 now refuses too, so it missed the bug.

@@ -31,7 +31,7 @@ var outcomeBugs = []bug{
 	{
 		"F4", "a range whose disks were put back does not count as recovered",
 		[]edit{{"internal/ranges/holder/events.go", "unrecorded := c.recordLoss()", "unrecorded := false"}},
-		"./internal/jobs/restore", "TestLossOfSomeRangesDisksIsTold",
+		"./internal/jobs/restore", "TestLossIsToldHoweverOftenTheStoresHaveStarted",
 	},
 	{
 		"I5", "nothing stands in for a forgotten fence",
