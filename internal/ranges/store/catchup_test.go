@@ -23,6 +23,7 @@ func lagBehind(c *Cluster) {
 		c.Split(laggingKey(i))
 		c.Transfer(laggingKey(i), 1)
 	}
+	time.Sleep(time.Second) // Store 3 applies the splits. A range that it lacked would wait for its left neighbour, not for its turn.
 	c.Cut(3, true)
 	time.Sleep(3 * time.Second)
 	for i := range laggingRanges {
