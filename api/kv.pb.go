@@ -486,7 +486,9 @@ type ChangesRequest struct {
 	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
 	Until uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
 	// Go on without end. Then until must be zero, and a zero since is the present.
-	Follow        bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	// In place of until and follow, to read a period that was cut short again: the resolving that came with its versions.
+	Resolving     uint64 `protobuf:"fixed64,5,opt,name=resolving,proto3" json:"resolving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,12 +551,21 @@ func (x *ChangesRequest) GetFollow() bool {
 	return false
 }
 
-// ChangesResponse has one of its fields.
+func (x *ChangesRequest) GetResolving() uint64 {
+	if x != nil {
+		return x.Resolving
+	}
+	return 0
+}
+
+// ChangesResponse has versions or a resolved time.
 type ChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Every version up to this time has been sent. A request with it as since goes on with no gap and no repeat.
-	Resolved      uint64 `protobuf:"fixed64,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Resolved uint64 `protobuf:"fixed64,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// With a period's first versions: the resolved time that will end it, if the cluster is to record that. It is no position yet.
+	Resolving     uint64 `protobuf:"fixed64,3,opt,name=resolving,proto3" json:"resolving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +610,13 @@ func (x *ChangesResponse) GetVersions() []*Version {
 func (x *ChangesResponse) GetResolved() uint64 {
 	if x != nil {
 		return x.Resolved
+	}
+	return 0
+}
+
+func (x *ChangesResponse) GetResolving() uint64 {
+	if x != nil {
+		return x.Resolving
 	}
 	return 0
 }
@@ -1437,15 +1455,17 @@ const file_api_kv_proto_rawDesc = "" +
 	"\areverse\x18\x04 \x01(\bR\areverse\"_\n" +
 	"\fScanResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"}\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\x9b\x01\n" +
 	"\x0eChangesRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x06R\x05until\x12\x16\n" +
-	"\x06follow\x18\x04 \x01(\bR\x06follow\"^\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x1c\n" +
+	"\tresolving\x18\x05 \x01(\x06R\tresolving\"|\n" +
 	"\x0fChangesResponse\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
-	"\bresolved\x18\x02 \x01(\x06R\bresolved\"\x81\x01\n" +
+	"\bresolved\x18\x02 \x01(\x06R\bresolved\x12\x1c\n" +
+	"\tresolving\x18\x03 \x01(\x06R\tresolving\"\x81\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +

@@ -168,6 +168,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Since = m.Since
 	r.Until = m.Until
 	r.Follow = m.Follow
+	r.Resolving = m.Resolving
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +186,7 @@ func (m *ChangesResponse) CloneVT() *ChangesResponse {
 	}
 	r := new(ChangesResponse)
 	r.Resolved = m.Resolved
+	r.Resolving = m.Resolving
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*Version, len(rhs))
 		for k, v := range rhs {
@@ -904,6 +906,12 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Resolving != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Resolving))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Follow {
 		i--
 		if m.Follow {
@@ -968,6 +976,12 @@ func (m *ChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Resolving != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Resolving))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Resolved != 0 {
 		i -= 8
@@ -1867,6 +1881,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.Follow {
 		n += 2
 	}
+	if m.Resolving != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1884,6 +1901,9 @@ func (m *ChangesResponse) SizeVT() (n int) {
 		}
 	}
 	if m.Resolved != 0 {
+		n += 9
+	}
+	if m.Resolving != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2986,6 +3006,16 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Follow = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolving", wireType)
+			}
+			m.Resolving = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolving = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3080,6 +3110,16 @@ func (m *ChangesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Resolved = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolving", wireType)
+			}
+			m.Resolving = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolving = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5580,6 +5620,16 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Follow = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolving", wireType)
+			}
+			m.Resolving = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolving = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5674,6 +5724,16 @@ func (m *ChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Resolved = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolving", wireType)
+			}
+			m.Resolving = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolving = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

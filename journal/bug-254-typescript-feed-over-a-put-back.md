@@ -4,7 +4,7 @@
 
 **Cause.** It finishes a period that was cut by reading it again up to its newest row, and skipping what it has given. It took for granted that those rows were still there, and gave that time, which has no receipt, as a position.
 
-**Fix.** It compares a hash of what it skips with one of what it gave, and fails with `not_covered` if they differ. The position still has no receipt: see [bug 257](bug-257-typescript-position-with-no-receipt.md).
+**Fix.** It compares a hash of what it skips with one of what it gave, and fails with `not_covered` if they differ. [Bug 257](bug-257-typescript-position-with-no-receipt.md) gave the position a receipt.
 
 **Cost.** One hash for each row.
 

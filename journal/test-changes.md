@@ -283,3 +283,4 @@ Another read those from there to 1043291. `TestRestartsThatNeedNoOperator` is **
 Since then, the proxy in front of the independent S3 server keeps no idle connections. Once, on a starved machine, that server sent a 400 on one, and a request failed with it. No test changed, and nobody else has read this.
 The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveStarted`, which resumes from a scan's time. Its former test resumes from a feed's position, which F5 now refuses too, so it missed the bug.
 `TestAStoreThatReturnsCatchesUpARangeAtATime` now waits a second after its splits, before the cut (bug 207). Its limits are the same.
+Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut. Nobody else has read this.

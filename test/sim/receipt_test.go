@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/test/known"
 )
@@ -115,6 +116,59 @@ func TestSlowFollowerDoesNotVouchForAnothersLostPosition(t *testing.T) {
 		_, err = nextResolved(next, lost)
 		require.NoError(t, err)
 		s.requireNotResumed(lost)
+	})
+}
+
+// The first reading ends before it has written a receipt, as when its node dies.
+func TestPeriodThatIsReadAgainGetsItsReceipt(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		read := func(o feed.Options) iter.Seq2[feed.Batch, error] {
+			o.Span = keys.UserSpan(nil, nil)
+			return feed.Read(s.within(patience), s.node(1).process.node.KV(), o)
+		}
+		since := s.requireResumed(s.written("kept"))
+		putBack := s.copyRunning(1, 2, 3)
+		s.written("lost")
+		again := feed.Options{Since: uint64(since)}
+		for batch, err := range read(again) {
+			require.NoError(t, err)
+			if again.Resolving = batch.Resolving; len(batch.Versions) > 0 {
+				break
+			}
+		}
+		end := waybill.Timestamp(again.Resolving)
+		s.requireNotResumed(end)
+		var last feed.Batch
+		for batch, err := range read(again) {
+			require.NoError(t, err)
+			last = batch
+		}
+		require.EqualValues(t, end, last.Resolved)
+		s.requireResumed(end)
+		putBack()
+		s.requireNotResumed(end)
+
+		again.Resolving++
+		for _, err := range read(again) {
+			require.ErrorIs(t, err, waybill.ErrInvalid)
+		}
+	})
+}
+
+// The consumer is slow, and has been given the lost row but not yet the period's end.
+func TestFeedIsToldOfDisksThatWentBackWithinAPeriod(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		since := s.requireResumed(s.written("kept"))
+		putBack := s.copyRunning(1, 2, 3)
+		s.written("lost")
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, since))
+		defer stop()
+		event, err, _ := next()
+		require.NoError(t, err)
+		require.Equal(t, "lost", string(event.Key))
+		putBack()
+		_, err, _ = next()
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
 	})
 }
 

@@ -16,11 +16,13 @@ export type Change = { row: Row; deleted: boolean; import?: string } | { resolve
 
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
 export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
-  // A period comes in key order. Of one that was cut short, all was given up to its last row and its newest time.
-  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash } | undefined;
+  // A period comes in key order. Of one that was cut short, all was given up to its last row. It is read again to the same end.
+  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash; end?: Json } | undefined;
   for (let deadline = transport.deadline(call); ; ) {
     const given = cut?.last;
-    const period: Json = cut ? { since, until: cut.newest } : { since, until, follow };
+    // A cluster that keeps no record of positions names no end. The newest time that was given will do there.
+    const end = cut?.end;
+    const period: Json = cut ? { since, ...(end ?? { until: cut.newest }) } : { since, until, follow };
     try {
       let [done, first] = [false, true];
       let skipped = cut && createHash("sha256");
@@ -33,6 +35,7 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         deadline = follow ? new Deadline(Infinity, call.signal) : transport.deadline(call);
         // A time such as "-5m" would mean another one when it is sent again.
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
+        if (!given) until = headers.get("Waybill-Until") ?? until;
         if ((done = line.done === true)) continue;
         if (line.resolved) {
           endSkipping();
@@ -48,17 +51,24 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         endSkipping();
         const sum = (cut?.sum ?? createHash("sha256")).update(version(row));
         const last = { keyBytes: toBytes(row.keyBytes), timestamp: row.timestamp };
-        cut = { last, sum, newest: cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp! };
+        const newest = cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp!;
+        cut = { last, sum, newest, end: cut ? cut.end : endOf(line, until) };
         yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
       }
       if (!done) throw new NoAnswer("the changes were cut short");
-      if (!given) return;
+      if (!given || (end && !follow)) return;
     } catch (error) {
       // If a proxy has dropped the header that says what "-5m" meant, going on would leave a gap.
       if (cut && since?.startsWith("-")) throw error;
       if (!passes(error) || !(await deadline.backOff())) throw error;
     }
   }
+}
+
+/** Returns the fields that ask again for the end of the period which a line begins, if that is known. */
+function endOf({ resolving }: Json, until: string | undefined): Json | undefined {
+  if (resolving) return { resolving };
+  return until && !until.startsWith("-") ? { until } : undefined;
 }
 
 function version(row: Row): string {

@@ -227,7 +227,7 @@ test("changes that are cut short go on with no gap and no repeat, and can be fol
     if ("resolved" in change) resolved = change.resolved;
     else seen.push(`${change.row.key}=${change.deleted ? "gone" : change.row.value}`);
   }
-  assert.deepEqual(seen, ["c/1=2", "c/2=1", "c/1=gone", "c/2=3", "c/3=4"]);
+  assert.deepEqual(seen, ["c/1=2", "c/1=gone", "c/2=1", "c/2=3", "c/3=4"]);
 
   const written = db.put("c/4", "5");
   for await (const change of db.changes({ prefix: "c/" }, { since: resolved, follow: true })) {

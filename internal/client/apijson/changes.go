@@ -12,12 +12,13 @@ import (
 func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
 	var in struct {
 		spanFields
-		Since  *string `json:"since"`
-		Until  *string `json:"until"`
-		Follow bool    `json:"follow"`
+		Since     *string `json:"since"`
+		Until     *string `json:"until"`
+		Follow    bool    `json:"follow"`
+		Resolving *string `json:"resolving"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.ChangesRequest{Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow}
+	req := &api.ChangesRequest{Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow, Resolving: p.time(in.Resolving)}
 	return req, p.err
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	// A zero Until is the present. With Follow there is no end, and a zero Since is the present.
 	Since, Until hlc.Timestamp
 	Follow       bool
+	// Resolving, in place of Until and Follow, is that of a period that was cut short. It is read again, and gets its receipt.
+	Resolving hlc.Timestamp
 	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
 	Ahead int
 }
@@ -44,6 +46,8 @@ type Options struct {
 type Batch struct {
 	Versions []rows.Entry
 	Resolved hlc.Timestamp
+	// Resolving comes with a period's first versions, and is its end if that is to get a receipt.
+	Resolving hlc.Timestamp
 }
 
 // Read yields a feed. It ends after an error or, unless it follows, after its one resolved time.
@@ -89,11 +93,16 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 		if !f.needsAllLogs() {
 			changed = idle.changed(f.Since, f.Until)
 		}
+		resolving := f.due()
 		for versions, err := range f.export(ctx, changed) {
 			if err != nil {
 				return f.explain(ctx, err, lastDone.IsZero())
 			}
-			if !yield(Batch{Versions: versions}) {
+			batch := Batch{Versions: versions}
+			if len(versions) > 0 {
+				batch.Resolving, resolving = resolving, 0
+			}
+			if !yield(batch) {
 				return nil
 			}
 		}
@@ -151,7 +160,7 @@ func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
 	check := func() error {
 		f.receipt = nil
 		err := f.checkPosition(ctx, f.Since)
-		if err == nil && f.present && time.Since(began) > period {
+		if err == nil && f.present && (f.Resolving != 0 || time.Since(began) > period) {
 			err = f.checkPosition(ctx, f.Until)
 		}
 		if err != nil {
@@ -177,6 +186,12 @@ func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
 
 // start checks the options, and settles the first period.
 func (f *reader) start(ctx context.Context) error {
+	if f.Resolving != 0 {
+		if f.Follow || f.Until != 0 || !f.mark.isOn(f.Resolving) {
+			return api.Errorf(api.Code_INVALID, "resolving takes the place of until and follow, and must be one that a feed of the same span gave")
+		}
+		f.Until, f.present, f.receipted = f.Resolving, true, true
+	}
 	switch {
 	case f.Follow && f.Until != 0:
 		return api.Errorf(api.Code_INVALID, "changes that are followed have no end")

@@ -54,9 +54,17 @@ func (f *reader) readReceipts(ctx context.Context) error {
 	return nil
 }
 
-// writeReceipt records the period's end, unless the caller chose that.
+// due returns the period's end if that is to get a receipt. One that the caller chose gets none.
+func (f *reader) due() hlc.Timestamp {
+	if f.receipted && f.present && f.mark.isOn(f.Until) {
+		return f.Until
+	}
+	return 0
+}
+
+// writeReceipt records the period's end, if that is due.
 func (f *reader) writeReceipt(ctx context.Context) error {
-	if !f.receipted || !f.present || !f.mark.isOn(f.Until) {
+	if f.due() == 0 {
 		return nil
 	}
 	// A receipt vouches for other feeds' positions between its own, so it must not span a time in which disks could have gone back.

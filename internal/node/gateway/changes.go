@@ -38,7 +38,8 @@ func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send fun
 
 func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
 	options := feed.Options{
-		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow, Ahead: feedAhead,
+		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow,
+		Resolving: req.Resolving, Ahead: feedAhead,
 	}
 	pulse := newPulse()
 	for batch, err := range feed.Read(ctx, s.db, options) {
@@ -48,7 +49,7 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 		if !pulse.sends(len(batch.Versions) == 0 && batch.Resolved == 0) {
 			continue
 		}
-		resp := &api.ChangesResponse{Resolved: batch.Resolved}
+		resp := &api.ChangesResponse{Resolved: batch.Resolved, Resolving: batch.Resolving}
 		for _, v := range batch.Versions {
 			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
 		}
@@ -76,10 +77,17 @@ func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
 			if req.Since != 0 {
 				w.Header().Set("Waybill-Since", strconv.FormatUint(req.Since, 10))
 			}
+			if req.Until != 0 {
+				w.Header().Set("Waybill-Until", strconv.FormatUint(req.Until, 10))
+			}
 		}
 		// The writer keeps its first error for Flush.
-		for _, v := range resp.Versions {
-			_ = apijson.Write(out, apijson.Change(v))
+		for i, v := range resp.Versions {
+			line := apijson.Change(v)
+			if i == 0 && resp.Resolving != 0 {
+				line = line.Time("resolving", resp.Resolving)
+			}
+			_ = apijson.Write(out, line)
 		}
 		if resp.Resolved != 0 {
 			_ = apijson.Write(out, apijson.Resolved(resp.Resolved))
