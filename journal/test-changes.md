@@ -284,3 +284,4 @@ Since then, the proxy in front of the independent S3 server keeps no idle connec
 The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveStarted`, which resumes from a scan's time. Its former test resumes from a feed's position, which F5 now refuses too, so it missed the bug.
 `TestAStoreThatReturnsCatchesUpARangeAtATime` now waits a second after its splits, before the cut (bug 207). Its limits are the same.
 Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut. Nobody else has read this.
+`TestLargeCommitBesideManyLocksTakesLittleTime` now counts its thread's CPU time, not the wall clock, since the call waits for nothing. Its limit is still 2 s, and with the search of bug 74 put back it takes 85 s.
