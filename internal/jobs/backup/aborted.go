@@ -12,28 +12,17 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
 // witnessWithin is how long storage that is down may hold up a job that has nothing to do with it.
 const witnessWithin = 10 * time.Second
 
-// doubtOrder says why an inherited import may have been aborted, or returns "". After all disks were put back, only the URLs that
-// the cluster backs up to remember that (I9). So one that cannot be read counts, unless this node has run since before the job,
-// or somebody has only just ordered the commit.
-func (c Config) doubtOrder(ctx context.Context, h *job.Handle, started time.Time) (why string, aborted hlc.Timestamp, _ error) {
+// testify asks all the URLs that the cluster backs up to about an import whose job began at a time (I9).
+func (c Config) testify(ctx context.Context, id uint64, created hlc.Timestamp) (word ingest.Testimony, _ error) {
 	chains, err := Protections(ctx, c.DB)
 	if err != nil {
-		return "", 0, err
-	}
-	now, err := systable.Now(ctx, c.DB)
-	if err != nil {
-		return "", 0, err
-	}
-	restarted := hlc.Add(now, -time.Since(started)) > h.Created()
-	if !restarted && !h.Adopted() {
-		return "", 0, nil
+		return word, err
 	}
 	within, cancel := context.WithTimeout(ctx, witnessWithin)
 	defer cancel()
@@ -41,22 +30,22 @@ func (c Config) doubtOrder(ctx context.Context, h *job.Handle, started time.Time
 	var asking sync.WaitGroup
 	for _, p := range chains {
 		asking.Go(func() {
-			at, err := c.abortedAt(within, p, h)
+			at, err := c.abortedAt(within, p, id, created)
 			mu.Lock()
 			defer mu.Unlock()
 			if at != 0 {
-				why, aborted = "a backup lists it as aborted", max(aborted, at)
-			} else if err != nil && restarted && h.Adopted() {
-				why = cmp.Or(why, fmt.Sprintf("the backup at %s, which would tell, cannot be read (%v)", p.Url, err))
+				word = ingest.Testimony{Aborted: max(word.Aborted, at)}
+			} else if err != nil && word == (ingest.Testimony{}) {
+				word.Unread = fmt.Sprintf("the backup at %s, which would tell, cannot be read (%v)", p.Url, err)
 			}
 		})
 	}
 	asking.Wait()
-	return why, aborted, ctx.Err()
+	return word, ctx.Err()
 }
 
 // abortedAt also fails for damage, which may hide the link that has the abort.
-func (c Config) abortedAt(ctx context.Context, p *wire.Protection, h *job.Handle) (at hlc.Timestamp, _ error) {
+func (c Config) abortedAt(ctx context.Context, p *wire.Protection, id uint64, created hlc.Timestamp) (at hlc.Timestamp, _ error) {
 	if p.Url == "" {
 		return 0, nil
 	}
@@ -70,13 +59,13 @@ func (c Config) abortedAt(ctx context.Context, p *wire.Protection, h *job.Handle
 	}
 	err = cmp.Or(err, errors.Join(catalog.Damage()...))
 	// A chain that began after the disks were put back knows no more than they do.
-	if links := catalog.Links(); p.Chain > 1 && len(links) > 0 && catalog.Find(links[0].Chain).FullEnd() > h.Created() {
+	if links := catalog.Links(); p.Chain > 1 && (len(links) == 0 || catalog.Find(links[0].Chain).FullEnd() > created) {
 		all, failure := archive.Load(ctx, store)
 		catalog, err = append(catalog, all...), cmp.Or(err, failure)
 	}
 	for _, c := range catalog {
 		for _, o := range chain.StatusesOf(c.Links) {
-			if o.Import == h.ID() {
+			if o.Import == id {
 				at = max(at, o.GetAborted())
 			}
 		}

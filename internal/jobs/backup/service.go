@@ -22,7 +22,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
@@ -112,10 +111,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
-	started := time.Now()
-	cfg.Protocol.DoubtOrder = func(ctx context.Context, h *job.Handle) (string, hlc.Timestamp, error) {
-		return cfg.doubtOrder(ctx, h, started)
-	}
+	cfg.Protocol.AskBackups = cfg.testify
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

@@ -106,7 +106,7 @@ func (m *Mender) round(ctx context.Context) error {
 	return nil
 }
 
-// unrecorded returns the imports that ranges show, and whose commit the status table has lost. It leaves those that it
+// unrecorded returns the imports that ranges show, and whose commit the status table or the job has lost. It leaves those that it
 // cannot look up for the next round.
 func (m *Mender) unrecorded(ctx context.Context, shown map[uint64]bool) (ids []uint64) {
 	m.recorded = shown
@@ -121,6 +121,14 @@ func (m *Mender) unrecorded(ctx context.Context, shown map[uint64]bool) (ids []u
 			}
 			return err
 		})
+		if err == nil && entry.GetOutcome() == wire.ImportEntry_COMMITTED && !m.pending[id] {
+			// Whoever gave the table its commit back may have stopped before it had released the job.
+			record, failure := job.Record(ctx, m.Protocol.statuses.db, id)
+			if failure != nil && !api.HasCode(failure, api.Code_NOT_FOUND) {
+				continue
+			}
+			m.pending[id] = record.GetJob().GetState() == api.Job_HELD
+		}
 		switch {
 		case entry.GetOutcome() == wire.ImportEntry_COMMITTED && !m.pending[id], api.HasCode(err, api.Code_ID_REUSED):
 			shown[id] = true
@@ -199,7 +207,7 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	if err != nil {
 		return err
 	}
-	entry, err := p.statuses.get(ctx, id)
+	entry, err := p.review(ctx, id)
 	switch {
 	case err != nil || entry == nil:
 		return err

@@ -2,14 +2,15 @@ package ingest
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -19,24 +20,37 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil
 	}
-	if why, err := p.askBackups(ctx, h); err != nil {
+	if entry, err := p.review(ctx, h.ID()); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
 		return err
-	} else if why != "" {
-		return p.giveUp(ctx, h.ID(), why)
+	}
+	restarted, err := p.startedAfter(ctx, h.Created())
+	var word Testimony
+	if err == nil && (restarted || h.Adopted()) {
+		word, err = p.AskBackups(ctx, h.ID(), h.Created())
+	}
+	switch {
+	case err != nil:
+		return err
+	case word.Aborted != 0:
+		return p.giveUp(ctx, h.ID(), "a backup lists it as aborted")
+	case word.Unread != "" && restarted && h.Adopted(): // and so not on an order that has only just been given
+		return p.giveUp(ctx, h.ID(), word.Unread)
 	}
 	return p.checkOrder(ctx, h.ID())
 }
 
-// askBackups says why they leave a doubt that an inherited job is still wanted. An abort that one lists overtakes an earlier decision.
-func (p *Protocol) askBackups(ctx context.Context, h *job.Handle) (why string, _ error) {
-	if p.DoubtOrder == nil {
-		return "", nil
-	}
-	why, aborted, err := p.DoubtOrder(ctx, h)
-	if err == nil && aborted != 0 {
-		_, err = p.confirmed(ctx, h.ID(), aborted)
-	}
-	return why, err
+// Testimony is what the cluster's backups say of an import. After all disks were put back, only they remember an abort (I9).
+type Testimony struct {
+	// Aborted is when it was aborted, if one lists that.
+	Aborted hlc.Timestamp
+	// Unread otherwise names one that cannot be read, if there is any.
+	Unread string
+}
+
+// startedAfter reports whether this node has started since a time. If not, the cluster's disks were not all put back since.
+func (p *Protocol) startedAfter(ctx context.Context, at hlc.Timestamp) (bool, error) {
+	now, err := systable.Now(ctx, p.statuses.db)
+	return hlc.Add(now, -time.Since(p.started)) > at, err
 }
 
 // checkOrder gives up a job that was running or held when the cluster's own tables last lost history.
@@ -84,44 +98,78 @@ func (p *Protocol) giveUp(ctx context.Context, id uint64, why string) error {
 
 // HasCommitted reports whether the status table has a commit of an import that counts.
 func (p *Protocol) HasCommitted(ctx context.Context, id uint64) (bool, error) {
-	entry, err := p.confirmed(ctx, id, 0)
+	entry, err := p.statuses.get(ctx, id)
+	if err == nil {
+		entry, err = p.confirm(ctx, entry, Testimony{})
+	}
 	return entry.GetOutcome() == wire.ImportEntry_COMMITTED, err
 }
 
-// confirmRunning confirms the decisions of unfinished jobs, which may not have got to that since a loss.
-func (p *Protocol) confirmRunning(ctx context.Context) error {
-	if lost, err := p.LostUntil(ctx, keys.Table(statusTableName)); err != nil || lost == 0 {
-		return err
-	}
+// reviewRunning reviews the decisions of unfinished jobs, which may not have got to that since a loss.
+func (p *Protocol) reviewRunning(ctx context.Context) error {
 	ids, err := job.UnfinishedIDs(ctx, p.statuses.db)
 	for i := 0; i < len(ids) && err == nil; i++ {
-		_, err = p.confirmed(ctx, ids[i], 0)
+		_, err = p.review(ctx, ids[i])
 	}
 	return err
 }
 
-func (p *Protocol) confirmed(ctx context.Context, id uint64, aborted hlc.Timestamp) (*wire.ImportEntry, error) {
-	entry, err := p.statuses.get(ctx, id)
+// review is confirm for whoever finds a decision that another has made. It asks the backups if history may have been lost since.
+func (p *Protocol) review(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
+	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
+	entry, err := decodeEntry(row, err)
+	if err != nil || !revocable(entry) {
+		return entry, err
+	}
+	record, err := job.Record(ctx, p.statuses.db, id)
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		return p.confirm(ctx, entry, Testimony{})
+	} else if err != nil || record.Irrevocable || record.Job.State == api.Job_SUCCEEDED {
+		return entry, err
+	}
+	restarted, err := p.startedAfter(ctx, row.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	return p.confirm(ctx, entry, aborted)
+	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
+	doubted := restarted || lost >= row.Timestamp
+	if err != nil || !doubted && record.OwnersLost == 0 {
+		return entry, err
+	}
+	word, err := p.AskBackups(ctx, id, record.Job.Created)
+	if err != nil {
+		return nil, err
+	}
+	if !doubted {
+		word.Unread = ""
+	}
+	return p.confirm(ctx, entry, word)
+}
+
+// revocable reports whether an entry has a decision to commit, and no sign that anybody has acted on it.
+func revocable(entry *wire.ImportEntry) bool {
+	return entry.GetOutcome() == wire.ImportEntry_COMMITTED && len(entry.Lost) == 0 && !entry.Counted
 }
 
 // confirm returns an entry as it stands once a commit that may never have been decided is taken back. A recovery applies
 // a log's whole tail, which the lost replicas may have replaced with an abort. So a decision from before a loss, or before
 // an abort that a backup lists, counts only if something has followed from it. Nobody tells a range of it before this check.
-func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, aborted hlc.Timestamp) (*wire.ImportEntry, error) {
-	if entry.GetOutcome() != wire.ImportEntry_COMMITTED || !p.canInquire() {
+// It fails while that cannot be told: without a known loss, the earlier owner may still be carrying the decision out.
+func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, word Testimony) (*wire.ImportEntry, error) {
+	if !revocable(entry) {
 		return entry, nil
 	}
 	id := entry.Id
+	if !p.canInquire() && word.Aborted != 0 {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "job %d was decided to commit, but a backup lists it as aborted: finish the upgrade, so that the ranges can be asked", id)
+	}
 	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
-	if lost = max(lost, aborted); err != nil || lost == 0 {
+	if lost = max(lost, word.Aborted); err != nil || !p.canInquire() || lost == 0 && word.Unread == "" {
 		return entry, err
 	}
 	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
-	if entry, err = decodeEntry(row, err); err != nil || row.Timestamp > lost || len(entry.Lost) > 0 || entry.Counted {
+	entry, err = decodeEntry(row, err)
+	if err != nil || !revocable(entry) || row.Timestamp > lost && word.Unread == "" {
 		return entry, err
 	}
 	if record, err := job.Record(ctx, p.statuses.db, id); record.GetIrrevocable() || err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
@@ -133,7 +181,10 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, aborted
 		return entry, nil
 	case err != nil:
 		return nil, err
-	case len(f.forgotten) > 0 && row.Timestamp > aborted:
+	case word.Unread != "" && (row.Timestamp > lost || len(f.forgotten) > 0):
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "an abort of job %d may lie in lost history, and %s: "+
+			"make it readable or, if it is gone, run 'waybill backup release' on it", id, word.Unread)
+	case len(f.forgotten) > 0 && row.Timestamp > word.Aborted:
 		// Those ranges may show the rows, or have cleared them.
 		return p.statuses.noteLost(ctx, id, append(f.promised, f.forgotten...))
 	}

@@ -20,7 +20,7 @@ import (
 // Outcomes returns, in order of ID, the status table's entries that have changed after a time, as they are now. It also
 // returns the time of that reading, from which a later call goes on.
 func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chainpb.Outcome, asOf hlc.Timestamp, err error) {
-	if err := p.confirmRunning(ctx); err != nil {
+	if err := p.reviewRunning(ctx); err != nil {
 		return nil, 0, err
 	}
 	table, asOf := keys.Table(statusTableName), since

@@ -68,10 +68,10 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
 	ClusterVersion func() uint32
-	// DoubtOrder, if it is set before use, says why the cluster's backups leave a doubt that an inherited import is still wanted, or returns "".
-	// If one lists the import as aborted, it also says when that was.
-	DoubtOrder func(ctx context.Context, h *job.Handle) (why string, aborted hlc.Timestamp, _ error)
+	// AskBackups may be replaced before use. It is given an import, and when its job began.
+	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
 
+	started          time.Time
 	statuses         statusTable
 	router           *route.Router
 	limits           Limits
@@ -90,7 +90,8 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
 	limits.MendEvery = cmp.Or(limits.MendEvery, 2*time.Second)
 	return &Protocol{
-		statuses: statusTable{db}, router: db.Router(), limits: limits,
+		AskBackups: func(context.Context, uint64, hlc.Timestamp) (Testimony, error) { return Testimony{}, nil },
+		started:    time.Now(), statuses: statusTable{db}, router: db.Router(), limits: limits,
 		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
 	}
 }
@@ -249,12 +250,8 @@ func (p *Protocol) UndoRestore(ctx context.Context, h *job.Handle, begun bool) e
 func (p *Protocol) undo(ctx context.Context, h *job.Handle, begun, restore bool) error {
 	// The cluster's own tables lose history only while nodes are stopped.
 	if h.Inherited() {
-		if entry, err := p.statuses.get(ctx, h.ID()); err != nil {
+		if _, err := p.review(ctx, h.ID()); err != nil {
 			return err
-		} else if entry.GetOutcome() == wire.ImportEntry_COMMITTED {
-			if _, err := p.askBackups(ctx, h); err != nil {
-				return err
-			}
 		}
 		f, err := p.recall(ctx, h.ID(), true)
 		if err != nil {
@@ -318,7 +315,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	if entry, err = p.confirm(ctx, entry, 0); err != nil {
+	if entry, err = p.confirm(ctx, entry, Testimony{}); err != nil {
 		return nil, err
 	}
 	decided, err := p.statuses.decidedBy(ctx, id)

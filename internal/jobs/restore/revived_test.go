@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,8 +21,10 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -183,17 +187,120 @@ func TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten(t *testing.T) {
 	var w lastWords
 	c := apart(t, w.listen)
 	id, _ := c.abortPastDecision(&w)
-	m := span.Prefix(keys.User([]byte("m/")))
+	c.forget(id)
+	c.recoverWithout(1, 2)
+	_, err := c.db.WaitImport(c.patience(), id, nil)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	require.Equal(t, c.record, c.scan(""))
+}
+
+// forget has the range of an import that has ended drop its memory of that.
+func (c *cluster) forget(id waybill.JobID) {
+	t, m := c.t, span.Prefix(keys.User([]byte("m/")))
 	c.eventually("a range that has forgotten", func() bool {
 		router := c.KV(1).Router()
 		_, _ = router.Do(t.Context(), &wire.Request{Key: keys.User([]byte("k")), End: keys.User([]byte("z")), Collect: &wire.Collect{Oldest: uint64(c.now("").at)}})
 		resp, err := router.Do(t.Context(), &wire.Request{Key: m.Start, End: m.End, ImportStep: &wire.ImportStep{Import: uint64(id), Step: wire.ImportStep_INQUIRE}})
 		return err == nil && resp.Stage == wire.ImportStep_UNKNOWN
 	})
-	c.recoverWithout(1, 2)
+}
+
+// requireAborted takes a backup at once, which must add no other outcome to the abort that an earlier one lists.
+func (c *cluster) requireAborted(id waybill.JobID) {
+	c.backUp()
 	_, err := c.db.WaitImport(c.patience(), id, nil)
-	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
-	require.Equal(t, c.record, c.scan(""))
+	require.ErrorContains(c.t, err, "lost history")
+	for _, link := range c.catalog().Links() {
+		for _, listed := range link.Ledger {
+			require.Zero(c.t, listed.Committed)
+		}
+	}
+	require.Equal(c.t, c.record, c.scan(""))
+}
+
+func TestBackupRightAfterARecoveryKeepsAListedAbort(t *testing.T) {
+	var w lastWords
+	c := apart(t, w.listen)
+	id, _ := c.abortPastDecision(&w)
+	c.backUp()
+	c.forget(id)
+	c.recoverWithout(1, 2)
+	c.requireAborted(id)
+}
+
+func TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort(t *testing.T) {
+	t.Parallel()
+	var w lastWords
+	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+	id, saved := c.abortPastDecision(&w)
+	c.backUp()
+	c.putBack(saved)
+	// A backup of the import's own keys would wait for the job.
+	_, err := c.db.Backup(c.patience(), chainURL, waybill.BackupOptions{Full: true, Span: new(waybill.Prefix([]byte("k")))})
+	require.NoError(t, err)
+	c.requireAborted(id)
+}
+
+// Holders of the last release cannot say whether they show an import.
+func TestDecisionThatABackupContradictsWaitsForTheUpgrade(t *testing.T) {
+	t.Parallel()
+	var w lastWords
+	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+	_, saved := c.abortPastDecision(&w)
+	aborted := uint64(c.now("").at)
+	defer c.gate(1, func(blobtest.Call) bool { return true }).open()
+	c.putBack(saved)
+	p := ingest.New(c.KV(0), ingest.Limits{})
+	p.ClusterVersion = func() uint32 { return protocol.Second - 1 }
+	p.AskBackups = func(context.Context, uint64, uint64) (ingest.Testimony, error) {
+		return ingest.Testimony{Aborted: aborted}, nil
+	}
+	c.eventually("a refusal", func() bool {
+		_, _, err := p.Outcomes(c.patience(), 0)
+		return err != nil && strings.Contains(err.Error(), "finish the upgrade")
+	})
+}
+
+func TestRevivedDecisionWaitsForABackupThatCannotBeRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		end  func(*cluster)
+		rows int
+	}{
+		"until it is back": {func(c *cluster) { c.blobs.SetFault(nil) }, 0},
+		"or released": {func(c *cluster) {
+			_, err := c.db.ReleaseBackup(c.patience(), chainURL)
+			require.NoError(c.t, err)
+		}, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var w lastWords
+			c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
+			id, saved := c.abortPastDecision(&w)
+			c.backUp()
+			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return errors.New("access denied") })
+			c.putBack(saved)
+			c.eventually("a job that says why it waits", func() bool {
+				record, err := job.Record(t.Context(), c.KV(0), uint64(id))
+				require.NotEqual(t, api.Job_SUCCEEDED, record.GetJob().GetState())
+				return err == nil && strings.Contains(record.Job.Error.GetMessage(), "backup release")
+			})
+			test.end(c)
+			_, err := c.db.WaitImport(c.patience(), id, nil)
+			require.Equal(t, test.rows > 0, err == nil, "%v", err)
+			require.Len(t, c.scan("m/"), test.rows)
+		})
+	}
+}
+
+// I8: this is what a mender leaves if it stops just after it has given the status table a commit back.
+func TestHeldJobOfACommittedImportEndsByItself(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty)
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	_, err := ingest.New(c.KV(0), ingest.Limits{}).Commit(c.patience(), uint64(id))
+	require.NoError(t, err)
+	c.awaitState(id, waybill.JobSucceeded)
 }
 
 // A backup may read the status table before the import's job has looked at its decision.
