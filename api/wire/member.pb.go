@@ -402,9 +402,13 @@ type Member struct {
 	// If not zero, the store's disk was found to have been put back before this time. Any node may raise it.
 	WentBack uint64 `protobuf:"fixed64,52,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// The node's earlier lives were given up in the knowledge of every went_back up to this one. Any node may raise it.
-	LostKnowing   uint64 `protobuf:"fixed64,53,opt,name=lost_knowing,json=lostKnowing,proto3" json:"lost_knowing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostKnowing uint64 `protobuf:"fixed64,53,opt,name=lost_knowing,json=lostKnowing,proto3" json:"lost_knowing,omitempty"`
+	// The stores that did not say how far they had come when this life was granted. The loss of the earlier ones does not
+	// excuse their disks, until an operator has said that it does. Any node may add to either.
+	Unheard        []uint32 `protobuf:"varint,54,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	UnheardExcused bool     `protobuf:"varint,55,opt,name=unheard_excused,json=unheardExcused,proto3" json:"unheard_excused,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -596,6 +600,20 @@ func (x *Member) GetLostKnowing() uint64 {
 		return x.LostKnowing
 	}
 	return 0
+}
+
+func (x *Member) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Member) GetUnheardExcused() bool {
+	if x != nil {
+		return x.UnheardExcused
+	}
+	return false
 }
 
 // Gossip is a part of one node's member table.
@@ -1148,7 +1166,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xf8\x05\n" +
+	"\aREMOVED\x10\x03\"\xbb\x06\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1175,7 +1193,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04runs\x182 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x12\x17\n" +
 	"\aruns_at\x183 \x01(\x06R\x06runsAt\x12\x1b\n" +
 	"\twent_back\x184 \x01(\x06R\bwentBack\x12!\n" +
-	"\flost_knowing\x185 \x01(\x06R\vlostKnowing\"!\n" +
+	"\flost_knowing\x185 \x01(\x06R\vlostKnowing\x12\x18\n" +
+	"\aunheard\x186 \x03(\rR\aunheard\x12'\n" +
+	"\x0funheard_excused\x187 \x01(\bR\x0eunheardExcused\"!\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -235,8 +235,15 @@ func TestDiskThatOnlyTheHolderHeardAfterItsCopyMakesNoMajorityWithALeftover(t *t
 }
 
 func TestDiskThatOnlyALostDiskHeardAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
-	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
-		return
-	}
-	onStage(t, 5, func(s stage) { s.briefGhost(0, true) })
+	onStage(t, 5, func(s stage) {
+		s.briefGhost(0, true)
+		s.restartGhost()
+		for _, node := range []int{2, 4, 5} {
+			s.node(node).start(0)
+		}
+		s.requireServed("other")
+		value, err := s.readAfresh()
+		require.NoError(t, err)
+		require.Equal(t, "new", value)
+	})
 }

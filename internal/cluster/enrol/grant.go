@@ -23,8 +23,8 @@ type Granter struct {
 	Dial    Dial
 	// Registered is closed once the table of nodes has this node, before which nothing is granted.
 	Registered <-chan struct{}
-	// CheckReplaceable fails if ranges cannot do without a store.
-	CheckReplaceable func(context.Context, wire.StoreID) error
+	// CheckReplaceable fails if ranges cannot do without a store. It returns the other stores that have not said how far they have come.
+	CheckReplaceable func(context.Context, wire.StoreID) (unheard []wire.StoreID, _ error)
 }
 
 // Join gives a store ID to the node that asks.
@@ -33,12 +33,17 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 		return nil, err
 	}
 	spare := false
+	var unheard []wire.StoreID
 	for _, m := range g.Members.Members() {
 		if m.Store == req.Previous || m.Address == req.Address && req.Previous == 0 {
-			if err := g.CheckReplaceable(ctx, m.Store); err != nil {
+			silent, err := g.CheckReplaceable(ctx, m.Store)
+			if err != nil {
 				return nil, cmp.Or(g.checkGone(ctx, &wire.Registration{Store: m.Store}, req.Address), err)
 			}
-			spare = m.Store == req.Previous
+			// A life that has never spoken helped no range, so the terms on which the one before was given up stand.
+			if spare, unheard = m.Store == req.Previous, silent; m.Version == 0 && wire.LifeOf(m.Store) > 0 {
+				unheard = member.Unexcused(m)
+			}
 		}
 	}
 	select {
@@ -58,7 +63,7 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	spare = spare && !g.Members.Superseded(req.Previous)
 	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
 	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{
-		Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32, LostKnowing: member.LastPutBack(g.Members.Everyone()),
+		Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32, LostKnowing: member.LastPutBack(g.Members.Everyone()), Unheard: unheard,
 	}}})
 	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0), PreviousSpare: spare}, nil
 }

@@ -85,15 +85,16 @@ func (t *Table) judge(a, b *wire.Member) (wentBack hlc.Timestamp, forked bool) {
 	return wentBack, forked
 }
 
-// compareRuns gives two records of one store the same WentBack and LostKnowing, and returns the second. If they are from one history, both
+// compareRuns gives two records of one store the same WentBack and the same terms of the last loss, and returns the second. If they are from one history, both
 // get the runs that go further, whatever their versions: those are the evidence against a disk that may yet be put back.
 func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
 	kept, m := known.whole(), m.CloneVT()
 	wentBack, forked := t.judge(kept, m)
-	news := kept.WentBack < wentBack || kept.LostKnowing < m.LostKnowing
-	kept.WentBack, m.WentBack = wentBack, wentBack
-	m.LostKnowing = max(m.LostKnowing, kept.LostKnowing)
-	kept.LostKnowing = m.LostKnowing
+	m.WentBack, m.LostKnowing = wentBack, max(m.LostKnowing, kept.LostKnowing)
+	m.Unheard = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Unheard, kept.Unheard))))
+	m.UnheardExcused = m.UnheardExcused || kept.UnheardExcused
+	news := findingsDiffer(kept, m)
+	kept.WentBack, kept.LostKnowing, kept.Unheard, kept.UnheardExcused = m.WentBack, m.LostKnowing, m.Unheard, m.UnheardExcused
 	switch {
 	case forked:
 	case liveness.Further(kept.Runs, m.Runs):
@@ -107,11 +108,24 @@ func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
 	return m
 }
 
+// findingsDiffer compares what any node may add to a record.
+func findingsDiffer(a, b *wire.Member) bool {
+	return a.WentBack != b.WentBack || a.LostKnowing != b.LostKnowing || len(a.Unheard) != len(b.Unheard) || a.UnheardExcused != b.UnheardExcused
+}
+
+// Unexcused returns the stores whose disks the loss of a node's earlier lives does not excuse, since their past is not known (R6).
+func Unexcused(m *wire.Member) []wire.StoreID {
+	if m.GetUnheardExcused() {
+		return nil
+	}
+	return m.GetUnheard()
+}
+
 // Past returns what the table knows of a store's history.
 func (t *Table) Past(store wire.StoreID) (past liveness.Past) {
 	m := t.Node(wire.NodeOf(store))
 	if m.GetStore() != store {
-		return liveness.Past{LostKnowing: m.GetLostKnowing()}
+		return liveness.Past{LostKnowing: m.GetLostKnowing(), Unheard: Unexcused(m)}
 	}
 	if past.WentBack = m.WentBack; len(m.Runs) > 0 {
 		past.Reached = m.Runs[len(m.Runs)-1]
@@ -127,18 +141,18 @@ func LastPutBack(members []*wire.Member) (last hlc.Timestamp) {
 	return last
 }
 
-// GiveUpAgain lets the loss of a node's earlier lives excuse the disks that have since been found to be put back.
-// It reports whether there were any.
+// GiveUpAgain lets the loss of a node's earlier lives excuse the disks that have since been found to be put back, or were
+// silent then. It reports whether there were any.
 func (t *Table) GiveUpAgain(node uint32) bool {
 	last := LastPutBack(t.Everyone())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.nodes[node]
-	if e == nil || wire.LifeOf(e.record.Store) == 0 || e.record.LostKnowing >= last {
+	if e == nil || wire.LifeOf(e.record.Store) == 0 || e.record.LostKnowing >= last && len(Unexcused(e.record)) == 0 {
 		return false
 	}
 	m := e.record.CloneVT()
-	m.LostKnowing = last
+	m.LostKnowing, m.UnheardExcused = max(m.LostKnowing, last), true
 	t.put(m, time.Since(e.heard))
 	return true
 }

@@ -153,3 +153,22 @@ func TestTwinThatHearsLateStillMakesItselfHeard(t *testing.T) {
 	original.Merge(peer.Since(0))
 	require.Len(t, original.Contested(), 1)
 }
+
+// R6: the node's own records do not say who was silent when its life was granted.
+func TestStoresThatWereUnheardAtALossStaySoUntilTheOperatorsWord(t *testing.T) {
+	next := wire.NewStoreID(2, 1)
+	granter, other := NewTable(1, &wire.Member{Store: 1}), NewTable(1, &wire.Member{Store: 3})
+	granter.Merge(&wire.Gossip{Members: []*wire.Member{{Store: next, Unheard: []wire.StoreID{4}}}})
+	for _, table := range []*Table{granter, other} {
+		table.Merge(&wire.Gossip{Members: []*wire.Member{{Store: next, Version: 7}}})
+	}
+	other.Merge(granter.Since(0))
+	require.Equal(t, []wire.StoreID{4}, other.Past(2).Unheard)
+
+	require.True(t, other.GiveUpAgain(2))
+	require.False(t, other.GiveUpAgain(2))
+	other.Merge(granter.Since(0))
+	granter.Merge(other.Since(0))
+	require.Empty(t, other.Past(2).Unheard)
+	require.Empty(t, granter.Past(2).Unheard)
+}

@@ -140,7 +140,7 @@ func (f findings) judgeAwaited(r report) {
 	for _, node := range awaited[:min(len(awaited), maxExamples)] {
 		if slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == node && n.Live && n.Life > 0 }) {
 			r.problem("Ranges wait for node %d, which is running. Unless it has just started or is cut off, they wait for its earlier disk, because "+
-				"another of their disks was put back to an older copy. Nodes that are down may have later writes: start them or, if that cannot "+
+				"another of their disks was put back to an older copy, or was away when that was replaced. Nodes that are down may have later writes: start them or, if that cannot "+
 				"be done, go on without those writes: 'waybill node abandon %[1]d'.", node)
 			continue
 		}

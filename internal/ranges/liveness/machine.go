@@ -86,6 +86,7 @@ type peer struct {
 	lost    bool
 	// These are as in Past.
 	wentBack, lostKnowing hlc.Timestamp
+	unheard               []wire.StoreID
 
 	wanted      bool
 	wantedUntil time.Duration // the peer wants this store until then

@@ -1,12 +1,15 @@
 package liveness
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 // A lost store may have helped a range to move on before it was lost. So its loss excuses no disk that has gone back since (R6).
-// Whoever knows of the loss has it from a member table, which also shows how far every other store had come by then.
+// Whoever knows of the loss has it from a member table, which also shows how far every other store had come by then,
+// or else names that store as unheard.
 
 // Past is what the member table says of a store's history.
 type Past struct {
@@ -16,6 +19,8 @@ type Past struct {
 	WentBack hlc.Timestamp
 	// LostKnowing is, for a store that is lost, the latest WentBack of any store that was known when it was given up.
 	LostKnowing hlc.Timestamp
+	// Unheard has, for a store that is lost, those that were silent when it was given up.
+	Unheard []wire.StoreID
 }
 
 // weighPast reports whether it has changed what is known of a store, which may be this one.
@@ -27,8 +32,8 @@ func (m *machine) weighPast(p *peer) (changed bool) {
 	if past.Reached != nil && m.mayLack(p, past.Reached) {
 		past.WentBack = hlc.Max // until the table has compared the two histories
 	}
-	if changed = past.WentBack != p.wentBack || past.LostKnowing != p.lostKnowing; changed {
-		p.wentBack, p.lostKnowing = past.WentBack, past.LostKnowing
+	if changed = past.WentBack != p.wentBack || past.LostKnowing != p.lostKnowing || !slices.Equal(past.Unheard, p.unheard); changed {
+		p.wentBack, p.lostKnowing, p.unheard = past.WentBack, past.LostKnowing, past.Unheard
 		m.touch(p, true)
 	}
 	return changed
@@ -51,3 +56,6 @@ func (p *Peer) Excuses(other *Peer) bool {
 	v := p.view.Load()
 	return v.lost && other.view.Load().wentBack <= v.lostKnowing
 }
+
+// Missed reports whether another store was silent when this one was given up, so that nothing may show if its disk has gone back.
+func (p *Peer) Missed(other wire.StoreID) bool { return slices.Contains(p.view.Load().unheard, other) }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
@@ -33,6 +34,7 @@ type view struct {
 	old      bool
 
 	wentBack, lostKnowing hlc.Timestamp
+	unheard               []wire.StoreID
 }
 
 func (p *Peer) publish(from *peer) {
@@ -40,7 +42,7 @@ func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
 		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(),
 		lost: from.lost, old: request != nil && !request.WeighsDoubt,
-		wentBack: from.wentBack, lostKnowing: from.lostKnowing,
+		wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard,
 	})
 }
 

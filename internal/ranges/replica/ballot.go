@@ -86,7 +86,9 @@ func (r *Replica) excused(d *wire.Descriptor, store wire.StoreID) bool {
 	lost := r.env.Liveness.Peer(store)
 	return lost.Lost() && !slices.ContainsFunc(d.Replicas, func(other *wire.Replica) bool {
 		peer := r.env.Liveness.Peer(other.Store)
-		return other.Role != wire.Replica_LEARNER && !peer.Lost() && !lost.Excuses(peer)
+		// One that is taking the lost store's place is never counted beside it.
+		replaces := other.Role == wire.Replica_INCOMING && d.ReplicaOn(store).GetRole() == wire.Replica_OUTGOING
+		return other.Role != wire.Replica_LEARNER && !peer.Lost() && (!lost.Excuses(peer) || lost.Missed(other.Store) && !replaces)
 	})
 }
 
