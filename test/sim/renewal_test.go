@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -42,9 +41,6 @@ func TestLongUpdateOfManyKeysIsNotStarved(t *testing.T) {
 
 // X10: reading very many keys is itself load enough to split their ranges.
 func TestLongUpdateGetsThroughWhileItsRangesSplit(t *testing.T) {
-	if known.Issue(t, "A long Update can starve while its ranges keep splitting") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		last, splits := []byte("z"), 0
 		defer s.crowd(1, func(ctx context.Context, _ int) error {

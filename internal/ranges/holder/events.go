@@ -97,7 +97,9 @@ func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) 
 		}
 	}
 	if !bounds.Equal(old) {
-		c.txns.Restart()
+		if moved := c.txns.Reshape(bounds); cmd.Right != nil {
+			h.moved = moved
+		}
 	}
 	c.open(cmd.State, quorum)
 	c.births.AddAll(cmd.State.Born)
@@ -105,6 +107,15 @@ func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) 
 	c.txns.Intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(bounds) })
 	return err
 }
+
+// Bequeath returns, once, the locks on the keys that the last split has moved, or nil.
+func (h *Holder) Bequeath() (moved *txn.Handover) {
+	moved, h.moved = h.moved, nil
+	return moved
+}
+
+// Inherit gives a holder that has served nothing yet the locks of the range that its own split off from.
+func (h *Holder) Inherit(moved *txn.Handover) { h.core.txns.Inherit(moved) }
 
 // SetQuorum tells the holder of new backers.
 func (h *Holder) SetQuorum(q lease.Quorum) {

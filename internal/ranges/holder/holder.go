@@ -59,6 +59,8 @@ type Holder struct {
 	importer  importer
 	collector collector
 	reshaper  reshaper
+	// moved is used only by the replica's loop.
+	moved *txn.Handover
 }
 
 // New returns the holder of a lease whose record has just applied, leaving the range in state m.

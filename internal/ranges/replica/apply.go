@@ -182,6 +182,9 @@ func (r *Replica) announce(staged stagedEntry) {
 		if r.lead != nil && r.lead.Term == staged.term && !own {
 			r.leaseRecord(c, staged.accepted, r.machine)
 		}
+		if staged.accepted {
+			r.handover = nil
+		}
 	case !staged.accepted:
 		commandRejected.Hit()
 		if own && r.lead != nil {
@@ -255,7 +258,9 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 		return nil
 	}
 	now := r.env.Mono()
-	right.newborn = own
+	if right.newborn = own; own {
+		right.handover = r.holder.Bequeath()
+	}
 	r.bequeath(right)
 	switch {
 	case removed:

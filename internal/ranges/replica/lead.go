@@ -209,6 +209,9 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		r.env.Host.Fatal(err)
 		return
 	}
+	if r.handover != nil {
+		h.Inherit(r.handover)
+	}
 	r.holder, r.holderTerm, r.lead.deadline, r.lead.served = h, r.lead.Term, 0, true
 	r.turn.end()
 	if c.Acquire.PriorTerm == 0 {

@@ -121,8 +121,10 @@ type Replica struct {
 	turn     turn
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
-	trust   trust
-	ballot  ballot
+	// handover has the locks that a split has brought, until the range has its first lease.
+	handover *txn.Handover
+	trust    trust
+	ballot   ballot
 	// lead is set while the replica is its group's leader.
 	lead *leadership
 	// holder may have stopped. It stays until the fate of its proposals is known.

@@ -3,11 +3,13 @@ package txn
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // LockTime is how long an owner may keep others waiting in its first run, and how long it keeps its lock or
@@ -308,13 +310,34 @@ func (l *Locks) Crowded(key []byte, o Owner) bool {
 	return !found
 }
 
-// Clear wakes all waiters and forgets every lock.
-func (l *Locks) Clear() {
-	for _, k := range l.locks.all() {
+// dismiss wakes all waiters, who must queue anew.
+func (l *Locks) dismiss() {
+	for _, k := range l.awaited {
 		k.kept.fire()
 		for _, w := range k.waiters {
 			w.granted.fire()
 		}
+		k.waiters, k.awaited = nil, false
 	}
-	l.locks, l.awaited = index[*lock]{}, nil
+	l.awaited = nil
+}
+
+// narrow dismisses all waiters, and moves out the locks on keys beyond some bounds.
+func (l *Locks) narrow(bounds span.Span) Locks {
+	l.dismiss()
+	moved := Locks{renewed: maps.Clone(l.renewed)}
+	for _, k := range l.locks.all() {
+		if !bounds.Contains(k.key) {
+			hash := hashOf(k.key)
+			l.locks.remove(hash, k)
+			moved.locks.add(hash, k)
+		}
+	}
+	return moved
+}
+
+// Clear wakes all waiters and forgets every lock.
+func (l *Locks) Clear() {
+	l.dismiss()
+	l.locks = index[*lock]{}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 // aged returns an owner that began at the given time.
@@ -127,5 +129,28 @@ func TestLocksNeverWaitInACircle(t *testing.T) {
 				running = append(running[:i], running[i+1:]...)
 			}
 		}
+	}
+}
+
+func TestSplitLeavesEachLockWithItsKeys(t *testing.T) {
+	var left, right Scheduler
+	cut, owner := []byte("m"), aged(1)
+	for _, key := range []string{"a", "z"} {
+		require.Nil(t, left.Locks.Acquire([]byte(key), owner, 0))
+	}
+	left.Spans.Acquire(span.Span{Start: []byte("k"), End: []byte("p")}, owner, 0)
+	waiting := watch(left.Locks.Acquire([]byte("z"), aged(2), 0))
+	left.Renew(owner.ID, 0, LockTime-1)
+
+	right.Inherit(left.Reshape(span.Span{Start: []byte("a"), End: cut}))
+	require.True(t, closed(waiting))
+	for key, s := range map[string]*Scheduler{"a": &left, "z": &right} {
+		_, locked := s.Locks.OwnerOf([]byte(key), LockTime)
+		require.True(t, locked, "with its renewal")
+		s.Locks.Release([]byte(key), owner, LockTime)
+		require.True(t, s.Locks.Empty())
+	}
+	for key, s := range map[string]*Scheduler{"l": &left, "n": &right} {
+		require.NotNil(t, s.Spans.Against([]*command.Version{{Key: []byte(key)}}, aged(2), LockTime))
 	}
 }

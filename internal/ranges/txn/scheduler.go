@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -211,17 +212,32 @@ func (s *Scheduler) Awaited(writes []*command.Version) []byte {
 	return nil
 }
 
-// Restart wakes all waiters, and forgets all but the intents.
-func (s *Scheduler) Restart() {
-	s.Locks.Clear()
+// Handover has the locks on the keys that a split has moved. Its times are those of one store.
+type Handover struct {
+	locks Locks
+	spans SpanLocks
+}
+
+// Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
+func (s *Scheduler) Reshape(bounds span.Span) *Handover {
+	moved := &Handover{s.Locks.narrow(bounds), s.Spans.narrow(bounds)}
+	s.restart()
+	return moved
+}
+
+// Inherit is for a scheduler that has not been used yet.
+func (s *Scheduler) Inherit(h *Handover) { s.Locks, s.Spans = h.locks, h.spans }
+
+func (s *Scheduler) restart() {
 	s.Queue.Clear()
 	s.dropWants(func(*Intent) bool { return true })
-	s.Spans.remove(func(*SpanLock) bool { return true })
 	s.Room.WakeAll()
 }
 
 // Clear wakes all waiters and forgets everything.
 func (s *Scheduler) Clear() {
-	s.Restart()
+	s.Locks.Clear()
+	s.Spans.remove(func(*SpanLock) bool { return true })
+	s.restart()
 	s.Intents.Remove(func(*Intent) bool { return true })
 }

@@ -102,6 +102,17 @@ func (l *SpanLocks) Release(owner uint64, now time.Duration) {
 	l.remove(func(k *SpanLock) bool { return k.owner.ID == owner || k.expires <= now })
 }
 
+// narrow keeps the locks that reach into some bounds, and returns copies of those that reach beyond.
+func (l *SpanLocks) narrow(bounds span.Span) (moved SpanLocks) {
+	l.remove(func(k *SpanLock) bool {
+		if !bounds.Covers(k.Keys) {
+			moved.locks = append(moved.locks, &SpanLock{Keys: k.Keys, read: k.read, joined: k.joined, owner: k.owner, expires: k.expires})
+		}
+		return !bounds.Overlaps(k.Keys)
+	})
+	return moved
+}
+
 func (l *SpanLocks) remove(leave func(*SpanLock) bool) {
 	l.locks = slices.DeleteFunc(l.locks, func(k *SpanLock) bool {
 		leaves := leave(k)
