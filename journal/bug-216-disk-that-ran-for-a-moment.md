@@ -10,14 +10,20 @@ one node which heard A after the copy runs on for a second or two. F4 gains the 
 
 **Cost.** One more change of a record from each peer of a store that falls silent. Nothing new is stored or sent.
 
-**Open.** All who heard A may be lost first: A was cut off from the range's new replicas, and B's disk went within about 2 s of A's crash. Or A had just restarted, and gossip did not know that run yet.
-That takes one old disk and one lost one at the same moment, and is in the README's known issues.
+**The rest.** All who heard A may be lost first: A was cut off from the range's new replicas, and B's disk went within about 2 s of A's crash. Or A had just restarted, and gossip did not know that run yet.
+So the grant of B's next life waits half a second, fetches every other store's own record, and names those that do not answer in the record that ends B's life. B's loss excuses none of them until `node abandon`.
+The same answers count for U6, so a range of three that B really had is not affected. Nor is one in which such a store is taking B's place.
+
+**Its cost.** A replacement takes half a second longer, 2 s more beside a node that has just died, and fetches each node's table. A record has two more fields.
+A range may need the operator if such a store later joins it beside B, or if it has more than three voters.
+
+**Limits.** `node abandon` and `recover` are the operator's word, and name nobody; so is the abandoning of a damaged disk that ranges wait for. A granter of the last release names nobody either.
+A later loss of the same node replaces the list with its own.
 
 | Not taken | Why |
 |---|---|
 | A receipt, as for feeds (F5) | A and X elect while the cluster's own tables are out of reach |
 | A peer also reports runs that gossip has not seen | An old copy that is then refused would make the sound store look put back |
-| A loss excuses no store that was silent when the next life was granted | This should close it, since U6 has a range's real voters answer then. The record would need a list that the operator's word can clear, and fresh positions of all others. **It has not been built** |
 
 **Tests.** `TestDiskThatRanForAMomentAfterItsCopyMakesNoMajorityWithALeftover` and `TestDiskThatOnlyTheHolderHeardAfterItsCopyMakesNoMajorityWithALeftover`.
-`TestDiskThatOnlyALostDiskHeardAfterItsCopyMakesNoMajorityWithALeftover` is expected to fail.
+`TestDiskThatOnlyALostDiskHeardAfterItsCopyMakesNoMajorityWithALeftover` and `TestStoresThatWereUnheardAtALossStaySoUntilTheOperatorsWord` are for the rest.

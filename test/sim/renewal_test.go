@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -41,12 +44,28 @@ func TestLongUpdateOfManyKeysIsNotStarved(t *testing.T) {
 
 // X10: reading very many keys is itself load enough to split their ranges.
 func TestLongUpdateGetsThroughWhileItsRangesSplit(t *testing.T) {
+	rewriteBeside(t, func(ctx context.Context, s stage, n int) error { return s.db.Split(ctx, fmt.Appendf(nil, "y%04d", n)) })
+}
+
+func TestLongUpdateGetsThroughWhileItsLeaseMoves(t *testing.T) {
+	if known.Issue(t, "A long Update can starve while its leases keep moving") {
+		return
+	}
+	rewriteBeside(t, func(ctx context.Context, s stage, n int) error {
+		move := &wire.Request{Key: keys.User([]byte("z")), TransferLease: &wire.TransferLease{Store: wire.StoreID(1 + n%3)}}
+		_, err := s.node(1).process.node.KV().Router().Do(ctx, move)
+		return err
+	})
+}
+
+// rewriteBeside has a slow Update of the key z commit beside a writer, and a change that comes every second.
+func rewriteBeside(t *testing.T, change func(ctx context.Context, s stage, n int) error) {
 	onStage(t, 3, func(s stage) {
-		last, splits := []byte("z"), 0
+		last, changes := []byte("z"), 0
 		defer s.crowd(1, func(ctx context.Context, _ int) error {
 			time.Sleep(time.Second)
-			splits++
-			return s.db.Split(ctx, fmt.Appendf(nil, "y%04d", splits))
+			changes++
+			return change(ctx, s, changes)
 		}).disperse()
 		defer s.crowd(1, func(context.Context, int) error {
 			time.Sleep(100 * time.Millisecond)
