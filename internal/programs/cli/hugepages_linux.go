@@ -2,6 +2,7 @@ package cli
 
 import (
 	"runtime/debug"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,12 @@ type hugeHeap struct{ start, length uintptr }
 // reserveHugeHeap grows the heap by a block that is never touched. The runtime keeps those addresses mapped, and uses
 // them before any others.
 func reserveHugeHeap() hugeHeap {
-	block := make([]byte, min(mostHugeBytes, debug.SetMemoryLimit(-1)/2))
-	h := hugeHeap{uintptr(unsafe.Pointer(unsafe.SliceData(block))), uintptr(len(block))}
+	// make would clear all of the block if any of its pages had been used before.
+	var block strings.Builder
+	size := min(mostHugeBytes, debug.SetMemoryLimit(-1)/2)
+	block.Grow(int(size))
+	block.WriteByte(0) // An empty string has no address.
+	h := hugeHeap{uintptr(unsafe.Pointer(unsafe.StringData(block.String()))), uintptr(size)}
 	debug.FreeOSMemory()
 	h.prefer(true)
 	return h
