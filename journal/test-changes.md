@@ -285,3 +285,4 @@ The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveSt
 `TestAStoreThatReturnsCatchesUpARangeAtATime` now waits a second after its splits, before the cut (bug 207). Its limits are the same.
 Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut. Nobody else has read this.
 `TestLargeCommitBesideManyLocksTakesLittleTime` now counts its thread's CPU time, not the wall clock, since the call waits for nothing. Its limit is still 2 s, and with the search of bug 74 put back it takes 85 s.
+`TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell` began its checks once the slow node counted no lease. Up to 72 of 154 leases were then still on their way, and one whose handoff fails may come back. It now also waits until the other two nodes hold them all. Its limits and checks are the same. Nobody else has read this.

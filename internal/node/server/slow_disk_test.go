@@ -59,7 +59,13 @@ func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 	c, syncTimes := startWithSlowDisks(t)
 	syncTimes[0].Store(int64(350 * time.Millisecond))
 	began := time.Now()
-	c.awaitNode(0, func(n waybill.Node) bool { return n.DiskSlow && n.Leases == 0 })
+	// A lease on its way is nobody's, and may come back if its handoff fails.
+	eventually(t, func(t *assert.CollectT) {
+		nodes, err := c.db.Nodes(c.ctx)
+		require.NoError(t, err)
+		require.True(t, nodes[0].Live && nodes[0].DiskSlow && nodes[0].Leases == 0, "%+v", nodes[0])
+		require.Equal(t, nodes[0].Replicas, nodes[1].Leases+nodes[2].Leases)
+	})
 	t.Logf("its leases were gone after %v", time.Since(began))
 
 	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "slow disk")
