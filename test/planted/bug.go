@@ -86,7 +86,7 @@ func (b bug) try() (output string, err error) {
 		return "", err
 	}
 	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-run", b.test, b.pkg)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true")
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
 	printed, err := cmd.CombinedOutput()
 	switch output = string(printed); {
 	case err == nil:
