@@ -51,6 +51,10 @@ func (t *Transport) receiveSnapshot(stream *rpc.Stream) error {
 	if err := stream.Recv(first); err != nil {
 		return err
 	}
+	// A snapshot would wait for the disk, and its sender would not turn to another store.
+	if err := t.cfg.FlushTrouble(); err != nil {
+		return api.Errorf(api.Code_UNAVAILABLE, "node %d cannot save a snapshot: %v", wire.NodeOf(t.cfg.Self), err)
+	}
 	if err := acquire(stream.Context(), t.receiving); err != nil {
 		return err
 	}

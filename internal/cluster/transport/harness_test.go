@@ -132,10 +132,11 @@ func (w *world) start(store wire.StoreID, options ...func(*Config)) *end {
 	e := &end{messages: make(chan *wire.RangeMessage, 2000)}
 	cfg := Config{
 		Cluster: 1, Self: store, Members: e, Clock: hlc.NewClock(time.Now), Position: e.position.Load,
-		RPC:        rpc.Options{Dial: w.dial},
-		Superseded: func() { e.toldSuperseded.Store(true) },
-		Admission:  admission.NewController(admission.Cost{}),
-		Logger:     slog.New(slog.DiscardHandler),
+		RPC:          rpc.Options{Dial: w.dial},
+		Superseded:   func() { e.toldSuperseded.Store(true) },
+		Admission:    admission.NewController(admission.Cost{}),
+		Logger:       slog.New(slog.DiscardHandler),
+		FlushTrouble: func() error { return nil },
 	}
 	for _, option := range options {
 		option(&cfg)

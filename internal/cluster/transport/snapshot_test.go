@@ -130,6 +130,24 @@ func TestSnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
 	})
 }
 
+func TestStoreThatCannotFlushRefusesSnapshotsAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		trouble := io.ErrShortWrite
+		a, b := w.start(1), w.start(2, func(cfg *Config) { cfg.FlushTrouble = func() error { return trouble } })
+		b.snapshot = func(io.Reader) error { return nil }
+		for range cap(b.receiving) {
+			b.receiving <- struct{}{} // Earlier ones wait for the disk.
+		}
+		began := time.Now()
+		require.ErrorContains(t, a.sendSnapshot(2, nil, nil), "node 2 cannot save a snapshot")
+		require.Less(t, time.Since(began), time.Second)
+
+		trouble = nil
+		<-b.receiving
+		require.NoError(t, a.sendSnapshot(2, nil, nil))
+	})
+}
+
 func TestSnapshotGivesUpOnASilentPeer(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		a, b := w.start(1), w.start(2)

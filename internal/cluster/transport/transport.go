@@ -100,8 +100,10 @@ type Config struct {
 	// Admission and Disk give the room for whatever the store fetches.
 	Admission *admission.Controller
 	Disk      *diskspace.Disk
-	Limits    Limits
-	Logger    *slog.Logger
+	// FlushTrouble says why the store can make nothing durable at present, or is nil.
+	FlushTrouble func() error
+	Limits       Limits
+	Logger       *slog.Logger
 }
 
 // Transport is one store's end of all its streams. It is safe for concurrent use.

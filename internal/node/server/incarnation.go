@@ -120,7 +120,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	network := transport.New(transport.Config{
 		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
 		RPC: inc.cfg.rpcOptions(), Superseded: markStale, Limits: inc.cfg.Limits.Transport, Logger: inc.log,
-		Admission: inc.admission, Disk: inc.disk,
+		Admission: inc.admission, Disk: inc.disk, FlushTrouble: inc.storage.engine.FlushTrouble,
 	})
 	inc.network = network
 	inc.onClose(network.Close)
