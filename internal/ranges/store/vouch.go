@@ -42,8 +42,16 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 		awaited = append(awaited, voucher)
 	}
 	for _, r := range s.index.all() {
-		if d := r.Route().Range; !s.leftOver(d) {
-			awaited, needed = append(awaited, r.Awaited()...), append(needed, s.needed(d)...)
+		// A replica whose keys have all gone to ranges that do without this store stays until a holder says so, and there may be none.
+		latest := s.latest(r.Route().Range)
+		if !slices.ContainsFunc(latest, func(d *wire.Descriptor) bool { return d.ReplicaOn(s.cfg.ID) != nil }) {
+			continue
+		}
+		awaited = append(awaited, r.Awaited()...)
+		for _, d := range latest {
+			if d.ReplicaOn(s.cfg.ID) != nil {
+				needed = append(needed, s.needed(d)...)
+			}
 		}
 	}
 	slices.Sort(awaited)
@@ -51,20 +59,19 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 	return slices.Compact(awaited), slices.Compact(needed)
 }
 
-// leftOver reports whether all of a replica's keys have since gone to ranges that do without this store.
-// It stays until a holder says so, and there may be none.
-func (s *Store) leftOver(d *wire.Descriptor) bool {
-	if s.cfg.Directory == nil {
-		return false
-	}
+// latest returns the ranges that all of a replica's keys are known to have gone to since, or else its own.
+func (s *Store) latest(d *wire.Descriptor) (latest []*wire.Descriptor) {
 	for key := d.Start; bytes.Compare(key, d.End) < 0; {
-		later := s.cfg.Directory(key, false).GetRange()
-		if later.GetGeneration() <= d.Generation || later.ReplicaOn(s.cfg.ID) != nil {
-			return false
+		var later *wire.Descriptor
+		if s.cfg.Directory != nil {
+			later = s.cfg.Directory(key, false).GetRange()
 		}
-		key = later.End
+		if later.GetGeneration() <= d.Generation {
+			return []*wire.Descriptor{d}
+		}
+		latest, key = append(latest, later), later.End
 	}
-	return true
+	return latest
 }
 
 // needed counts the voters of a joint configuration as one set, since it has usually ended without the

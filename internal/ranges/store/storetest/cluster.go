@@ -32,12 +32,13 @@ const OutcomeTime = 3 * time.Minute
 
 // Cluster is stores numbered from one.
 type Cluster struct {
-	T       *testing.T
-	nodes   []*node
-	rangeID atomic.Uint64
-	filter  atomic.Pointer[Filter]
-	delay   atomic.Int64
-	tasks   sync.WaitGroup
+	T         *testing.T
+	nodes     []*node
+	rangeID   atomic.Uint64
+	filter    atomic.Pointer[Filter]
+	delay     atomic.Int64
+	published atomic.Pointer[wire.Route]
+	tasks     sync.WaitGroup
 }
 
 // node is what outlasts a crash.
@@ -121,7 +122,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
-		OutcomeTime: OutcomeTime,
+		OutcomeTime: OutcomeTime, Directory: c.lookUp,
 	})
 	if err != nil {
 		p.live.Close()
@@ -148,6 +149,16 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 }
 
 func (c *Cluster) node(id wire.StoreID) *node { return c.nodes[id-1] }
+
+// Publish makes a route the only one in the directory, which is otherwise empty.
+func (c *Cluster) Publish(route *wire.Route) { c.published.Store(route) }
+
+func (c *Cluster) lookUp(key []byte, _ bool) *wire.Route {
+	if route := c.published.Load(); route != nil && route.Range.Span().Contains(key) {
+		return route
+	}
+	return nil
+}
 
 // Store returns a running store.
 func (c *Cluster) Store(id wire.StoreID) *store.Store { return c.node(id).running.Load().store }
