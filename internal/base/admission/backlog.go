@@ -27,6 +27,8 @@ type Flow struct {
 	Sent int
 	// Waiting calls are there now. Begun of them are of work that has begun.
 	Waiting, Begun int
+	// Recent of them are in queues that have been empty in this time.
+	Recent int
 	// Left counts the calls whose callers gave up while they were the oldest.
 	Left int
 	// HeldBack says that calls had credit, but not the leave of the sender's own process.
@@ -35,7 +37,7 @@ type Flow struct {
 
 // Plus adds up two windows.
 func (f Flow) Plus(g Flow) Flow {
-	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun, f.Left + g.Left, f.HeldBack || g.HeldBack}
+	return Flow{f.Added + g.Added, f.Taken + g.Taken, f.Sent + g.Sent, f.Waiting + g.Waiting, f.Begun + g.Begun, f.Recent + g.Recent, f.Left + g.Left, f.HeldBack || g.HeldBack}
 }
 
 func (f Flow) growth() int { return f.Added - f.Taken }
@@ -72,6 +74,8 @@ type Backlog struct {
 	shedding, steadied int
 	// grace is the steps that are left of it, and graced how many it has lasted.
 	grace, graced int
+	// young is the steps until the backlog will have stood for all that it is judged by.
+	young int
 }
 
 // NoteFailover is told that a range has lost its holder.
@@ -96,7 +100,10 @@ func (b *Backlog) Stuck() bool { return b.order == Shedding && b.current.Begun >
 
 // Tick is told, about ten times a second, what the sender's windows have done. now is a monotonic clock.
 func (b *Backlog) Tick(now time.Duration, flow Flow) {
-	b.current.Waiting, b.current.Begun = 0, 0
+	if flow.Recent > 0 && flow.Recent == flow.Waiting {
+		b.young = steps
+	}
+	b.current.Waiting, b.current.Begun, b.current.Recent = 0, 0, 0
 	b.current = b.current.Plus(flow)
 	if now-b.stepped >= stepTime {
 		b.stepped = now
@@ -108,6 +115,7 @@ func (b *Backlog) Tick(now time.Duration, flow Flow) {
 func (b *Backlog) step(latest Flow) {
 	swamped := latest.HeldBack && latest.Waiting > crowdPerCore*runtime.GOMAXPROCS(0)
 	excused := b.excused() && !swamped
+	b.young = max(b.young-1, 0)
 	if b.order == Shedding {
 		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
@@ -117,7 +125,8 @@ func (b *Backlog) step(latest Flow) {
 	}
 	copy(b.last[:], b.last[1:])
 	b.last[steps-1] = latest
-	total, growing := Flow{}, true
+	// Bursts that are each worked off can leave more calls waiting at every step, by where the steps fall.
+	total, growing := Flow{}, b.young == 0
 	for _, f := range b.last {
 		// With nothing sent for lack of credit, the node is away rather than overloaded.
 		total, growing = total.Plus(f), growing && (f.Sent > 0 || f.HeldBack) && f.growth() > f.Sent/steadyShare
