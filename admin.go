@@ -99,12 +99,12 @@ func noNews(err error) error {
 
 // administer makes a call that is safe to repeat, on whichever node answers.
 func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) error {
-	tries := 0
+	round := db.router.Round()
 	retrying, stop := db.router.WhileOpen(ctx)
 	defer stop()
 	return whileUnavailable(retrying, func() error {
-		conn, err := db.router.AnyWatchedConn(ctx, tries)
-		if tries++; err != nil {
+		conn, err := round.NextWatched(ctx)
+		if err != nil {
 			return err
 		}
 		return call(api.NewAdminClient(conn))

@@ -223,7 +223,8 @@ func mayBeRunning(id JobID, err error) error {
 // callAnyNode makes a short call that is safe to repeat, at one node after another until one answers
 // or ctx ends. It fails with UNAVAILABLE in that case, whether or not the call took effect.
 func (db *DB) callAnyNode(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return db.callNodes(ctx, db.nodeForTry, call)
+	round := db.router.Round()
+	return db.callNodes(ctx, func(ctx context.Context, _ int) (grpc.ClientConnInterface, error) { return round.NextWatched(ctx) }, call)
 }
 
 // callNodes is callAnyNode with a choice of the node for each try.
@@ -249,12 +250,4 @@ func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (gr
 			return api.Errorf(api.Code_UNAVAILABLE, "no node answered: %v", api.AsError(err))
 		}
 	}
-}
-
-// nodeForTry varies the node, since one that this client reaches may be cut off from the others.
-func (db *DB) nodeForTry(ctx context.Context, try int) (grpc.ClientConnInterface, error) {
-	if stores := db.router.Stores(); try > 0 && len(stores) > 0 {
-		return db.router.Conn(ctx, stores[try%len(stores)])
-	}
-	return db.router.AnyWatchedConn(ctx, try)
 }

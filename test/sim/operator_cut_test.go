@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
 )
 
 // The operator still reaches the node, and may ask it first.
@@ -20,6 +22,26 @@ func TestOperatorIsServedWhileANodeIsCutOffFromItsPeers(t *testing.T) {
 			require.NoError(s.t, s.db.Split(s.within(30*time.Second), fmt.Append(nil, "k", i)))
 			open()
 			require.NoError(s.t, s.awaitHealth())
+		}
+	})
+}
+
+// Each handle knows only the node that is then cut off, so its first try goes there.
+func TestFirstRepeatGoesToAnotherNode(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		dialer := waybill.WithDialer(s.network.open("caller:1").dial)
+		for _, m := range s.machines {
+			for i := range 6 {
+				time.Sleep(time.Microsecond) // A handle's choice of nodes goes by the time.
+				db, err := waybill.Open(s.within(patience), []string{string(m.address)}, dialer)
+				require.NoError(t, err)
+				open := s.network.block(slices.DeleteFunc(s.pathsOf(m), func(p path) bool { return p.from[0] == 'c' || p.to[0] == 'c' }))
+				_, err = db.SetSetting(s.within(12*time.Second), "history", fmt.Sprint(30+i, "h"))
+				open()
+				require.NoError(t, db.Close())
+				require.NoError(t, err)
+				require.NoError(t, s.awaitHealth())
+			}
 		}
 	})
 }

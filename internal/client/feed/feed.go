@@ -55,7 +55,7 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		f := &reader{Options: o, router: db.Router(), timeout: db.PageTimeout, mark: markOf(o.Span), resumed: o.Since}
+		f := &reader{Options: o, router: db.Router(), round: db.Router().Round(), timeout: db.PageTimeout, mark: markOf(o.Span), resumed: o.Since}
 		if err := f.run(ctx, func(b Batch) bool { return yield(b, nil) }); err != nil {
 			yield(Batch{}, err)
 		}
@@ -78,8 +78,9 @@ type reader struct {
 	receipted bool
 	receipt   *wire.Receipt
 	logs      logs
-	// turn picks the node that askAny uses, and failures counts its calls since the last that succeeded.
-	turn, failures int
+	// round picks the node that askAny uses, and failures counts its calls since the last that succeeded.
+	round    *route.Round
+	failures int
 }
 
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {

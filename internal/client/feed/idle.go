@@ -222,12 +222,16 @@ func (f *reader) askAny(ctx context.Context, req *wire.IdleRequest) (_ *wire.Idl
 	ctx, cancel := context.WithTimeout(ctx, tablePatience<<min(f.failures/3, 4))
 	defer func() {
 		if cancel(); err != nil {
-			f.turn, f.failures = f.turn+1, f.failures+1
+			f.failures++
 		} else {
 			f.failures = 0
 		}
 	}()
-	conn, err := f.router.ConnInTurn(ctx, f.turn)
+	node := f.round.Same
+	if f.failures > 0 {
+		node = f.round.Next
+	}
+	conn, err := node(ctx)
 	if err != nil {
 		return nil, err
 	}

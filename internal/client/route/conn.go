@@ -28,29 +28,7 @@ func (r *Router) Conn(ctx context.Context, store wire.StoreID) (grpc.ClientConnI
 
 // AnyConn returns a connection, as Conn does, to a node that answers. It waits until one does.
 func (r *Router) AnyConn(ctx context.Context) (grpc.ClientConnInterface, error) {
-	return r.ConnInTurn(ctx, 0)
-}
-
-// ConnInTurn is AnyConn for a caller that wants another node at each turn: one that answers may be cut off from the rest.
-func (r *Router) ConnInTurn(ctx context.Context, turn int) (grpc.ClientConnInterface, error) {
-	if r.node != nil {
-		return r.Conn(ctx, r.node.Self)
-	}
-	if stores := r.Stores(); turn > 0 && len(stores) > 0 {
-		l := r.link(stores[(r.started.Nanosecond()/1000+turn)%len(stores)])
-		if _, err := l.await(ctx); err == nil {
-			return nodeConn{l}, nil
-		}
-	}
-	for tries := 0; ; tries++ {
-		l, err := r.anyLink(turn + tries)
-		if err == nil {
-			return nodeConn{l}, nil
-		}
-		if r.ended(ctx) != nil || !Soon.Wait(ctx, tries+1) {
-			return nil, err
-		}
-	}
+	return r.Round().Next(ctx)
 }
 
 // lazyConn is a session's gRPC connection. Most are never used, and even one that is idle has three goroutines.

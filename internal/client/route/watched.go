@@ -9,11 +9,11 @@ import (
 // watchedTries is how often a call leaves a silent node. After that the network may just be slow.
 const watchedTries = 3
 
-// AnyWatchedConn is AnyConn for a call that is safe to repeat, and has failed so many times. The call
+// NextWatched is Next for a call that is safe to repeat. The call
 // fails with UNAVAILABLE as soon as its node falls silent, so that the next try can go to another.
-func (r *Router) AnyWatchedConn(ctx context.Context, failures int) (grpc.ClientConnInterface, error) {
-	conn, err := r.ConnInTurn(ctx, failures)
-	if plain, ok := conn.(nodeConn); ok && failures < watchedTries {
+func (o *Round) NextWatched(ctx context.Context) (grpc.ClientConnInterface, error) {
+	conn, err := o.Next(ctx)
+	if plain, ok := conn.(nodeConn); ok && o.tries <= watchedTries {
 		return watchedConn{plain}, nil
 	}
 	return conn, err
