@@ -33,10 +33,33 @@ One disk that lacks a position is not enough, unless it was the only voter: R6 c
 - The `read` role can now cause writes to that table, and a false receipt can make another feed of the same span be refused.
 - If a node is put back unnoticed while another of the span is dead, the feed cannot tell that from a loss. It waits, and is refused once the dead one is replaced.
 
+**Stores that are gone or silent.** If only some disks went back, those stores were the only evidence, and it went once they were replaced. Now a store that has restarted writes its lineage to
+the cluster's own tables as soon as a range admits it. A feed asks for those rows when the stores that cannot answer could make a loss.
+That costs a write for each restart, and a row for each store that has restarted, of up to 257 runs. An old disk that lost nothing still counts as one after it is replaced, so a position that also names another store which has gone is refused.
+
+The first design had each store read the last receipts as it starts, and tell F4. It was dropped: a false receipt could then make ranges count as recovered, which reaches imports and backups.
+
+**No `windows`.** A refusal for lost history lists none on purpose, since that tells it from age (F6). The TypeScript client's own refusal left the field out where a node's has an empty list. It now has that too.
+
 **Open.** These stay in the README's known issues.
 
 - For a time that no feed of the span gave, no fix exists: bug 38 has the argument.
-- If only some disks went back, those stores are the only evidence. It goes if all of them are replaced, or stay silent while others serve their ranges, before the consumer resumes.
-  Stores that are gone cannot count against a position, or replacing nodes would end every feed. Each store could read the last receipts as it starts, and tell F4. That has not been built.
+- A store that was put back leaves no evidence if it dies before it can write its row. Nor does the row show a loss of runs later than its last, but a history with two restarts has given F4 time.
+- Two feeds can share a millisecond ([bug 238](bug-238-receipt-across-a-put-back.md)). The second cannot tell the put-back from a power cut, after which it must go on, and it has already given rows up to that end.
 
-**Tests.** `receipt_test.go` in `test/sim`, of which two are expected to fail, and `TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy`, which no longer is.
+  | Considered | Why not |
+  |---|---|
+  | It ends at another time from before the restart | Any of those may be another feed's position |
+  | It goes on to a time after the restart, with no `resolved` line between | Keys then come out of order |
+  | It gives an unmarked time | Its own position is then unchecked, after every slow period |
+  | The digits name the feed or the history as well | Six digits must also keep other times from looking marked. That makes it rarer, not impossible. An exact fix needs a position that is more than a timestamp |
+
+- The `read` role can write a false receipt, since the Go client reads the ranges itself and only it knows what it gave.
+
+  | Considered | Why not |
+  |---|---|
+  | A node checks the log positions before it writes | It asks every store for each line, and cannot check those that are silent. A receipt that names none would still vouch for a lost position |
+  | Holders sign the positions | That needs a key that all nodes share, and a fresh export still vouches for a lost position |
+  | A receipt counts only for the certificate that wrote it | A consumer whose certificate changes, or that moves between Go and HTTP, would be refused |
+
+**Tests.** `receipt_test.go` in `test/sim`, of which three are expected to fail, and `TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy`, which no longer is.

@@ -72,7 +72,7 @@ func (x Outage_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outage_State.Descriptor instead.
 func (Outage_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // IdleRequest asks about the keys in [key, end) and the times in (since, until].
@@ -87,8 +87,10 @@ type IdleRequest struct {
 	// It also says which stores were not, by the cluster's own tables.
 	Recorded bool `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// The store says whether its disk lacks any of these, which are of its own log.
-	Reached       []*Reached       `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
-	Receipts      *ReceiptsRequest `protobuf:"bytes,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Reached  []*Reached       `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
+	Receipts *ReceiptsRequest `protobuf:"bytes,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// It says which other stores lacked any of these, by the cluster's own tables.
+	Absent        []*Reached `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *IdleRequest) GetReceipts() *ReceiptsRequest {
 	return nil
 }
 
+func (x *IdleRequest) GetAbsent() []*Reached {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -190,6 +199,7 @@ type IdleResponse struct {
 	Unadmitted bool `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
 	// A node of protocol version 3 leaves this out.
 	Receipts      *ReceiptsResponse `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Lacked        []uint32          `protobuf:"varint,7,rep,packed,name=lacked,proto3" json:"lacked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +276,66 @@ func (x *IdleResponse) GetReceipts() *ReceiptsResponse {
 	return nil
 }
 
+func (x *IdleResponse) GetLacked() []uint32 {
+	if x != nil {
+		return x.Lacked
+	}
+	return nil
+}
+
+// RecordedLineage is a row of the cluster's own tables: a store's runs, up to the last that a range admitted.
+type RecordedLineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Runs          []*LogPosition         `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedLineage) Reset() {
+	*x = RecordedLineage{}
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedLineage) ProtoMessage() {}
+
+func (x *RecordedLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedLineage.ProtoReflect.Descriptor instead.
+func (*RecordedLineage) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordedLineage) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordedLineage) GetRuns() []*LogPosition {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Reached is how far a voter's log had come when a feed read its range.
 type Reached struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +350,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +362,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +375,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reached) GetStore() uint32 {
@@ -353,7 +423,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +435,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +448,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetVersion() uint32 {
@@ -436,7 +506,7 @@ type ReceiptsRequest struct {
 
 func (x *ReceiptsRequest) Reset() {
 	*x = ReceiptsRequest{}
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +518,7 @@ func (x *ReceiptsRequest) String() string {
 func (*ReceiptsRequest) ProtoMessage() {}
 
 func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +531,7 @@ func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReceiptsRequest) GetWrite() *Receipt {
@@ -499,7 +569,7 @@ type ReceiptsResponse struct {
 
 func (x *ReceiptsResponse) Reset() {
 	*x = ReceiptsResponse{}
-	mi := &file_api_wire_feed_proto_msgTypes[5]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +581,7 @@ func (x *ReceiptsResponse) String() string {
 func (*ReceiptsResponse) ProtoMessage() {}
 
 func (x *ReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[5]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +594,7 @@ func (x *ReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptsResponse) GetKept() bool {
@@ -562,7 +632,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_api_wire_feed_proto_msgTypes[6]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +644,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[6]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +657,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outage) GetState() Outage_State {
@@ -630,7 +700,7 @@ type Outages struct {
 
 func (x *Outages) Reset() {
 	*x = Outages{}
-	mi := &file_api_wire_feed_proto_msgTypes[7]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +712,7 @@ func (x *Outages) String() string {
 func (*Outages) ProtoMessage() {}
 
 func (x *Outages) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[7]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +725,7 @@ func (x *Outages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outages.ProtoReflect.Descriptor instead.
 func (*Outages) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outages) GetList() []*Outage {
@@ -683,7 +753,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +765,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +799,7 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\"\x81\x02\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\xb0\x02\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -738,7 +808,8 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x06R\bposition\x12\x1a\n" +
 	"\brecorded\x18\x06 \x01(\bR\brecorded\x12/\n" +
 	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x129\n" +
-	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\"\xc3\x02\n" +
+	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\x12-\n" +
+	"\x06absent\x18\t \x03(\v2\x15.waybill.wire.ReachedR\x06absent\"\xdb\x02\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12,\n" +
 	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x120\n" +
@@ -747,10 +818,14 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"unadmitted\x18\x05 \x01(\bR\n" +
 	"unadmitted\x12:\n" +
-	"\breceipts\x18\x06 \x01(\v2\x1e.waybill.wire.ReceiptsResponseR\breceipts\x1a*\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1e.waybill.wire.ReceiptsResponseR\breceipts\x12\x16\n" +
+	"\x06lacked\x18\a \x03(\rR\x06lacked\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03add\"q\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03add\"Z\n" +
+	"\x0fRecordedLineage\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
+	"\x04runs\x18\x02 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\"q\n" +
 	"\aReached\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -800,38 +875,42 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_feed_proto_goTypes = []any{
 	(Outage_State)(0),         // 0: waybill.wire.Outage.State
 	(*IdleRequest)(nil),       // 1: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),      // 2: waybill.wire.IdleResponse
-	(*Reached)(nil),           // 3: waybill.wire.Reached
-	(*Receipt)(nil),           // 4: waybill.wire.Receipt
-	(*ReceiptsRequest)(nil),   // 5: waybill.wire.ReceiptsRequest
-	(*ReceiptsResponse)(nil),  // 6: waybill.wire.ReceiptsResponse
-	(*Outage)(nil),            // 7: waybill.wire.Outage
-	(*Outages)(nil),           // 8: waybill.wire.Outages
-	(*IdleResponse_Step)(nil), // 9: waybill.wire.IdleResponse.Step
+	(*RecordedLineage)(nil),   // 3: waybill.wire.RecordedLineage
+	(*Reached)(nil),           // 4: waybill.wire.Reached
+	(*Receipt)(nil),           // 5: waybill.wire.Receipt
+	(*ReceiptsRequest)(nil),   // 6: waybill.wire.ReceiptsRequest
+	(*ReceiptsResponse)(nil),  // 7: waybill.wire.ReceiptsResponse
+	(*Outage)(nil),            // 8: waybill.wire.Outage
+	(*Outages)(nil),           // 9: waybill.wire.Outages
+	(*IdleResponse_Step)(nil), // 10: waybill.wire.IdleResponse.Step
+	(*LogPosition)(nil),       // 11: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	5,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
-	9,  // 2: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	7,  // 3: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
-	7,  // 4: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
-	6,  // 5: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
-	3,  // 6: waybill.wire.Receipt.reached:type_name -> waybill.wire.Reached
-	4,  // 7: waybill.wire.ReceiptsRequest.write:type_name -> waybill.wire.Receipt
-	4,  // 8: waybill.wire.ReceiptsResponse.found:type_name -> waybill.wire.Receipt
-	0,  // 9: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
-	7,  // 10: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
-	1,  // 11: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	2,  // 12: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	6,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
+	4,  // 2: waybill.wire.IdleRequest.absent:type_name -> waybill.wire.Reached
+	10, // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	8,  // 4: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
+	8,  // 5: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
+	7,  // 6: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
+	11, // 7: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	4,  // 8: waybill.wire.Receipt.reached:type_name -> waybill.wire.Reached
+	5,  // 9: waybill.wire.ReceiptsRequest.write:type_name -> waybill.wire.Receipt
+	5,  // 10: waybill.wire.ReceiptsResponse.found:type_name -> waybill.wire.Receipt
+	0,  // 11: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
+	8,  // 12: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
+	1,  // 13: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	2,  // 14: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -839,13 +918,14 @@ func file_api_wire_feed_proto_init() {
 	if File_api_wire_feed_proto != nil {
 		return
 	}
+	file_api_wire_liveness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

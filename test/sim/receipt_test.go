@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -202,23 +203,49 @@ func TestPositionCoversWhatWasWrittenBeforeTheFeedBegan(t *testing.T) {
 }
 
 func TestPositionIsRefusedThoughTheDisksThatWentBackHaveBeenReplaced(t *testing.T) {
-	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
-		return
-	}
 	onStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost") - 1)
 		putBack()
+		s.replaceDisks(4, 5, 6)
+		s.requireNotResumed(lost)
+	})
+}
+
+func TestPositionResumesThoughItsDisksHadAPowerCutAndHaveBeenReplaced(t *testing.T) {
+	onStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		kept := s.requireResumed(s.written("kept") - 1)
+		s.powerCut()
+		s.replaceDisks(4, 5, 6)
+		s.requireResumed(kept)
+	})
+}
+
+func TestPositionIsRefusedThoughTheDisksThatWentBackAreSilent(t *testing.T) {
+	onStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		putBack := s.copyRunning(4, 5, 6)
+		lost := s.requireResumed(s.written("lost") - 1)
+		putBack()
+		require.NoError(t, s.awaitHealth())
+		s.place(func(*wire.Descriptor) []wire.StoreID { return []wire.StoreID{1, 2, 3} })
 		for _, node := range []int{4, 5, 6} {
-			require.NoError(t, s.awaitHealth())
 			s.node(node).crash()
-			s.node(node).disk = crashfs.New()
-			s.node(node).start(0)
-			time.Sleep(30 * time.Second)
 		}
 		s.requireNotResumed(lost)
 	})
+}
+
+func (s stage) replaceDisks(nodes ...int) {
+	for _, node := range nodes {
+		require.NoError(s.t, s.awaitHealth())
+		s.node(node).crash()
+		s.node(node).disk = crashfs.New()
+		s.node(node).start(0)
+		time.Sleep(30 * time.Second)
+	}
 }
 
 // setUsersApart moves users' ranges to the last three of six nodes, and the others to the first three.
@@ -366,6 +393,51 @@ func TestCommitTimestampFromMomentsAfterACopyIsRefused(t *testing.T) {
 		lost := s.written("lost") | 1
 		putBack()
 		s.requireNotResumed(lost)
+	})
+}
+
+// Both feeds chose the same end, and the second reads its period only after the disks have gone back.
+func TestFeedDoesNotVouchForAnothersLostPositionOfTheSameMillisecond(t *testing.T) {
+	if known.Issue(t, "Feeds of one span share their record of positions") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		since := s.requireResumed(s.written("kept"))
+		putBack := s.copyRunning(1, 2, 3)
+		lost := s.requireResumed(s.written("lost") - 1)
+		putBack()
+		s.requireNotResumed(lost)
+		second := feed.Options{Span: keys.UserSpan(nil, nil), Since: uint64(since), Resolving: uint64(lost)}
+		for _, err := range feed.Read(s.within(patience), s.node(1).process.node.KV(), second) {
+			require.NoError(t, err)
+		}
+		s.requireNotResumed(lost)
+	})
+}
+
+// The call is one that the read role may make.
+func TestFalseReceiptEndsNoOtherFeed(t *testing.T) {
+	if known.Issue(t, "Feeds of one span share their record of positions") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		kept, db := s.requireResumed(s.written("kept")), s.node(1).process.node.KV()
+		receipt := &wire.Receipt{}
+		for row, err := range db.Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
+			receipt, err = systable.Decode[wire.Receipt](row, err, 1)
+			require.NoError(t, err)
+		}
+		receipt.Feed++
+		for _, r := range receipt.Reached {
+			r.Position += 1 << 40
+		}
+		conn, err := db.Router().AnyConn(s.within(patience))
+		require.NoError(t, err)
+		stream, err := wire.NewFeedClient(conn).Idle(s.within(patience))
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&wire.IdleRequest{Receipts: &wire.ReceiptsRequest{Write: receipt}}))
+		_, _ = stream.Recv() // A refusal would do.
+		s.requireResumed(kept)
 	})
 }
 

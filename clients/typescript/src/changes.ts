@@ -76,5 +76,5 @@ function version(row: Row): string {
 }
 
 function lost(since: string | undefined): WaybillError {
-  return new WaybillError({ code: "not_covered", message: `the cluster has lost changes that were given after ${since}; build the consumer again from a scan` });
+  return new WaybillError({ code: "not_covered", windows: [], message: `the cluster has lost changes that were given after ${since}; build the consumer again from a scan` });
 }

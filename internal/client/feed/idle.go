@@ -70,6 +70,8 @@ type Server struct {
 	// Admitted reports whether some range counts on this run of the store, and Lacks whether its disk has lost a position.
 	Admitted func() bool
 	Lacks    func([]*wire.LogPosition) bool
+	// Forked reports whether two lists of a store's runs cannot be from one history of its disk.
+	Forked func(a, b []*wire.LogPosition) bool
 	// KeepsReceipts reports whether all nodes can. History returns the setting.
 	KeepsReceipts func(context.Context) (bool, error)
 	History       func() time.Duration
@@ -104,6 +106,9 @@ func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.Idl
 			if resp.Receipts, err = s.receipts(stream.Context(), req.Receipts); err != nil {
 				return err
 			}
+		}
+		if resp.Lacked, err = s.lacked(stream.Context(), req.Absent); err != nil {
+			return err
 		}
 		if req.Recorded {
 			if resp.Recorded, err = recordedAt(stream.Context(), s.DB, req.Position); err != nil {

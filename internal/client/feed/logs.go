@@ -78,14 +78,23 @@ type verdict struct {
 	sole bool
 }
 
+func (v *verdict) noteLacking(store wire.StoreID, sole bool) {
+	same := func(id wire.StoreID) bool { return id == store }
+	v.gone, v.silent = slices.DeleteFunc(v.gone, same), slices.DeleteFunc(v.silent, same)
+	v.lacking, v.sole = append(slices.DeleteFunc(v.lacking, same), store), v.sole || sole
+}
+
 // lost reports whether a version may be on no disk. It was on two unless its range had one voter, and a range
-// that goes on without it has admitted one of those. Stores that are gone prove nothing: their ranges were copied first.
+// that goes on without it has admitted one of those. Stores that are gone prove nothing by that alone: their ranges were copied first.
 func (v verdict) lost() bool { return v.sole || len(v.lacking) > 0 && len(v.lacking)+len(v.gone) > 1 }
 
-// checkLogs fails if stores that are in service have lost what the feed has given.
+// checkLogs fails if stores that ranges have admitted have lost what the feed has given.
 func (f *reader) checkLogs(ctx context.Context) error {
 	for try := 1; ; try++ {
 		v := f.askLogs(ctx)
+		if err := f.askLineages(ctx, &v); err != nil {
+			return err
+		}
 		if v.lost() {
 			return api.Errorf(api.Code_NOT_COVERED, "the disks of the nodes %v have been put back, and writes that the feed gave up to %s may be lost: "+
 				"build the consumer again from a scan", nodesOf(v.lacking), hlc.Format(f.Until))
@@ -116,7 +125,9 @@ func (f *reader) askLogs(ctx context.Context) (v verdict) {
 	var asking sync.WaitGroup
 	for id, reached := range of {
 		if !slices.Contains(members, id) {
+			mu.Lock()
 			v.gone = append(v.gone, id)
+			mu.Unlock()
 			continue
 		}
 		asking.Go(func() {
@@ -126,7 +137,7 @@ func (f *reader) askLogs(ctx context.Context) (v verdict) {
 			if resp == nil || resp.Lacks && resp.Unadmitted {
 				v.silent = append(v.silent, id)
 			} else if resp.Lacks {
-				v.lacking, v.sole = append(v.lacking, id), v.sole || slices.ContainsFunc(reached, (*wire.Reached).GetSole)
+				v.noteLacking(id, slices.ContainsFunc(reached, (*wire.Reached).GetSole))
 			}
 		})
 	}

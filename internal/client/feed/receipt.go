@@ -80,10 +80,15 @@ func (f *reader) writeReceipt(ctx context.Context) error {
 }
 
 // askReceipts returns nil if the node is of a release that keeps none.
-func (f *reader) askReceipts(ctx context.Context, req *wire.ReceiptsRequest) (resp *wire.ReceiptsResponse, err error) {
-	err = f.persist(ctx, func(ctx context.Context) error {
-		answer, err := f.askAny(ctx, &wire.IdleRequest{Receipts: req})
-		if resp = answer.GetReceipts(); err == nil {
+func (f *reader) askReceipts(ctx context.Context, req *wire.ReceiptsRequest) (*wire.ReceiptsResponse, error) {
+	resp, err := f.askTables(ctx, &wire.IdleRequest{Receipts: req})
+	return resp.GetReceipts(), err
+}
+
+// askTables is askAny until the cluster's own tables answer.
+func (f *reader) askTables(ctx context.Context, req *wire.IdleRequest) (resp *wire.IdleResponse, err error) {
+	err = f.persist(ctx, func(ctx context.Context) (err error) {
+		if resp, err = f.askAny(ctx, req); err == nil {
 			return nil
 		}
 		if e := api.AsError(err); e.Code != api.Code_OUTCOME_UNKNOWN {

@@ -24,6 +24,16 @@ func (inc *incarnation) recordOutages(ctx context.Context, o *outages) {
 	}
 }
 
+// recordLineage does the same for where the store's earlier runs ended, once a range has admitted this one (F5).
+func (inc *incarnation) recordLineage(ctx context.Context) {
+	for pace.Sleep(ctx, liveness.Tick) {
+		runs := inc.liveness.Runs()
+		if len(runs) == 1 || len(runs) > 1 && inc.store.Admitted() && feed.RecordLineage(ctx, inc.db, inc.identity.Store, runs) == nil {
+			return
+		}
+	}
+}
+
 func (o *outages) downs(store wire.StoreID) (down []*wire.Outage) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -19,15 +19,17 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
 	down := openOutages(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Trusted, inc.log)
-	inc.background(down.keep, func(ctx context.Context) { inc.recordOutages(ctx, down) })
+	inc.background(down.keep, inc.recordLineage, func(ctx context.Context) { inc.recordOutages(ctx, down) })
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Outage: down.at, DB: inc.db, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks, KeepsReceipts: inc.allUpgraded,
+		Forked:  liveness.Forked,
 		History: func() time.Duration { return inc.cfg.Limits.settings().With(inc.members.Policy()).History },
 	})
 	inc.api = gateway.Handler(inc.db, inc.admission)

@@ -1,0 +1,66 @@
+package feed
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// A store's word on what its disk lacks must outlast the store, so each leaves its lineage in the cluster's own tables (F5).
+const (
+	lineageTable   = "lineages"
+	lineageVersion = 1
+)
+
+func lineageKey(store wire.StoreID) []byte {
+	return keys.System(lineageTable, binary.BigEndian.AppendUint32(nil, store))
+}
+
+// RecordLineage replaces a store's row. Some range must have admitted the last of the runs.
+func RecordLineage(ctx context.Context, db *kv.DB, store wire.StoreID, runs []*wire.LogPosition) error {
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		return systable.Put(tx, lineageKey(store), &wire.RecordedLineage{Version: lineageVersion, Runs: runs})
+	})
+	return err
+}
+
+// lacked returns the stores whose recorded lineages leave out one of some positions.
+func (s *Server) lacked(ctx context.Context, reached []*wire.Reached) (stores []wire.StoreID, _ error) {
+	if len(reached) > mostReached {
+		return nil, api.Errorf(api.Code_INVALID, "ask about %d logs at most", mostReached)
+	}
+	for _, r := range reached {
+		row, err := s.DB.Get(ctx, lineageKey(r.Store), 0)
+		recorded, err := systable.Decode[wire.RecordedLineage](row, err, lineageVersion)
+		if err != nil {
+			return nil, err
+		}
+		if s.Forked(recorded.GetRuns(), []*wire.LogPosition{{Incarnation: r.Incarnation, Position: r.Position}}) {
+			stores = append(stores, r.Store)
+		}
+	}
+	return stores, nil
+}
+
+// askLineages counts the stores that are gone or silent as lacking if their records say so. It asks only if that could make a loss.
+func (f *reader) askLineages(ctx context.Context, v *verdict) error {
+	absent := slices.DeleteFunc(f.logs.list(), func(r *wire.Reached) bool {
+		return !slices.Contains(v.gone, r.Store) && !slices.Contains(v.silent, r.Store)
+	})
+	if len(absent) == 0 || v.lost() || len(v.lacking)+len(v.gone)+len(v.silent) < 2 && !slices.ContainsFunc(absent, (*wire.Reached).GetSole) {
+		return nil
+	}
+	resp, err := f.askTables(ctx, &wire.IdleRequest{Absent: absent})
+	for _, r := range absent {
+		if slices.Contains(resp.GetLacked(), r.Store) {
+			v.noteLacking(r.Store, r.Sole)
+		}
+	}
+	return err
+}
