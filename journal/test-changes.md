@@ -286,3 +286,6 @@ The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveSt
 Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut. Nobody else has read this.
 `TestLargeCommitBesideManyLocksTakesLittleTime` now counts its thread's CPU time, not the wall clock, since the call waits for nothing. Its limit is still 2 s, and with the search of bug 74 put back it takes 85 s.
 `TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell` began its checks once the slow node counted no lease. Up to 72 of 154 leases were then still on their way, and one whose handoff fails may come back. It now also waits until the other two nodes hold them all. Its limits and checks are the same. Nobody else has read this.
+The load took any `not_covered` from a key's archived history for a time that was no longer covered. But a history ends with that at a gap, and an expiry leaves one if it spares an older chain that is in use. Seed 7301 of the fault suite
+met this after a failed restore had left its pin. If the gap lies wholly in expired times, the versions before the error are now checked as any history is. Other refusals fail as before.
+That run also reported history as dropped early. Its record shows that the machine's wall clock had been stepped by 10 s and by 6 s against the monotonic one, which the checker does not know of.

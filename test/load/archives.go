@@ -2,10 +2,12 @@ package load
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/test/history"
 )
 
@@ -126,15 +128,25 @@ func (c *client) archiveDiff(ctx context.Context, archive *waybill.Archive, op *
 func (c *client) archiveHistory(ctx context.Context, archive *waybill.Archive, op *history.Op) error {
 	op.Name = "archive-history"
 	read := history.Read{Span: history.Key(c.key([...]area{bulk(), lists()}[c.IntN(2)]))}
+	var failure error
 	for row, err := range archive.History(ctx, waybill.Timestamp(op.ReadAt), []byte(read.From)) {
-		if err != nil {
-			return err
+		if failure = err; err == nil {
+			read.Rows = append(read.Rows, versionOf(row))
 		}
-		read.Rows = append(read.Rows, versionOf(row))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lapse()
+	if c.lapse(); failure != nil && !reachesBack(failure, op.ReadAt, c.expired) {
+		return failure
+	}
 	op.Kind, op.Reads, op.Expired = history.Versions, []history.Read{read}, c.expired
 	return nil
+}
+
+// reachesBack reports whether a history ended at a gap that an expiry was allowed to make, as when it spares an older chain that is in use.
+func reachesBack(err error, from, expired uint64) bool {
+	refusal, ok := errors.AsType[*waybill.Error](err)
+	return ok && errors.Is(err, waybill.ErrNotCovered) && slices.IndexFunc(refusal.Windows, func(w *api.Window) bool {
+		return w.Start <= min(from, expired) && from <= w.End
+	}) > 0
 }
