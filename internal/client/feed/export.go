@@ -64,6 +64,9 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 			if ctx.Err() != nil {
 				break
 			}
+			if !yield(nil, nil) { // Many ranges in a row may have no versions.
+				return
+			}
 		}
 		if ctx.Err() != nil {
 			yield(nil, api.AsError(ctx.Err()))
@@ -148,7 +151,9 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []by
 		case resp.ResumeBelow != 0 && oldest == 0:
 			return false, api.Errorf(api.Code_INTERNAL, "an export stopped among the versions of %q, and gave none", key)
 		case resp.ResumeBelow != 0 && oldest > since+1:
-			ends = append(ends, oldest-1)
+			if ends = append(ends, oldest-1); !give(nil) {
+				return false, nil
+			}
 		case len(resp.Block) > 0 && !give(resp.Block):
 			return false, nil
 		default:

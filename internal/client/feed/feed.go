@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -56,7 +57,15 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		f := &reader{Options: o, router: db.Router(), round: db.Router().Round(), timeout: db.PageTimeout, mark: markOf(o.Span), resumed: o.Since}
-		if err := f.run(ctx, func(b Batch) bool { return yield(b, nil) }); err != nil {
+		wanted := true
+		give := func(b Batch) bool {
+			if wanted = wanted && yield(b, nil); !wanted {
+				cancel()
+			}
+			return wanted
+		}
+		f.pulse = func() { give(Batch{}) }
+		if err := f.run(ctx, give); err != nil && wanted {
 			yield(Batch{}, err)
 		}
 	}
@@ -81,6 +90,10 @@ type reader struct {
 	// round picks the node that askAny uses, and failures counts its calls since the last that succeeded.
 	round    *route.Round
 	failures int
+	// trip is the least time that a request has taken, or zero.
+	trip atomic.Int64
+	// pulse gives an empty batch.
+	pulse func()
 }
 
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
@@ -244,5 +257,21 @@ func (f *reader) persist(ctx context.Context, try func(context.Context) error) e
 			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.Since
 		}
 		return false
-	}, func() error { return try(ctx) })
+	}, func() error {
+		began := time.Now()
+		err := try(ctx)
+		if took, least := int64(time.Since(began)), f.trip.Load(); err == nil && (least == 0 || took < least) {
+			f.trip.Store(took)
+		}
+		return err
+	})
+}
+
+// awaitStores pauses before a check asks silent stores again. The first tries count as getting on, since another
+// node would have to make them all too. After those, a caller does better to try one.
+func (f *reader) awaitStores(ctx context.Context, try int) bool {
+	if try < outageTries {
+		f.pulse()
+	}
+	return backoff.Wait(ctx, try)
 }

@@ -163,7 +163,7 @@ func (w *idleWatch) changed(since, until hlc.Timestamp) span.Set {
 	req := &wire.IdleRequest{Key: w.span.Start, End: w.span.End, Since: since, Until: until}
 	var asking sync.WaitGroup
 	for id, s := range w.stores {
-		asking.Go(func() { s.answer = s.ask(w.router, id, req) })
+		asking.Go(func() { s.answer = s.ask(w.router, id, req, idlePatience) })
 	}
 	asking.Wait()
 	for id, s := range w.stores {
@@ -196,8 +196,8 @@ func (w *idleWatch) hasMoreRanges(n int) bool {
 	return false
 }
 
-func (s *idleStream) ask(router *route.Router, id wire.StoreID, req *wire.IdleRequest) *wire.IdleResponse {
-	defer time.AfterFunc(idlePatience, s.close).Stop()
+func (s *idleStream) ask(router *route.Router, id wire.StoreID, req *wire.IdleRequest, patience time.Duration) *wire.IdleResponse {
+	defer time.AfterFunc(patience, s.close).Stop()
 	if s.stream == nil {
 		conn, err := router.Conn(s.ctx, id)
 		if err != nil {
@@ -214,11 +214,12 @@ func (s *idleStream) ask(router *route.Router, id wire.StoreID, req *wire.IdleRe
 	return resp
 }
 
-// askOnce returns a store's answer, or nil.
-func (f *reader) askOnce(ctx context.Context, id wire.StoreID, req *wire.IdleRequest) *wire.IdleResponse {
+// askOnce returns a store's answer, or nil. Silence counts in a check, so it allows for the distance, and for more as the tries go on.
+func (f *reader) askOnce(ctx context.Context, id wire.StoreID, req *wire.IdleRequest, try int) *wire.IdleResponse {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return (&idleStream{ctx: ctx, close: cancel}).ask(f.router, id, req)
+	patience := idlePatience + 3*min(time.Duration(f.trip.Load()), time.Second)
+	return (&idleStream{ctx: ctx, close: cancel}).ask(f.router, id, req, patience<<min(try/outageTries, 3))
 }
 
 // askAny has some node answer a request that needs the cluster's own tables. It keeps to one node until that fails, and

@@ -91,7 +91,7 @@ func (v verdict) lost() bool { return v.sole || len(v.lacking) > 0 && len(v.lack
 // checkLogs fails if stores that ranges have admitted have lost what the feed has given.
 func (f *reader) checkLogs(ctx context.Context) error {
 	for try := 1; ; try++ {
-		v := f.askLogs(ctx)
+		v := f.askLogs(ctx, try)
 		if err := f.askLineages(ctx, &v); err != nil {
 			return err
 		}
@@ -109,13 +109,13 @@ func (f *reader) checkLogs(ctx context.Context) error {
 		case try >= outageTries && !f.Follow:
 			return api.Errorf(api.Code_UNAVAILABLE, "the disks of the nodes %v have been put back. Only the nodes %v can tell whether that lost "+
 				"writes which the feed gave, and they do not answer: start or replace them", nodesOf(v.lacking), nodesOf(v.silent))
-		case !backoff.Wait(ctx, try):
+		case !f.awaitStores(ctx, try):
 			return api.AsError(ctx.Err())
 		}
 	}
 }
 
-func (f *reader) askLogs(ctx context.Context) (v verdict) {
+func (f *reader) askLogs(ctx context.Context, try int) (v verdict) {
 	of := map[wire.StoreID][]*wire.Reached{}
 	for _, r := range f.logs.list() {
 		of[r.Store] = append(of[r.Store], r)
@@ -131,7 +131,7 @@ func (f *reader) askLogs(ctx context.Context) (v verdict) {
 			continue
 		}
 		asking.Go(func() {
-			resp := f.askOnce(ctx, id, &wire.IdleRequest{Reached: reached})
+			resp := f.askOnce(ctx, id, &wire.IdleRequest{Reached: reached}, try)
 			mu.Lock()
 			defer mu.Unlock()
 			if resp == nil || resp.Lacks && resp.Unadmitted {

@@ -25,20 +25,20 @@ func (f *reader) checkPosition(ctx context.Context, at hlc.Timestamp) error {
 	}
 	for try := 1; ; try++ {
 		stores := f.router.Stores()
-		if len(stores) > 0 && f.askOutage(ctx, stores[int(at%hlc.Timestamp(len(stores)))], at).GetState() == wire.Outage_UP {
+		if len(stores) > 0 && f.askOutage(ctx, stores[int(at%hlc.Timestamp(len(stores)))], at, try).GetState() == wire.Outage_UP {
 			return nil
 		}
 		answers := make([]*wire.Outage, len(stores))
 		var asking sync.WaitGroup
 		for i, id := range stores {
-			asking.Go(func() { answers[i] = f.askOutage(ctx, id, at) })
+			asking.Go(func() { answers[i] = f.askOutage(ctx, id, at, try) })
 		}
 		asking.Wait()
 		// A follower waits out a doubt, as it does any outage.
 		if settled, err := f.judgeWithRecord(ctx, at, stores, answers); settled || try >= outageTries && (err == nil || !f.Follow) {
 			return err
 		}
-		if !backoff.Wait(ctx, try) {
+		if !f.awaitStores(ctx, try) {
 			return api.AsError(ctx.Err())
 		}
 	}
@@ -104,8 +104,8 @@ func judgeOutage(at hlc.Timestamp, stores []wire.StoreID, answers []*wire.Outage
 // noneServed takes how many of n stores were down. It takes two to serve, so one may be unknown, and more in a large cluster.
 func noneServed(down, n int) bool { return 2*down > n && n-down <= max(1, n/10) }
 
-func (f *reader) askOutage(ctx context.Context, id wire.StoreID, at hlc.Timestamp) *wire.Outage {
-	resp := f.askOnce(ctx, id, &wire.IdleRequest{Position: at})
+func (f *reader) askOutage(ctx context.Context, id wire.StoreID, at hlc.Timestamp, try int) *wire.Outage {
+	resp := f.askOnce(ctx, id, &wire.IdleRequest{Position: at}, try)
 	if resp != nil && resp.Outage == nil {
 		return &wire.Outage{State: wire.Outage_UP} // It is of a release that keeps no record.
 	}
