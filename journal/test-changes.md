@@ -289,3 +289,5 @@ Two TypeScript tests of a cut feed expected its extra `resolved` line at the new
 The load took any `not_covered` from a key's archived history for a time that was no longer covered. But a history ends with that at a gap, and an expiry leaves one if it spares an older chain that is in use. Seed 7301 of the fault suite
 met this after a failed restore had left its pin. If the gap lies wholly in expired times, the versions before the error are now checked as any history is. Other refusals fail as before.
 That run also reported history as dropped early. Its record shows that the machine's wall clock had been stepped by 10 s and by 6 s against the monotonic one, which the checker does not know of.
+The restore tests that put users' ranges on three of six nodes took it that the balancer would leave level counts alone. But it goes by gossip, and in 5 of 144 such clusters it moved a replica just afterwards. `TestLinkListsNoRevivedDecision` failed
+once in CI, unable to give a lease to a node that should have had a replica. Those clusters now run with `Limits.NoLevelling`, which still repairs, and so do the simulator's scenes that place replicas. Their checks are the same.

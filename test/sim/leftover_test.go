@@ -227,15 +227,15 @@ func (s stage) briefGhost(later time.Duration, deaf bool) {
 }
 
 func TestDiskThatRanForAMomentAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
-	onStage(t, 5, func(s stage) { s.briefGhost(0, false) })
+	onStillStage(t, 5, func(s stage) { s.briefGhost(0, false) })
 }
 
 func TestDiskThatOnlyTheHolderHeardAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
-	onStage(t, 5, func(s stage) { s.briefGhost(3*time.Second, true) })
+	onStillStage(t, 5, func(s stage) { s.briefGhost(3*time.Second, true) })
 }
 
 func TestDiskThatOnlyALostDiskHeardAfterItsCopyMakesNoMajorityWithALeftover(t *testing.T) {
-	onStage(t, 5, func(s stage) {
+	onStillStage(t, 5, func(s stage) {
 		s.briefGhost(0, true)
 		s.restartGhost()
 		for _, node := range []int{2, 4, 5} {

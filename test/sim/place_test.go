@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,12 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
-// place moves replicas until every range's voters are on the stores that homes names, and on no others. The balancer will soon undo that.
+// onStillStage is onStage for a test that places replicas, which the balancer would otherwise soon undo.
+func onStillStage(t *testing.T, nodes int, run func(s stage)) {
+	onPreparedStage(t, nodes, func(s stage) { s.limits.NoLevelling = true }, run)
+}
+
+// place moves replicas until every range's voters are on the stores that homes names, and on no others.
 func (s stage) place(homes func(*wire.Descriptor) []wire.StoreID) {
 	ctx, router := s.within(patience), s.node(2).process.node.KV().Router()
 	for moved := true; moved; {

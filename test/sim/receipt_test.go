@@ -175,7 +175,7 @@ func TestFeedIsToldOfDisksThatWentBackWithinAPeriod(t *testing.T) {
 
 // The nodes that go on crash before gossip has told them anything.
 func TestPositionFromMomentsAfterACopyOfItsRangesDisksIsRefused(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		kept := s.requireResumed(s.written("kept"))
 		putBack := s.copyRunning(4, 5, 6)
@@ -193,7 +193,7 @@ func TestPositionFromMomentsAfterACopyOfItsRangesDisksIsRefused(t *testing.T) {
 
 // The consumer has the row from a scan, and the feed finds all ranges idle.
 func TestPositionCoversWhatWasWrittenBeforeTheFeedBegan(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost"))
@@ -203,7 +203,7 @@ func TestPositionCoversWhatWasWrittenBeforeTheFeedBegan(t *testing.T) {
 }
 
 func TestPositionIsRefusedThoughTheDisksThatWentBackHaveBeenReplaced(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost") - 1)
@@ -214,7 +214,7 @@ func TestPositionIsRefusedThoughTheDisksThatWentBackHaveBeenReplaced(t *testing.
 }
 
 func TestPositionResumesThoughItsDisksHadAPowerCutAndHaveBeenReplaced(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		kept := s.requireResumed(s.written("kept") - 1)
 		s.powerCut()
@@ -224,7 +224,7 @@ func TestPositionResumesThoughItsDisksHadAPowerCutAndHaveBeenReplaced(t *testing
 }
 
 func TestPositionIsRefusedThoughTheDisksThatWentBackAreSilent(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost") - 1)

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // copies is what some nodes' disks held at one moment, and the rows then.
@@ -135,6 +136,9 @@ func TestBackupThatRanWhenTheDisksWereCopiedKeepsItsLink(t *testing.T) {
 	c.requireRestores(moment{during.name, link.End, during.rows})
 }
 
+// noLevelling keeps replicas where separate puts them. Their counts are level then, but gossip is slow to show that.
+func noLevelling(cfg *server.Config) { cfg.Limits.NoLevelling = true }
+
 // separate moves the replicas of users' ranges toward nodes 4 to 6, and the others' toward 1 to 3, and reports
 // whether all are there. Nodes that share no range cannot tell that each other's disks are old.
 func (c *cluster) separate() (done bool) {
@@ -168,7 +172,7 @@ func (c *cluster) separate() (done bool) {
 // Only a range's own log can say that it was put back: here the cluster's tables know every link.
 func TestBackupStartsAfreshOnceTheDisksOfSomeRangesArePutBack(t *testing.T) {
 	t.Parallel()
-	c := start(t, 6, s3test.Start(t))
+	c := start(t, 6, s3test.Start(t), noLevelling)
 	c.split("k", "z")
 	c.eventually("users' ranges alone on the last three nodes", c.separate)
 	c.backUp()

@@ -22,11 +22,10 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-// apart returns a cluster with its own tables on nodes 1 to 3, and users' ranges on nodes 4 to 6. Each node has as many
-// replicas, so none moves.
+// apart returns a cluster with its own tables on nodes 1 to 3, and users' ranges on nodes 4 to 6.
 func apart(t *testing.T, options ...func(*server.Config)) *cluster {
 	t.Parallel()
-	c := start(t, 6, blobtest.NewMemory().Faulty, options...)
+	c := start(t, 6, blobtest.NewMemory().Faulty, append(options, noLevelling)...)
 	c.split("k", "z")
 	c.eventually("users' ranges alone on the last three nodes", c.separate)
 	return c

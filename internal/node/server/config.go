@@ -85,6 +85,9 @@ type Limits struct {
 	DeadAfter  time.Duration
 	// SteadyTime goes to the clock, and OutcomeTime to the store.
 	SteadyTime, OutcomeTime time.Duration
+	// NoLevelling keeps the node from moving replicas for the sake of their counts, so that they stay where a test has put them.
+	// It is off because stores would drift apart, and is only for such tests. See journal/test-changes.md.
+	NoLevelling bool
 	// DirectPeers goes to the router.
 	DirectPeers int
 	// Admission is the calls and bytes of all work that the node holds at once.

@@ -67,7 +67,7 @@ func (inc *incarnation) startServices(n *Node) {
 
 	keeper := maintenance.New(maintenance.Config{
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
-		Defaults:   inc.cfg.Limits.settings(),
+		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling,
 		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, inc.db) },
 		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) },
 	})

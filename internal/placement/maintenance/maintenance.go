@@ -84,6 +84,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Defaults are the settings that apply where the policy has none.
 	Defaults policy.Values
+	// NoLevelling makes the store plan as a strained one does, with only the moves that cannot wait. It is for tests that place replicas.
+	NoLevelling bool
 	// ReadPolicy and ReadHolds read the cluster's own tables.
 	ReadPolicy func(context.Context) (*wire.Policy, error)
 	ReadHolds  func(context.Context) (Holds, error)

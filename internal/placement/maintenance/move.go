@@ -126,7 +126,7 @@ func (m *mover) runCycle(ctx context.Context) time.Duration {
 			move.cancel()
 		}
 	}
-	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges, m.isStrained()) {
+	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges, m.isStrained() || m.NoLevelling) {
 		m.start(ctx, move)
 	}
 	return next
