@@ -338,3 +338,27 @@ The longest timed failover took 2.52 s. The checker no longer times a crash besi
 Five more testers tried the fixes that followed, up to 1043291, and found bugs 237, 238, 241, 242, 246 to 248 and 254 to 257. The fixes of 207, 234, 240, 250 and 252, the exact cases of 225 and 244, and the expiry of receipts were not tried.
 One more record at cefe5ac, of 51,882 operations and 11 faults, had no wrong answer, but waits of up to 9.7 s on three shared cores, as in bug 80.
 The fault suite passed seed 7001 at 85b7438, with `--wide --continuous --handles 16 --moves 50` for 7 minutes. Of 1,600 new simulator seeds at 9d0fabc, two failed: bugs 250 and 252.
+
+### At 3164578 and 2c19e26
+
+These differ only in a test.
+
+| Part | Runs |
+|---|---|
+| Core | Two records of 196,098 operations and 38 faults. 30,471 commits and 9,804 scans against a replay, under 27 faults of disks and 50 crashes during a start |
+| Clients | 162,919 updates beside about 4,900 imports of the same keys, under 246 rounds of faults; 200 followers under faults; 855 cases of the TypeScript client |
+| Tools | Four runs of changes of nodes beside backups, expiries and restores, two of them across an upgrade; imports and restores under faults and in races |
+
+No record showed a lost write or a wrong read. Only the first record's checker was tried with planted faults. That record **fails its rule on hangs**, by 147 calls on contended keys, as in [bug 80](bug-080-long-calls.md).
+In one of the clients' runs a node did not answer for 90 s. Its log was lost, and six more runs did not repeat it.
+
+| Verdict | Promises |
+|---|---|
+| Broken | Lost history is told (F2): 259. Progress (R3, C3, P2.6): 261, 264, 265, 269, 80. Repair (R6): 262. Drains: 263 |
+| Broken by known issues, which were not run again | As at 6a041ed |
+| Held in what ran | P1.1, P1.3, P2.1 to P2.5, P3, P4, P5, P6.1 to P6.5, P7.1 to P7.5, P8, P9, R1, R2, R5, R8, F1, F3, U1 |
+| Held in the part that was tried | P1.2, by timing only |
+| Not judged | All others, among them overload, roles, TLS, file formats, the console and upgrades from `e96c8f4` |
+
+The fixes of 207, 234 and 258 held, and that of 252 had the hole 262. Another tester tried those of 216, 243, 256, 257 and 262 at e61430f, for only ten minutes, and found nothing.
+Of 4,000 runs of the simulator at 2c19e26, half of them on new seeds, one failed: bug 268.

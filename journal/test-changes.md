@@ -283,11 +283,13 @@ Another read those from there to 1043291. `TestRestartsThatNeedNoOperator` is **
 Since then, the proxy in front of the independent S3 server keeps no idle connections. Once, on a starved machine, that server sent a 400 on one, and a request failed with it. No test changed, and nobody else has read this.
 The planted bug of F4 is now tried on `TestLossIsToldHoweverOftenTheStoresHaveStarted`, which resumes from a scan's time. Its former test resumes from a feed's position, which F5 now refuses too, so it missed the bug.
 `TestAStoreThatReturnsCatchesUpARangeAtATime` now waits a second after its splits, before the cut (bug 207). Its limits are the same.
-Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut. Nobody else has read this.
+Two TypeScript tests of a cut feed expected its extra `resolved` line at the newest row, and the order of rows that came of it (bug 257). They now expect exactly the lines of a feed that was not cut.
 `TestLargeCommitBesideManyLocksTakesLittleTime` now counts its thread's CPU time, not the wall clock, since the call waits for nothing. Its limit is still 2 s, and with the search of bug 74 put back it takes 85 s.
-`TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell` began its checks once the slow node counted no lease. Up to 72 of 154 leases were then still on their way, and one whose handoff fails may come back. It now also waits until the other two nodes hold them all. Its limits and checks are the same. Nobody else has read this.
+`TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell` began its checks once the slow node counted no lease. Up to 72 of 154 leases were then still on their way, and one whose handoff fails may come back. It now also waits until the other two nodes hold them all. Its limits and checks are the same.
 The load took any `not_covered` from a key's archived history for a time that was no longer covered. But a history ends with that at a gap, and an expiry leaves one if it spares an older chain that is in use. Seed 7301 of the fault suite
 met this after a failed restore had left its pin. If the gap lies wholly in expired times, the versions before the error are now checked as any history is. Other refusals fail as before.
 That run also reported history as dropped early. Its record shows that the machine's wall clock had been stepped by 10 s and by 6 s against the monotonic one, which the checker does not know of.
 The restore tests that put users' ranges on three of six nodes took it that the balancer would leave level counts alone. But it goes by gossip, and in 5 of 144 such clusters it moved a replica just afterwards. `TestLinkListsNoRevivedDecision` failed
 once in CI, unable to give a lease to a node that should have had a replica. Those clusters now run with `Limits.NoLevelling`, which still repairs, and so do the simulator's scenes that place replicas. Their checks are the same.
+
+Another read the changes from the catch-up test to the archived history. The slow disk's test is **slightly narrower**, since it no longer watches while handoffs are under way. The others are as strict.

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // failingDisk does something to each operation of the first node's disk while it is on.
@@ -90,6 +91,26 @@ func TestNodeThatCannotFlushHoldsUpNoRangeAndRecovers(t *testing.T) {
 			d.requireValue("during")
 		})
 	}
+}
+
+func TestNodeWhoseReadsHangIsReported(t *testing.T) {
+	if known.Issue(t, "A disk whose reads hang goes unnoticed") {
+		return
+	}
+	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
+		return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".table")
+	})
+	d.fill(4 << 20)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte("k0"), 1)) })
+	d.on.Store(true)
+	ctx, cancel := context.WithTimeout(d.ctx, 7*time.Second)
+	defer cancel()
+	_, getErr := d.db.Get(ctx, []byte("k0"))
+	require.Positive(t, d.met.Load(), "the get went to the disk")
+	status, err := d.db.Status(d.ctx)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(status.Problems, "\n"), "Node 1's disk has a fault")
+	require.NoError(t, getErr)
 }
 
 func TestNodeThatCannotFlushCanBeStopped(t *testing.T) {
