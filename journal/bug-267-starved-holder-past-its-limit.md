@@ -1,14 +1,27 @@
 # 267. A holder that was short of CPU passed its `ulimit -d`
 
-**Open.**
+**How it showed.** `TestLargeTransactionsAcrossRangesStayWithinTheirHoldersCap` lost its holder in one of 28 runs. The node's mapped data had reached the
+limit of 1,024 MiB. In that run ten nodes, each with `GOMAXPROCS=32`, shared five cores with four other suites. In the others the largest node mapped 803 to 954 MiB.
 
-**How it showed.** `TestLargeTransactionsAcrossRangesStayWithinTheirHoldersCap` lost its holder in one of 24 runs. The node's mapped data had reached the
-limit of 1,024 MiB. In that run ten nodes, each with `GOMAXPROCS=32`, shared five cores with four other suites. In the 22 runs after it, which were less crowded, the largest node
-mapped 803 to 936 MiB and had under 700 MiB resident, with five threads of Go as with 32.
+**Cause.** Holes in the heap. The collector's limit, 582 MiB here, leaves out pages that were given back, and `ulimit -d` counts them. Each of these transactions takes several
+pieces of over 16 MiB. While garbage fills the heap to its limit, they fit no hole, so the runtime maps more and gives as much back elsewhere. Nothing bounded that.
+The log of the node that died was not kept, so this is from a run that passed, at its peak of 884 MiB:
 
-**Cause.** Not known: the node's log was not kept. By reading, a large frame from another node is read without waiting for the collector, and a part that finds no turn is
-sent again whole. So garbage in pieces of over 16 MiB may map more memory, which counts against that limit for good.
+| Part | MiB |
+|---|---|
+| Live at the last collection (446 at most) | 343 |
+| Allocated since, mostly garbage | 158 |
+| Free and unused in the heap, and the runtime's own | 81 |
+| Holes that were given back | 172 |
+| Outside the runtime's count: the cache's share, stacks of 27 threads, the program | 130 |
 
-**To try.** Have `awaitFrame` call `AwaitCollector` for such frames, and compare the peaks of `VmData` over many starved runs.
+**Fix.** Under a `ulimit -d` below 2 GiB, `yieldToHoles` takes twice the excess of mapped memory off the collector's limit. It takes a third at most, and keeps an eighth
+of the limit above what is live. The budget, and so the largest transaction, is unchanged. With `GOMAXPROCS=32` the largest node then mapped 821 MiB with the cluster on two cores, and 809 on one.
+That is a margin and no proof: Go cannot move objects, so a control group is still the better cap.
 
-**Test.** That one. It nearly always passes, so it cannot be marked as a known issue.
+**Cost.** Such a node wakes ten times a second. Once it has mapped more than its limit, it collects more often until it restarts.
+
+**What failed.** Refused parts are sent again whole, and frames were a third of what the holder allocated. Reusing their buffers left the peak at 865 and 901 MiB. Together with the fix it gave 779 to 801 MiB,
+too little gain to keep. Waiting for the collector before each frame was not tried: at the peak the heap was within its goal, so nothing would have waited.
+
+**Test.** `TestHeapLimitYieldsToHoles` and `TestCollectorIsToldOfHoles` for the rule. The test that showed it is unchanged, and nearly always passes without the fix too.

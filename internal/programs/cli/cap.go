@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"math"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"syscall"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -76,3 +80,24 @@ func limitHeap(cacheBytes int64) admission.Cost {
 
 // heapLimit leaves a fifth for sockets, stacks of threads and the program itself.
 func heapLimit(memoryCap, offHeap int64) int64 { return max(memoryCap/5*4-offHeap, memoryCap/4) }
+
+// yieldToHoles lowers the heap's limit as holes take the mapped memory past it, until ctx ends. It is for a low `ulimit -d`, which
+// counts the holes. With less garbage they join, so large allocations fit them and map no more.
+func yieldToHoles(ctx context.Context, limit int64) {
+	const period = 100 * time.Millisecond
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	current := limit
+	pace.Every(ctx, period, func() {
+		metrics.Read(samples)
+		// A change stops the world for a moment.
+		if wanted := limitWithHoles(limit, int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())); wanted != current {
+			current = wanted
+			debug.SetMemoryLimit(current)
+		}
+	})
+}
+
+// limitWithHoles takes twice the excess off the limit, but at most a third. It leaves what is live some room, or the collector would never rest.
+func limitWithHoles(limit, mapped, live int64) int64 {
+	return min(limit, max(limit-2*(mapped-limit), limit/3*2, live+limit/8))
+}

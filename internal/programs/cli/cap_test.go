@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"context"
 	"math"
+	"runtime"
+	"runtime/debug"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -14,4 +19,30 @@ func TestCapLeavesRoomForTheStacksOfManyCores(t *testing.T) {
 	assert.EqualValues(t, 768*mib, capWithin(1024*mib, mib, 32))
 	assert.EqualValues(t, 768*mib, capWithin(1024*mib, math.MaxUint64, 32))
 	assert.EqualValues(t, 384*mib, capWithin(1024*mib, 8*mib, 256))
+}
+
+func TestHeapLimitYieldsToHoles(t *testing.T) {
+	const limit = 600
+	assert.EqualValues(t, limit, limitWithHoles(limit, 100, 50))
+	assert.EqualValues(t, limit, limitWithHoles(limit, limit, 50))
+	assert.EqualValues(t, 500, limitWithHoles(limit, 650, 50))
+	assert.EqualValues(t, 400, limitWithHoles(limit, 900, 50))
+	assert.EqualValues(t, 525, limitWithHoles(limit, 900, 450), "what is live keeps some room")
+	assert.EqualValues(t, limit, limitWithHoles(limit, 900, 700))
+}
+
+func TestCollectorIsToldOfHoles(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	var before runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	limit := 2*int64(before.HeapAlloc) + 64<<20 // well above what other tests have left
+	runtime.KeepAlive(make([]byte, 2*limit))
+	debug.FreeOSMemory()
+	ctx, cancel := context.WithCancel(t.Context())
+	var yielding sync.WaitGroup
+	defer yielding.Wait()
+	defer cancel()
+	yielding.Go(func() { yieldToHoles(ctx, limit) })
+	assert.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) < limit }, time.Minute, 10*time.Millisecond)
 }

@@ -82,6 +82,9 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 		go trimWhenIdle(tuning, reserveHugeHeap())
 		go paceCollector(tuning)
 	}
+	if cfg.Limits.PieceBytes != 0 && os.Getenv("GOMEMLIMIT") == "" {
+		go yieldToHoles(tuning, cfg.Limits.HeapBytes)
+	}
 	node, err := server.Start(cfg)
 	if err != nil {
 		return err
