@@ -18,6 +18,8 @@ export type Change = { row: Row; deleted: boolean; import?: string } | { resolve
 export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
   // A period comes in key order. Of one that was cut short, all was given up to its last row. It is read again to the same end.
   let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash; end?: Json } | undefined;
+  // Rows that are only skipped are no progress. Once it has begun, a follower waits out any outage.
+  const renewed = () => (follow ? new Deadline(Infinity, call.signal) : transport.deadline(call));
   for (let deadline = transport.deadline(call); ; ) {
     const given = cut?.last;
     // A cluster that keeps no record of positions names no end. The newest time that was given will do there.
@@ -31,8 +33,6 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         skipped = undefined;
       };
       for await (const { line, headers } of transport.lines("/v1/changes", { ...bounds.json(), ...period }, deadline.leftMs, call.signal)) {
-        // Once it has begun, a follower waits out any outage.
-        deadline = follow ? new Deadline(Infinity, call.signal) : transport.deadline(call);
         // A time such as "-5m" would mean another one when it is sent again.
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
         if (!given) until = headers.get("Waybill-Until") ?? until;
@@ -41,6 +41,7 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
           endSkipping();
           [since, cut] = [line.resolved as Timestamp, undefined];
           yield { resolved: since };
+          deadline = renewed();
           continue;
         }
         const row = rowOf({ value_base64: "", ...line });
@@ -54,6 +55,7 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
         const newest = cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp!;
         cut = { last, sum, newest, end: cut ? cut.end : endOf(line, until) };
         yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
+        deadline = renewed();
       }
       if (!done) throw new NoAnswer("the changes were cut short");
       if (!given || (end && !follow)) return;
