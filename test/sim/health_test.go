@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
@@ -148,6 +150,27 @@ func TestCopyOutlastsTheLogUnderSteadyWrites(t *testing.T) {
 		s.node(2).start(0)
 		time.Sleep(time.Minute)
 		require.NoError(t, s.awaitHealth(), "after a lost disk")
+	})
+}
+
+// The copy takes 16 s.
+func TestHolderThatIsDrainedLeavesACopyToTheNext(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.shortenLogs()
+		s.fill()
+		s.node(3).crash()
+		s.node(3).disk = crashfs.New()
+		s.node(3).start(0)
+		time.Sleep(6 * time.Second)
+		copying := s.rangeOf("k")
+		d, err := describe(s.within(patience), s.node(1).process.node.KV().Router(), keys.User([]byte("k")))
+		require.NoError(t, err)
+		require.Equal(t, wire.Replica_LEARNER, d.ReplicaOn(wire.NewStoreID(3, 1)).GetRole())
+		// It would go on to wait for the repair.
+		_ = s.db.Drain(s.within(3*time.Second), copying.Leaseholder)
+		require.Equal(t, 3-copying.Leaseholder, s.rangeOf("k").Leaseholder)
+		require.NoError(t, s.db.Undrain(s.within(patience), copying.Leaseholder))
+		require.NoError(t, s.awaitHealth())
 	})
 }
 

@@ -7,13 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestDrainDoesNotWaitForACopy(t *testing.T) {
-	if known.Issue(t, "A drain waits for the copy of a range") {
-		return
-	}
 	stores := afterLoss(500)
 	stores[0].Draining = true
 	plan := func(ranges []Range) []Move {

@@ -17,8 +17,10 @@ type planning struct {
 	cluster *Cluster
 	self    *store
 	// idle is the ranges that may be moved, in random order.
-	idle  []candidate
-	moves []Move
+	idle []candidate
+	// learning is those that would be idle but for a learner. Only a drain touches them.
+	learning []candidate
+	moves    []Move
 
 	// share is what this store has once the moves under way have ended.
 	share
@@ -108,6 +110,9 @@ func (r *planning) consider(own Range, buffer []*store) []*store {
 	c.Fresh = c.Fresh && r.self.Load > r.cluster.requests.slack
 	start, newest := len(buffer), uint32(0)
 	for _, replica := range d.Replicas {
+		if replica.Role == wire.Replica_LEARNER {
+			continue
+		}
 		if replica.Role != wire.Replica_VOTER {
 			return buffer[:start]
 		}
@@ -116,7 +121,10 @@ func (r *planning) consider(own Range, buffer []*store) []*store {
 			newest, c.home = replica.Serial, s.cell
 		}
 	}
-	c.voters = slices.Clip(buffer[start:])
+	if c.voters = slices.Clip(buffer[start:]); len(c.voters) < len(d.Replicas) {
+		r.learning = append(r.learning, c)
+		return buffer
+	}
 	if r.idle = append(r.idle, c); own.Unheld && c.healthy() {
 		r.electing++
 	}

@@ -3,15 +3,33 @@ package balance
 import (
 	"cmp"
 	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
 )
 
 // drain hands every lease away while this store is draining or slow.
 func (r *planning) drain() {
-	if r.self.Draining {
-		r.eachHeld(func(c *candidate) { r.handOver(c, "this node is draining") })
-	} else if r.self.Slow {
-		r.eachHeld(func(c *candidate) { r.handOver(c, "this node's disk is slow") })
+	why := "this node is draining"
+	if !r.self.Draining {
+		if why = "this node's disk is slow"; !r.self.Slow {
+			return
+		}
 	}
+	for _, ranges := range [][]candidate{r.idle, r.learning} {
+		for i := range ranges {
+			if ranges[i].Held {
+				r.handOver(&ranges[i], why)
+			}
+		}
+	}
+}
+
+// HoldsUpDrain reports whether a move that is under way should be given up, so that the range's lease can go to another voter.
+// That one starts the copy afresh.
+func (p *Planner) HoldsUpDrain(c *Cluster, m Move) bool {
+	self := c.find(p.self)
+	return m.Add != 0 && m.Remove != p.self && (self.Draining || self.Slow) &&
+		slices.ContainsFunc(m.Range.Replicas, func(r *wire.Replica) bool { return r.Store != p.self && c.find(r.Store).takesLeases() })
 }
 
 // handOver gives the lease to another voter: if possible one that has not been slow to take a lease, and then one at home.

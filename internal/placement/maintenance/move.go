@@ -122,7 +122,7 @@ func (m *mover) runCycle(ctx context.Context) time.Duration {
 	}
 	for _, move := range m.running {
 		next = min(next, period)
-		if move.Add != 0 && !m.Members.Live(move.Add) {
+		if move.Add != 0 && !m.Members.Live(move.Add) || m.planner.HoldsUpDrain(cluster, move.Move) {
 			move.cancel()
 		}
 	}
