@@ -361,4 +361,6 @@ In one of the clients' runs a node did not answer for 90 s. Its log was lost, an
 | Not judged | All others, among them overload, roles, TLS, file formats, the console and upgrades from `e96c8f4` |
 
 The fixes of 207, 234 and 258 held, and that of 252 had the hole 262. Another tester tried those of 216, 243, 256, 257 and 262 at e61430f, for only ten minutes, and found nothing.
-Of 4,000 runs of the simulator at 2c19e26, half of them on new seeds, one failed: bug 268.
+A third tried those of 215, 255, 259 to 261, 265, 267 and 268, and found bug 270. The exact cases of 267 and 268 were not seen to occur there, and nobody has tried the fixes of 263, 266 and 270.
+Of 4,000 runs of the simulator at 2c19e26, half of them on new seeds, one failed: bug 268. None of 1,600 did after the fixes.
+The fault suite, with seed 7301 and `--wide` at f309a22, passed ten minutes of faults and 1.7 million operations, and was then stopped. [Its first try](test-changes.md) had failed.

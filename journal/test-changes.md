@@ -292,4 +292,4 @@ That run also reported history as dropped early. Its record shows that the machi
 The restore tests that put users' ranges on three of six nodes took it that the balancer would leave level counts alone. But it goes by gossip, and in 5 of 144 such clusters it moved a replica just afterwards. `TestLinkListsNoRevivedDecision` failed
 once in CI, unable to give a lease to a node that should have had a replica. Those clusters now run with `Limits.NoLevelling`, which still repairs, and so do the simulator's scenes that place replicas. Their checks are the same.
 
-Another read the changes from the catch-up test to the archived history. The slow disk's test is **slightly narrower**, since it no longer watches while handoffs are under way. The others are as strict.
+Others read the changes from the catch-up test on. The slow disk's test is **slightly narrower**, since it no longer watches while handoffs are under way. The others are as strict.

@@ -44,7 +44,7 @@ func TestFarFeedHearsTheStores(t *testing.T) {
 }
 
 func TestFarFeedIsRefusedALostPosition(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost") - 1)
@@ -71,7 +71,7 @@ func (s stage) batchesBefore(since waybill.Timestamp) (empty int, silence time.D
 
 // A caller leaves a node that says nothing for some seconds, here and below.
 func TestFeedShowsLifeWhileItWaitsForSilentStores(t *testing.T) {
-	onStage(t, 6, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
 		position := s.requireResumed(s.written("k"))
 		s.place(func(*wire.Descriptor) []wire.StoreID { return []wire.StoreID{1, 2, 3} })
