@@ -42,3 +42,16 @@ The same machine size, on `6de72b7` and `1043291`, alternately. The host was oft
 | Seconds that count as faults | 18; 17; 17 | 27; 26; 28 |
 
 The new program's failures were requests still queued at the end of its run. Whether that was only the host is not known. The hot key was not timed again.
+
+## With the fixes up to bug 270
+
+The same again, on `6de72b7` and `2f897de`. No run had a wrong answer or a failed request, and no cost for a row operation shows.
+
+| | `6de72b7` | `2f897de` |
+|---|---|---|
+| The machine's wait for its host's cores, s | 82; 1; 2 | 14; 2; 2 |
+| Row operations per core-second | 36,070; 41,927; 39,487 | 38,178; 42,046; 41,436 |
+| Read p99 outside the faults, ms | 1,081; 7.9; 81 | 9.1; 7.0; 7.0 |
+| Transaction p99 outside the faults, ms | 1,237; 44; 139 | 52; 37; 36 |
+| Within the limits | No; yes; no | No; yes; yes |
+| Seconds that count as faults | 17; 17; 17 | 26; 26; 26 |
