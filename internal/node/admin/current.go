@@ -89,19 +89,33 @@ func (s *Service) resolveDoubts(ctx context.Context, f *findings) {
 		if tries == 0 {
 			continue
 		}
-		var asked errgroup.Group
-		asked.SetLimit(rangesAtOnce)
-		for i, r := range f.ranges {
-			if all.doubtful(r) {
-				asked.Go(func() error {
-					f.ranges[i] = s.describeOr(ctx, r.Range.Start, r.Range)
-					return nil
-				})
-			}
-		}
-		_ = asked.Wait()
+		f.ranges = lookAgain(ctx, f.ranges, all.doubtful, s.describeOr)
 		f.nodes = s.nodes(ctx)
 	}
+}
+
+// lookAgain replaces the doubtful routes with those of all the ranges that have their keys now.
+func lookAgain(ctx context.Context, routes []*wire.Route, doubtful func(*wire.Route) bool,
+	describeOr func(context.Context, []byte, *wire.Descriptor) *wire.Route,
+) []*wire.Route {
+	found := make([][]*wire.Route, len(routes))
+	var asked errgroup.Group
+	asked.SetLimit(rangesAtOnce)
+	for i, old := range routes {
+		if !doubtful(old) {
+			found[i] = routes[i : i+1]
+			continue
+		}
+		asked.Go(func() error {
+			for rest := old.Range.Span(); !rest.Empty(); {
+				r := describeOr(ctx, rest.Start, old.Range)
+				found[i], rest.Start = append(found[i], r), r.Range.End
+			}
+			return nil
+		})
+	}
+	_ = asked.Wait()
+	return slices.Concat(found...)
 }
 
 // judgeCurrent names the live nodes that ranges cannot rely on.
