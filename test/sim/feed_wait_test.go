@@ -11,6 +11,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
 // fromAfar returns the stage with a client whose round trip is 600 ms.
@@ -98,5 +100,41 @@ func TestFeedShowsLifeWhileItFindsNothingToGive(t *testing.T) {
 		}
 		empty, _ = s.batchesBefore(s.written("z"))
 		require.GreaterOrEqual(t, empty, 10, "in ranges with no versions")
+	})
+}
+
+// farApart gives the nodes a round trip of 100 ms to each other.
+func (s stage) farApart() {
+	distances := map[path]time.Duration{}
+	for _, from := range s.machines {
+		for _, to := range s.machines {
+			if from != to {
+				distances[path{from.address, to.address}] = 50 * time.Millisecond
+			}
+		}
+	}
+	s.network.mu.Lock()
+	defer s.network.mu.Unlock()
+	s.network.distances = distances
+}
+
+// The receipt is made to name a hundred stores that are gone, as one of a large cluster may.
+func TestFeedShowsLifeWhileItAsksAboutManyAbsentStores(t *testing.T) {
+	onStillStage(t, 3, func(s stage) {
+		position, db := s.requireResumed(s.written("k")), s.node(1).process.node.KV()
+		for row, err := range db.Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
+			receipt, err := systable.Decode[wire.Receipt](row, err, 1)
+			require.NoError(t, err)
+			for store := range wire.StoreID(100) {
+				receipt.Reached = append(receipt.Reached, &wire.Reached{Store: 10 + store, Incarnation: 1 << 32, Position: 1})
+			}
+			_, err = db.Update(s.within(patience), func(tx *kv.Tx) error { return systable.Put(tx, row.Key, receipt) })
+			require.NoError(t, err)
+		}
+		s.farApart()
+		_, err := db.Router().Do(s.within(patience), &wire.Request{Key: keys.Table("lineages").Start, TransferLease: &wire.TransferLease{Store: 2}})
+		require.NoError(t, err)
+		_, silence := s.batchesBefore(position)
+		require.Less(t, silence, 3*time.Second)
 	})
 }

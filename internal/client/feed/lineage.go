@@ -35,9 +35,23 @@ func (s *Server) lacked(ctx context.Context, reached []*wire.Reached) (stores []
 	if len(reached) > mostReached {
 		return nil, api.Errorf(api.Code_INVALID, "ask about %d logs at most", mostReached)
 	}
-	for _, r := range reached {
-		row, err := s.DB.Get(ctx, lineageKey(r.Store), 0)
-		recorded, err := systable.Decode[wire.RecordedLineage](row, err, lineageVersion)
+	if len(reached) == 0 {
+		return nil, nil
+	}
+	// The feed is silent meanwhile, so the time must not grow with the number of stores.
+	wanted := make([][]byte, len(reached))
+	for i, r := range reached {
+		wanted[i] = lineageKey(r.Store)
+	}
+	rows, err := s.DB.GetMany(ctx, wanted, 0)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range reached {
+		if rows[i].Deleted {
+			continue
+		}
+		recorded, err := systable.Unmarshal[wire.RecordedLineage](rows[i].Value, lineageVersion)
 		if err != nil {
 			return nil, err
 		}
