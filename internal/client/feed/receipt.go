@@ -91,10 +91,17 @@ func (f *reader) askTables(ctx context.Context, req *wire.IdleRequest) (resp *wi
 		if resp, err = f.askAny(ctx, req); err == nil {
 			return nil
 		}
-		if e := api.AsError(err); e.Code != api.Code_OUTCOME_UNKNOWN {
-			return e
-		}
-		return api.Errorf(api.Code_UNAVAILABLE, "the cluster's own tables did not take the feed's position: %v", err) // It is safe to write again.
+		return tablesFailure(err)
 	})
 	return resp, err
+}
+
+// tablesFailure makes an outage of a write that a node ran out of time for, which ends with its last try's error. It is safe to write again.
+func tablesFailure(err error) error {
+	switch e := api.AsError(err); e.Code {
+	case api.Code_OUTCOME_UNKNOWN, api.Code_CONFLICT, api.Code_ABORTED:
+		return api.Errorf(api.Code_UNAVAILABLE, "the cluster's own tables did not take the feed's position: %v", err)
+	default:
+		return e
+	}
 }
