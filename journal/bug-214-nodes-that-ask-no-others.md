@@ -8,4 +8,8 @@
 
 **Why it stays.** To count the old release's nodes as silent would stop the first upgraded node at its start. A store with no table could wait for the cluster's own, but that is in a range, which is served only once the time is agreed.
 
+**Keeping the size elsewhere** was worked out, and not built. The liveness note could hold the count of members, and a store would take those that its table lacks as silent, as in bug 211.
+But a witness is counted out by name, after a minute or an hour. A bare count would never fall if those members are gone for good, so each later start would wait as long as it had been down.
+With names and addresses it is a second table of members, with its own rules for removals. That is a risk to every start, against three lost files and three wrong clocks at once.
+
 **Tests.** `TestThreeClocksAheadOfSevenLeaveNothingBehindDuringAnUpgrade` and `TestThreeClocksAheadOfSevenLeaveNothingBehindThoughNoneHasATableOfMembers` are expected to fail. The first passes at version 4, and the second if only one table is lost.
