@@ -35,7 +35,7 @@ One disk that lacks a position is not enough, unless it was the only voter: R6 c
 
 **Stores that are gone or silent.** If only some disks went back, those stores were the only evidence, and it went once they were replaced. Now a store that has restarted writes its lineage to
 the cluster's own tables as soon as a range admits it. A feed asks for those rows when the stores that cannot answer could make a loss.
-That costs a write for each restart, and a row for each store that has restarted, of up to 257 runs. An old disk that lost nothing still counts as one after it is replaced, so a position that also names another store which has gone is refused.
+That costs a write for each restart, and a row for each store that has restarted, of up to 257 runs. An old disk that lost nothing still counts as one after it is replaced, so a position that also names another store which has gone is refused ([bug 271](bug-271-feed-refused-for-disks-lost-in-turn.md)).
 
 The first design had each store read the last receipts as it starts, and tell F4. It was dropped: a false receipt could then make ranges count as recovered, which reaches imports and backups.
 

@@ -293,3 +293,5 @@ The restore tests that put users' ranges on three of six nodes took it that the 
 once in CI, unable to give a lease to a node that should have had a replica. Those clusters now run with `Limits.NoLevelling`, which still repairs, and so do the simulator's scenes that place replicas. Their checks are the same.
 
 Others read the changes from the catch-up test on. The slow disk's test is **slightly narrower**, since it no longer watches while handoffs are under way. The others are as strict.
+
+The simulator's last read of the changes is **looser** by one refusal: that of [bug 271](bug-271-feed-refused-for-disks-lost-in-turn.md), if it names two disks or more and all were really lost. The feed is then resumed without its receipt, and checked as before.

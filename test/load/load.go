@@ -44,6 +44,8 @@ type Config struct {
 	Open func(context.Context) (*waybill.DB, error)
 	// History is the cluster's setting, if that is so short that the run's own past may not be covered.
 	History time.Duration
+	// FalseLoss, if set, reports whether a feed's error is the refusal that disks which were lost in turn are known to cause.
+	FalseLoss func(error) bool
 	// Before is called just before each Moment, from any goroutine. It should return at once.
 	Before func(Moment)
 	// Moves is how many more lease moves to ask for each second.

@@ -2,10 +2,16 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/test/history"
 	"github.com/tallowmere/waybill/test/load"
 )
@@ -24,7 +30,29 @@ func (w *world) newLoad(d dice, kept time.Duration) *load.Load {
 		Timeout:      3 * time.Second,
 		BackupURL:    backupURL,
 		Before:       w.announce,
+		FalseLoss:    w.falseLoss,
 	})
+}
+
+var lossOfDisks = regexp.MustCompile(`^the disks of the nodes \[([\d ]+)\] have been put back(?:, those of the nodes \[([\d ]+)\] are gone)?, and writes that the feed gave`)
+
+// falseLoss recognises the known issue "A feed can be refused though nothing was lost". The refusal must name
+// two disks or more, and only those of machines that did lose one. No fault may be running.
+func (w *world) falseLoss(err error) bool {
+	if !errors.Is(err, waybill.ErrNotCovered) {
+		return false
+	}
+	named := lossOfDisks.FindStringSubmatch(err.Error())
+	if named == nil {
+		return false
+	}
+	nodes := strings.Fields(named[1] + " " + named[2])
+	for _, node := range nodes {
+		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayRejoin && fmt.Sprint(wire.NodeOf(m.node.Load().Store())) == node }) {
+			return false
+		}
+	}
+	return len(nodes) > 1
 }
 
 // announce passes a step of the workload to a fault that waits for one.

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -88,6 +89,15 @@ func (v *verdict) noteLacking(store wire.StoreID, sole bool) {
 // that goes on without it has admitted one of those. Stores that are gone prove nothing by that alone: their ranges were copied first.
 func (v verdict) lost() bool { return v.sole || len(v.lacking) > 0 && len(v.lacking)+len(v.gone) > 1 }
 
+// String names the disks that make a loss.
+func (v verdict) String() string {
+	text := fmt.Sprintf("the disks of the nodes %v have been put back", nodesOf(v.lacking))
+	if len(v.gone) > 0 {
+		text += fmt.Sprintf(", those of the nodes %v are gone", nodesOf(v.gone))
+	}
+	return text
+}
+
 // checkLogs fails if stores that ranges have admitted have lost what the feed has given.
 func (f *reader) checkLogs(ctx context.Context) error {
 	for try := 1; ; try++ {
@@ -96,8 +106,8 @@ func (f *reader) checkLogs(ctx context.Context) error {
 			return err
 		}
 		if v.lost() {
-			return api.Errorf(api.Code_NOT_COVERED, "the disks of the nodes %v have been put back, and writes that the feed gave up to %s may be lost: "+
-				"build the consumer again from a scan", nodesOf(v.lacking), hlc.Format(f.Until))
+			return api.Errorf(api.Code_NOT_COVERED, "%v, and writes that the feed gave up to %s may be lost: build the consumer again from a scan",
+				v, hlc.Format(f.Until))
 		}
 		doubt := len(v.lacking) > 0 && len(v.silent) > 0
 		awaited := slices.ContainsFunc(v.silent, func(id wire.StoreID) bool { return !slices.Contains(f.logs.silent, id) }) &&

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/test/known"
+)
+
+// loseTwoDisksInTurn has a range admit an old disk of the second node, which loses nothing. That is replaced, and later the third.
+func (s stage) loseTwoDisksInTurn() (position waybill.Timestamp) {
+	putBack := s.copyRunning(2)
+	position = s.requireResumed(s.written("kept") - 1)
+	for _, m := range s.machines {
+		m.crash()
+		require.NoError(s.t, m.forgetPositions())
+	}
+	putBack()
+	time.Sleep(10 * time.Second)
+	s.replaceDisks(2, 3)
+	_, err := s.db.Get(s.within(patience), []byte("kept"))
+	require.NoError(s.t, err)
+	return position
+}
+
+func TestPositionResumesAfterOneOldDiskAndALaterLostOne(t *testing.T) {
+	if known.Issue(t, "A feed can be refused though nothing was lost") {
+		return
+	}
+	onStage(t, 3, func(s stage) { s.requireResumed(s.loseTwoDisksInTurn()) })
+}
+
+func TestLoadExcusesOnlyARefusalForDisksThatWereLost(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		position := s.loseTwoDisksInTurn()
+		_, refusal := s.resume(waybill.Span{}, position)
+		s.node(2).mayRejoin = true
+		require.False(t, s.falseLoss(refusal))
+		s.node(3).mayRejoin = true
+		require.True(t, s.falseLoss(refusal), "%v", refusal)
+		s.requireResumed(position - 1)
+
+		_, unrecorded := s.resume(waybill.Span{}, position+waybill.Timestamp(time.Millisecond))
+		require.ErrorIs(t, unrecorded, waybill.ErrNotCovered)
+		alone := api.Errorf(api.Code_NOT_COVERED, "the disks of the nodes [2] have been put back, and writes that the feed gave may be lost")
+		for _, other := range []error{nil, unrecorded, alone} {
+			require.False(t, s.falseLoss(other), "%v", other)
+		}
+	})
+}
+
+// loseUnrecorded puts back the disks of the users' range, which loses a write. They hand it on while the cluster's own tables are down,
+// and some die before those are back.
+func (s stage) loseUnrecorded(dying ...int) (lost waybill.Timestamp) {
+	s.setUsersApart()
+	putBack := s.copyRunning(4, 5, 6)
+	lost = s.requireResumed(s.written("lost") - 1)
+	putBack()
+	s.node(1).crash()
+	s.node(2).crash()
+	ctx, router := s.within(patience), s.node(4).process.node.KV().Router()
+	for key := keys.Users.Start; keys.Users.Contains(key); time.Sleep(10 * time.Millisecond) {
+		d, err := describe(ctx, router, key)
+		require.NoError(s.t, err)
+		// What is refused is asked for again.
+		_, _ = router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: 4}})
+		switch {
+		case d.ReplicaOn(5) != nil:
+			_ = moveReplica(ctx, router, d, 3, 5)
+		case d.ReplicaOn(6) != nil:
+			_ = moveReplica(ctx, router, d, 7, 6)
+		default:
+			key = d.End
+		}
+	}
+	for _, node := range dying {
+		s.node(node).crash()
+	}
+	s.node(1).start(0)
+	s.node(2).start(0)
+	_, err := s.db.Get(s.within(patience), []byte("lost"))
+	require.ErrorIs(s.t, err, waybill.ErrNotFound)
+	return lost
+}
+
+func TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow(t *testing.T) {
+	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
+		return
+	}
+	onStillStage(t, 7, func(s stage) { s.requireNotResumed(s.loseUnrecorded(4, 5, 6)) })
+}
+
+// This leaves the same rows as loseTwoDisksInTurn: one store is lacking, and the others are only gone.
+func TestPositionIsRefusedThoughOnlyOneOfTheDisksThatWentBackLeftARow(t *testing.T) {
+	onStillStage(t, 7, func(s stage) {
+		lost := s.loseUnrecorded(5, 6)
+		for _, node := range []int{5, 6} {
+			s.node(node).disk = crashfs.New()
+			s.node(node).start(0)
+		}
+		time.Sleep(30 * time.Second)
+		_, err := s.resume(waybill.Span{}, lost)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+		require.ErrorContains(t, err, "the nodes [4] have been put back, those of the nodes [5 6] are gone")
+	})
+}
