@@ -37,6 +37,9 @@ One disk that lacks a position is not enough, unless it was the only voter: R6 c
 the cluster's own tables as soon as a range admits it. A feed asks for those rows when the stores that cannot answer could make a loss.
 That costs a write for each restart, and a row for each store that has restarted, of up to 257 runs. An old disk that lost nothing still counts as one after it is replaced, so a position that also names another store which has gone is refused ([bug 271](bug-271-feed-refused-for-disks-lost-in-turn.md)).
 
+A store may never write that row: its ranges can move on while those tables are down. So gossip's record of its runs (F4) counts too, and the node that grants its next life
+has one try, of a second at most, to put those in the row. `TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow` needs the first while the stores are silent, and the second once they are replaced.
+
 The first design had each store read the last receipts as it starts, and tell F4. It was dropped: a false receipt could then make ranges count as recovered, which reaches imports and backups.
 
 **No `windows`.** A refusal for lost history lists none on purpose, since that tells it from age (F6). The TypeScript client's own refusal left the field out where a node's has an empty list. It now has that too.
@@ -44,7 +47,8 @@ The first design had each store read the last receipts as it starts, and tell F4
 **Open.** These stay in the README's known issues.
 
 - For a time that no feed of the span gave, no fix exists: bug 38 has the argument.
-- A store that was put back leaves no evidence if it dies before it can write its row. Nor does the row show a loss of runs later than its last, but a history with two restarts has given F4 time.
+- A store that was put back leaves no evidence if it cannot write its row and gossip's record is lost too, or is dropped at a replacement whose write fails (`TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack`).
+  To refuse without evidence would end feeds whenever two stores have died or left. To wait for the row before serving would stop users' ranges with the cluster's own, which cannot wait for it at all. Nor does the row show a loss of runs later than its last, but a history with two restarts has given F4 time.
 - Two feeds can share a millisecond ([bug 238](bug-238-receipt-across-a-put-back.md)). The second cannot tell the put-back from a power cut, after which it must go on, and it has already given rows up to that end.
 
   | Considered | Why not |

@@ -7,7 +7,7 @@ A position from before both fails with `not_covered`. A feed that checks its pos
 
 **Cause.** F5 counts a store that lacks a position together with any other that is lacking or gone. It does not know that they were lost in turn, which R6 survives.
 
-**Why it stays.** A real loss can leave the same receipt, rows and members: several disks go back together, and all but one die before they write their lineage.
+**Why it stays.** A real loss can leave the same receipt, rows and members: several disks go back together, and all but one die before their lineages are kept anywhere.
 `TestPositionIsRefusedThoughOnlyOneOfTheDisksThatWentBackLeftARow` has that, and a false resume is far worse than a false refusal.
 
 | Considered | Why not |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,8 +58,8 @@ func TestLoadExcusesOnlyARefusalForDisksThatWereLost(t *testing.T) {
 }
 
 // loseUnrecorded puts back the disks of the users' range, which loses a write. They hand it on while the cluster's own tables are down,
-// and some die before those are back.
-func (s stage) loseUnrecorded(dying ...int) (lost waybill.Timestamp) {
+// and some die before those are back. If nodes are forgetful, all lose what gossip has told them meanwhile.
+func (s stage) loseUnrecorded(forgetful bool, dying ...int) (lost waybill.Timestamp) {
 	s.setUsersApart()
 	putBack := s.copyRunning(4, 5, 6)
 	lost = s.requireResumed(s.written("lost") - 1)
@@ -70,12 +71,17 @@ func (s stage) loseUnrecorded(dying ...int) (lost waybill.Timestamp) {
 		d, err := describe(ctx, router, key)
 		require.NoError(s.t, err)
 		// What is refused is asked for again.
-		_, _ = router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: 4}})
+		move := func(holder, to, from wire.StoreID) {
+			_, _ = router.Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: holder}})
+			_ = moveReplica(ctx, router, d, to, from)
+		}
 		switch {
 		case d.ReplicaOn(5) != nil:
-			_ = moveReplica(ctx, router, d, 3, 5)
+			move(4, 3, 5)
 		case d.ReplicaOn(6) != nil:
-			_ = moveReplica(ctx, router, d, 7, 6)
+			move(4, 7, 6)
+		case d.ReplicaOn(4) != nil && slices.Contains(dying, 4):
+			move(3, 8, 4)
 		default:
 			key = d.End
 		}
@@ -83,29 +89,53 @@ func (s stage) loseUnrecorded(dying ...int) (lost waybill.Timestamp) {
 	for _, node := range dying {
 		s.node(node).crash()
 	}
-	s.node(1).start(0)
-	s.node(2).start(0)
+	again := []int{1, 2}
+	for _, node := range []int{3, 4, 7, 8} {
+		if m := s.node(node); forgetful && m.process.alive() {
+			m.process.stop()
+			m.crash()
+			require.NoError(s.t, m.disk.Remove(storeDir+"/data/members"))
+			again = append(again, node)
+		}
+	}
+	for _, node := range again {
+		s.node(node).start(0)
+	}
 	_, err := s.db.Get(s.within(patience), []byte("lost"))
 	require.ErrorIs(s.t, err, waybill.ErrNotFound)
 	return lost
 }
 
+// emptyDisks replaces those of nodes that are down.
+func (s stage) emptyDisks(nodes ...int) {
+	for _, node := range nodes {
+		s.node(node).disk = crashfs.New()
+		s.node(node).start(0)
+	}
+	time.Sleep(30 * time.Second)
+}
+
 func TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow(t *testing.T) {
+	onStillStage(t, 8, func(s stage) {
+		lost := s.loseUnrecorded(false, 4, 5, 6)
+		s.requireNotResumed(lost)
+		s.emptyDisks(4, 5, 6)
+		s.requireNotResumed(lost)
+	})
+}
+
+func TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack(t *testing.T) {
 	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
 		return
 	}
-	onStillStage(t, 7, func(s stage) { s.requireNotResumed(s.loseUnrecorded(4, 5, 6)) })
+	onStillStage(t, 8, func(s stage) { s.requireNotResumed(s.loseUnrecorded(true, 4, 5, 6)) })
 }
 
 // This leaves the same rows as loseTwoDisksInTurn: one store is lacking, and the others are only gone.
 func TestPositionIsRefusedThoughOnlyOneOfTheDisksThatWentBackLeftARow(t *testing.T) {
-	onStillStage(t, 7, func(s stage) {
-		lost := s.loseUnrecorded(5, 6)
-		for _, node := range []int{5, 6} {
-			s.node(node).disk = crashfs.New()
-			s.node(node).start(0)
-		}
-		time.Sleep(30 * time.Second)
+	onStillStage(t, 8, func(s stage) {
+		lost := s.loseUnrecorded(true, 5, 6)
+		s.emptyDisks(5, 6)
 		_, err := s.resume(waybill.Span{}, lost)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		require.ErrorContains(t, err, "the nodes [4] have been put back, those of the nodes [5 6] are gone")

@@ -72,6 +72,8 @@ type Server struct {
 	Lacks    func([]*wire.LogPosition) bool
 	// Forked reports whether two lists of a store's runs cannot be from one history of its disk.
 	Forked func(a, b []*wire.LogPosition) bool
+	// Runs returns what gossip has told of a store's.
+	Runs func(wire.StoreID) []*wire.LogPosition
 	// KeepsReceipts reports whether all nodes can. History returns the setting.
 	KeepsReceipts func(context.Context) (bool, error)
 	History       func() time.Duration

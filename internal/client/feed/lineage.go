@@ -30,7 +30,20 @@ func RecordLineage(ctx context.Context, db *kv.DB, store wire.StoreID, runs []*w
 	return err
 }
 
-// lacked returns the stores whose recorded lineages leave out one of some positions.
+// CompleteLineage writes what gossip has told of a store whose life ends, unless its row may say anything more.
+func CompleteLineage(ctx context.Context, db *kv.DB, store wire.StoreID, runs []*wire.LogPosition, extends func(runs, recorded []*wire.LogPosition) bool) error {
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		row, err := tx.Get(lineageKey(store))
+		recorded, err := systable.Decode[wire.RecordedLineage](row, err, lineageVersion)
+		if err != nil || !extends(runs, recorded.GetRuns()) {
+			return err
+		}
+		return systable.Put(tx, lineageKey(store), &wire.RecordedLineage{Version: lineageVersion, Runs: runs})
+	})
+	return err
+}
+
+// lacked returns the stores whose lineages, as recorded or as gossip has them, leave out one of some positions.
 func (s *Server) lacked(ctx context.Context, reached []*wire.Reached) (stores []wire.StoreID, _ error) {
 	if len(reached) > mostReached {
 		return nil, api.Errorf(api.Code_INVALID, "ask about %d logs at most", mostReached)
@@ -48,14 +61,14 @@ func (s *Server) lacked(ctx context.Context, reached []*wire.Reached) (stores []
 		return nil, err
 	}
 	for i, r := range reached {
-		if rows[i].Deleted {
-			continue
+		var recorded *wire.RecordedLineage
+		if !rows[i].Deleted {
+			if recorded, err = systable.Unmarshal[wire.RecordedLineage](rows[i].Value, lineageVersion); err != nil {
+				return nil, err
+			}
 		}
-		recorded, err := systable.Unmarshal[wire.RecordedLineage](rows[i].Value, lineageVersion)
-		if err != nil {
-			return nil, err
-		}
-		if s.Forked(recorded.GetRuns(), []*wire.LogPosition{{Incarnation: r.Incarnation, Position: r.Position}}) {
+		at := []*wire.LogPosition{{Incarnation: r.Incarnation, Position: r.Position}}
+		if s.Forked(recorded.GetRuns(), at) || s.Forked(s.Runs(r.Store), at) {
 			stores = append(stores, r.Store)
 		}
 	}

@@ -25,6 +25,8 @@ type Granter struct {
 	Registered <-chan struct{}
 	// CheckReplaceable fails if ranges cannot do without a store. It returns the other stores that have not said how far they have come.
 	CheckReplaceable func(context.Context, wire.StoreID) (unheard []wire.StoreID, _ error)
+	// Ending is called just before the record of a store that has been replaced is dropped.
+	Ending func(context.Context, wire.StoreID)
 }
 
 // Join gives a store ID to the node that asks.
@@ -58,6 +60,9 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	})
 	if err != nil {
 		return nil, err
+	}
+	if old := g.Members.Node(wire.NodeOf(store)); old != nil && old.Store != store {
+		g.Ending(ctx, old.Store)
 	}
 	// Ranges that went on because the store was abandoned may lack writes that it has.
 	spare = spare && !g.Members.Superseded(req.Previous)

@@ -61,6 +61,16 @@ func (t *Table) SetRuns(runs []*wire.LogPosition) {
 	}
 }
 
+// Runs returns all the runs in a store's record. It has none once its life has ended.
+func (t *Table) Runs(store wire.StoreID) []*wire.LogPosition {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if e := t.nodes[wire.NodeOf(store)]; e != nil && e.record.Store == store {
+		return e.whole().Runs
+	}
+	return nil
+}
+
 // Heard raises the position in a store's record to one that this node has had from the store itself. Otherwise the last
 // moments of a store that falls silent would leave no sign. A run that has not shown itself stays unknown: no range may have admitted it.
 func (t *Table) Heard(store wire.StoreID, at *wire.LogPosition) {

@@ -34,6 +34,20 @@ func (inc *incarnation) recordLineage(ctx context.Context) {
 	}
 }
 
+// completeLineage acts for a store that may have died before it could. A replacement must not depend on it, so it has one short try.
+func (inc *incarnation) completeLineage(ctx context.Context, store wire.StoreID) {
+	runs := inc.members.Runs(store)
+	if len(runs) < 2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	extends := func(a, b []*wire.LogPosition) bool { return liveness.Further(a, b) && !liveness.Forked(a, b) }
+	if err := feed.CompleteLineage(ctx, inc.db, store, runs, extends); err != nil {
+		inc.log.Debug("cannot record the lineage of a store that is replaced", "node", wire.NodeOf(store), "error", err)
+	}
+}
+
 func (o *outages) downs(store wire.StoreID) (down []*wire.Outage) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

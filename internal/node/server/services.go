@@ -29,7 +29,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.background(down.keep, inc.recordLineage, func(ctx context.Context) { inc.recordOutages(ctx, down) })
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Outage: down.at, DB: inc.db, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks, KeepsReceipts: inc.allUpgraded,
-		Forked:  liveness.Forked,
+		Forked: liveness.Forked, Runs: inc.members.Runs,
 		History: func() time.Duration { return inc.cfg.Limits.settings().With(inc.members.Policy()).History },
 	})
 	inc.api = gateway.Handler(inc.db, inc.admission)

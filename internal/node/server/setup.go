@@ -92,5 +92,6 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 	inc.abandonReplaced(ctx, req)
 	return enrol.Granter{
 		DB: inc.db, Members: inc.members, Dial: s.n.cfg.dial, Registered: inc.registered, CheckReplaceable: inc.admin.CheckReplaceable,
+		Ending: inc.completeLineage,
 	}.Join(ctx, req)
 }
