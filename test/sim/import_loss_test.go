@@ -33,6 +33,23 @@ func TestImportsKeysServeWithinThreeSecondsOfItsNodesLoss(t *testing.T) {
 	})
 }
 
+// No request reaches the import's keys for 2.2 s, as when the node took their lease along and the election was slow.
+func TestImportsKeysServeWithinThreeSecondsAfterASlowFailover(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		for i := range 9 {
+			require.NoError(s.t, s.db.TransferLease(s.within(patience), []byte("a"), i%3+1))
+			waited := s.waitAfterLossInCommit([][]byte{fmt.Append(nil, "a", i)}, func(m *machine) func() {
+				heal, elected := s.network.block(s.pathsOf(m)), time.After(2200*time.Millisecond)
+				_, _ = s.db.Get(s.within(patience), []byte("b")) // The client finds the new holder.
+				<-elected
+				return heal
+			})
+			s.t.Log(waited)
+			assert.Less(s.t, waited, 3*time.Second)
+		}
+	})
+}
+
 // waitAfterLossInCommit also requires that the import ends whole (P6).
 func (s stage) waitAfterLossInCommit(keys [][]byte, lose func(*machine) (heal func())) time.Duration {
 	held, err := s.db.ImportRows(s.within(patience), func(yield func(waybill.Row, error) bool) {

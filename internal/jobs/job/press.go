@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/protocol"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	// pressAfter is how long requests wait for a job before its owner is asked about it, and between two such questions.
+	// pressAfter is how long requests wait for a job before its owner is asked about it, unless that has missed
+	// a renewal. It is also the least time between two such questions.
 	pressAfter = 400 * time.Millisecond
 	// An owner must answer within answerWithin of the start of that wait, but has at least leastToAnswer.
 	answerWithin, leastToAnswer = 1400 * time.Millisecond, 150 * time.Millisecond
@@ -56,10 +58,13 @@ func (m *Manager) Press(awaited <-chan uint64, clusterVersion func() uint32) {
 }
 
 func (m *Manager) press(id uint64) error {
-	due := time.Now().Add(answerWithin)
+	began := time.Now()
+	due := began.Add(answerWithin)
 	ctx, cancel := context.WithTimeout(m.ctx, batchWithin)
 	defer cancel()
-	if !pace.Sleep(ctx, pressAfter) {
+	rest := func() bool { return pace.Sleep(ctx, pressAfter-time.Since(began)) }
+	defer rest()
+	if !m.missedRenewal(ctx, id) && !rest() {
 		return nil
 	}
 	roster, err := m.table.roster(ctx)
@@ -76,6 +81,15 @@ func (m *Manager) press(id uint64) error {
 		return nil
 	})
 	return err
+}
+
+// missedRenewal reports whether half of a job's claim has run out. So it has if requests first had to wait for
+// a lease that its owner took along.
+func (m *Manager) missedRenewal(ctx context.Context, id uint64) bool {
+	roster, _ := m.table.roster(ctx)
+	c := claimOf(roster, id)
+	owners, err := m.table.owners(ctx, c)
+	return err == nil && c.GetToken() != 0 && hlc.Add(m.table.db.Router().Time(), claimFor/2) >= lapsesAt(c, owners[c.Node], m.node)
 }
 
 // stillRun reports whether a claim's node says in time that it runs the job.
