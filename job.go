@@ -1,8 +1,10 @@
 package waybill
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -173,14 +176,18 @@ func stopped(j *api.Job) bool { return j.State != api.Job_RUNNING }
 
 // awaitJob returns a job once enough says so.
 func (db *DB) awaitJob(ctx context.Context, id JobID, watch func(Job), enough func(*api.Job) bool) (*api.Job, error) {
-	for first := true; ; first = false {
+	const newsLasts = 2 * time.Second // A node answers twice a second.
+	for heard := (time.Time{}); ; {
 		j, err := db.getJob(ctx, id, true)
-		if first && (api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_PERMISSION_DENIED)) {
+		switch {
+		case heard.IsZero() && (api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_PERMISSION_DENIED)):
 			return nil, err
-		} else if err != nil {
+		case err != nil && !pace.InTime(ctx) && time.Since(heard) < newsLasts:
+			return nil, mayBeRunning(id, fmt.Errorf("%w while the job was unfinished", cmp.Or(ctx.Err(), context.DeadlineExceeded)))
+		case err != nil:
 			return nil, mayBeRunning(id, err)
 		}
-		if enough(j) {
+		if heard = time.Now(); enough(j) {
 			return j, nil
 		}
 		if j.Parked {
@@ -247,7 +254,7 @@ func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (gr
 			return api.AsError(err)
 		}
 		if db.router.Closed() || !route.Soon.Wait(ctx, try+1) {
-			return api.Errorf(api.Code_UNAVAILABLE, "no node answered: %v", api.AsError(err))
+			return api.Errorf(api.Code_UNAVAILABLE, "the call did not succeed in time: %v", api.AsError(err))
 		}
 	}
 }

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// strandPart leaves a part on a key of a range that is served, and takes the majority of its anchor away.
+func (s stage) strandPart() (key string) {
+	const lost = "z"
+	key = "m"
+	for _, at := range []string{lost, lost + "z"} {
+		require.NoError(s.t, s.db.Split(s.within(patience), []byte(at)))
+	}
+	s.place(func(d *wire.Descriptor) []wire.StoreID {
+		if d.Span().Contains(keys.User([]byte(lost))) {
+			return []wire.StoreID{3, 4, 5}
+		}
+		return []wire.StoreID{1, 2, 3}
+	})
+	// Its holder can still prepare just after the crash, but not decide.
+	require.NoError(s.t, s.db.TransferLease(s.within(patience), []byte(lost), 3))
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(s.t, errors.Join(s.put(lost), s.put(key)))
+	s.node(4).crash()
+	s.node(5).crash()
+	_, err := s.db.Exec(s.within(5*time.Second), waybill.NewTxn().Put([]byte(lost), nil).Put([]byte(key), nil))
+	require.Error(s.t, err)
+	return key
+}
+
+func TestCallsThatWaitForAStrandedPartBlameNoSilence(t *testing.T) {
+	onStillStage(t, 5, func(s stage) {
+		key := s.strandPart()
+		for name, call := range map[string]func(context.Context) error{
+			"import": func(ctx context.Context) error {
+				_, err := s.db.ImportRows(ctx, func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte(key)}, nil) }, waybill.ImportOptions{})
+				return err
+			},
+			"get": func(ctx context.Context) error { _, err := s.db.Get(ctx, []byte(key)); return err },
+			"scan": func(ctx context.Context) (err error) {
+				for _, err = range s.db.Scan(ctx, waybill.Prefix([]byte(key))) {
+					if err != nil {
+						break
+					}
+				}
+				return err
+			},
+		} {
+			err := call(s.within(20 * time.Second))
+			require.Error(s.t, err, name)
+			s.t.Log(name, err)
+			assert.NotRegexp(s.t, "no node|no answer|not answer", err.Error(), name)
+		}
+	})
+}
