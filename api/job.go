@@ -33,6 +33,9 @@ const (
 	PhaseCommitting = "committing"
 )
 
+// PhaseBlocked starts the phase of an import or a restore whose decision waits for an operator. The reason follows.
+const PhaseBlocked = "blocked: "
+
 // KindImport is the Job.Kind of imports.
 const KindImport = "import"
 

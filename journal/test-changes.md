@@ -295,3 +295,5 @@ once in CI, unable to give a lease to a node that should have had a replica. Tho
 Others read the changes from the catch-up test on. The slow disk's test is **slightly narrower**, since it no longer watches while handoffs are under way. The others are as strict.
 
 The simulator's last read of the changes is **looser** by one refusal: that of [bug 271](bug-271-feed-refused-for-disks-lost-in-turn.md), if it names two disks or more and all were really lost. The feed is then resumed without its receipt, and checked as before.
+
+`TestRevivedDecisionWaitsForABackupThatCannotBeRead` looked for the reason of the wait in the job's error. It now looks in the job's progress, since a wait is no failure (bug 275). Its other checks are the same.

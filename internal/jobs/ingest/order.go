@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -9,10 +10,14 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
+
+// reviewEvery is how often a job looks whether its decision is still blocked.
+const reviewEvery = time.Second
 
 // Resume is called before an owner goes on with a job. It fails if the job may have been cancelled in history that
 // the cluster has lost, and no range shows its rows (I9).
@@ -20,7 +25,7 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil
 	}
-	if entry, err := p.review(ctx, h.ID()); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
+	if entry, err := p.awaitReview(ctx, h); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
 		return err
 	}
 	restarted, err := p.startedAfter(ctx, h.Created())
@@ -114,6 +119,25 @@ func (p *Protocol) reviewRunning(ctx context.Context) error {
 	return err
 }
 
+// blockedError says why a decision can be neither carried out nor taken back, and what an operator can do about that.
+type blockedError struct{ error }
+
+func (e blockedError) Unwrap() error { return e.error }
+
+// awaitReview is review for a job's owner. A decision that is blocked is no failure of the job, which says why it waits.
+func (p *Protocol) awaitReview(ctx context.Context, h *job.Handle) (*wire.ImportEntry, error) {
+	for {
+		entry, err := p.review(ctx, h.ID())
+		if !errors.As(err, new(blockedError)) {
+			h.SetBlocked(nil)
+			return entry, err
+		}
+		if h.SetBlocked(err); !pace.Sleep(ctx, reviewEvery) {
+			return nil, api.AsError(ctx.Err())
+		}
+	}
+}
+
 // review is confirm for whoever finds a decision that another has made. It asks the backups if history may have been lost since.
 func (p *Protocol) review(ctx context.Context, id uint64) (*wire.ImportEntry, error) {
 	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
@@ -161,7 +185,8 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, word Te
 	}
 	id := entry.Id
 	if !p.canInquire() && word.Aborted != 0 {
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "job %d was decided to commit, but a backup lists it as aborted: finish the upgrade, so that the ranges can be asked", id)
+		return nil, blockedError{api.Errorf(api.Code_UNAVAILABLE,
+			"job %d was decided to commit, but a backup lists it as aborted: finish the upgrade, so that the ranges can be asked", id)}
 	}
 	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
 	if lost = max(lost, word.Aborted); err != nil || !p.canInquire() || lost == 0 && word.Unread == "" {
@@ -182,8 +207,8 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, word Te
 	case err != nil:
 		return nil, err
 	case word.Unread != "" && (row.Timestamp > lost || len(f.forgotten) > 0):
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "an abort of job %d may lie in lost history, and %s: "+
-			"make it readable or, if it is gone, run 'waybill backup release' on it", id, word.Unread)
+		return nil, blockedError{api.Errorf(api.Code_UNAVAILABLE, "an abort of job %d may lie in lost history, and %s: "+
+			"make it readable or, if it is gone, run 'waybill backup release' on it", id, word.Unread)}
 	case len(f.forgotten) > 0 && row.Timestamp > word.Aborted:
 		// Those ranges may show the rows, or have cleared them.
 		return p.statuses.noteLost(ctx, id, append(f.promised, f.forgotten...))

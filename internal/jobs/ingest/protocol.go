@@ -250,7 +250,7 @@ func (p *Protocol) UndoRestore(ctx context.Context, h *job.Handle, begun bool) e
 func (p *Protocol) undo(ctx context.Context, h *job.Handle, begun, restore bool) error {
 	// The cluster's own tables lose history only while nodes are stopped.
 	if h.Inherited() {
-		if _, err := p.review(ctx, h.ID()); err != nil {
+		if _, err := p.awaitReview(ctx, h); err != nil {
 			return err
 		}
 		f, err := p.recall(ctx, h.ID(), true)

@@ -78,6 +78,7 @@ type Handle struct {
 	disown    context.CancelFunc
 	record    atomic.Pointer[wire.JobRecord]
 	progress  atomic.Pointer[api.Progress]
+	blocked   atomic.Pointer[api.Progress]
 	soleCopy  atomic.Bool
 	renewNow  chan<- struct{}
 }
@@ -112,6 +113,15 @@ func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
 // Report notes how far the job has come. Users see it within a second. It is safe for concurrent use.
 func (h *Handle) Report(phase string, done, total uint64, unit string) {
 	h.progress.Store(&api.Progress{Phase: phase, Done: done, Total: total, Unit: unit})
+}
+
+// SetBlocked says why the job cannot go on until an operator acts, or that it can. Users see that in place of its progress.
+func (h *Handle) SetBlocked(why error) {
+	var progress *api.Progress
+	if why != nil {
+		progress = &api.Progress{Phase: api.PhaseBlocked + printable(why.Error())}
+	}
+	h.blocked.Store(progress)
 }
 
 // SetSoleCopy says whether the job needs something that only this process has. While it does, no other node could

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -103,7 +104,7 @@ func (m *Manager) running() (running []*wire.JobOwner_Running) {
 		running = append(running, &wire.JobOwner_Running{Token: token})
 	}
 	for token, h := range m.owned {
-		running = append(running, &wire.JobOwner_Running{Token: token, Progress: h.progress.Load(), SoleCopy: h.soleCopy.Load()})
+		running = append(running, &wire.JobOwner_Running{Token: token, Progress: cmp.Or(h.blocked.Load(), h.progress.Load()), SoleCopy: h.soleCopy.Load()})
 	}
 	return running
 }

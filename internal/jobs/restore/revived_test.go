@@ -24,7 +24,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
-	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -281,9 +280,9 @@ func TestRevivedDecisionWaitsForABackupThatCannotBeRead(t *testing.T) {
 			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return errors.New("access denied") })
 			c.putBack(saved)
 			c.eventually("a job that says why it waits", func() bool {
-				record, err := job.Record(t.Context(), c.KV(0), uint64(id))
-				require.NotEqual(t, api.Job_SUCCEEDED, record.GetJob().GetState())
-				return err == nil && strings.Contains(record.Job.Error.GetMessage(), "backup release")
+				j, err := c.db.Job(t.Context(), id)
+				require.NotEqual(t, waybill.JobSucceeded, j.State)
+				return err == nil && strings.Contains(j.Progress.Phase, "backup release")
 			})
 			test.end(c)
 			_, err := c.db.WaitImport(c.patience(), id, nil)

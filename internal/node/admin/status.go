@@ -188,7 +188,9 @@ func (f findings) judgeJobs(r report) {
 		r.problem("The cluster's own tables cannot be read, so its imports and backups are unknown.")
 	}
 	for _, j := range f.jobs {
-		switch {
+		switch why, blocked := strings.CutPrefix(j.Progress.GetPhase(), api.PhaseBlocked); {
+		case blocked:
+			r.problem("Job %d (%s) holds up its keys and all backups: %s.", j.Id, j.Kind, why)
 		case j.State == api.Job_HELD:
 			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
 		case j.Parked:
