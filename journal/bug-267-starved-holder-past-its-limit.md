@@ -16,7 +16,8 @@ The log of the node that died was not kept, so this is from a run that passed, a
 | Outside the runtime's count: the cache's share, stacks of 27 threads, the program | 130 |
 
 **Fix.** Under a `ulimit -d` below 2 GiB, `yieldToHoles` takes twice the excess of mapped memory off the collector's limit. It takes a third at most, and keeps an eighth
-of the limit above what is live. The budget, and so the largest transaction, is unchanged. With `GOMAXPROCS=32` the largest node then mapped 841 and 853 MiB with the cluster on five cores, 821 on two, and 809 on one. Those are four runs, within the earlier spread.
+of the limit above what is live, and a sixteenth above that and the runtime's overhead. The second was added by reading, after the runs below: the limit counts goroutines' stacks too, so many of those could have
+left the collector no room. The budget, and so the largest transaction, is unchanged. With `GOMAXPROCS=32` the largest node then mapped 841 and 853 MiB with the cluster on five cores, 821 on two, and 809 on one. Those are four runs, within the earlier spread.
 That is a margin and no proof: Go cannot move objects, so a control group is still the better cap.
 
 **Cost.** Such a node wakes ten times a second. Once it has mapped more than its limit, it collects more often until it restarts.

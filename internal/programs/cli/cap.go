@@ -85,12 +85,17 @@ func heapLimit(memoryCap, offHeap int64) int64 { return max(memoryCap/5*4-offHea
 // counts the holes. With less garbage they join, so large allocations fit them and map no more.
 func yieldToHoles(ctx context.Context, limit int64) {
 	const period = 100 * time.Millisecond
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	current := limit
 	pace.Every(ctx, period, func() {
 		metrics.Read(samples)
+		mapped, live, heap := value(0), value(1), value(2)+value(3)+value(4)
 		// A change stops the world for a moment.
-		if wanted := limitWithHoles(limit, int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())); wanted != current {
+		if wanted := limitWithHoles(limit, mapped, live, mapped-heap); wanted != current {
 			current = wanted
 			debug.SetMemoryLimit(current)
 		}
@@ -98,6 +103,7 @@ func yieldToHoles(ctx context.Context, limit int64) {
 }
 
 // limitWithHoles takes twice the excess off the limit, but at most a third. It leaves what is live some room, or the collector would never rest.
-func limitWithHoles(limit, mapped, live int64) int64 {
-	return min(limit, max(limit-2*(mapped-limit), limit/3*2, live+limit/8))
+// The limit also counts overhead, such as goroutines' stacks, which no collection frees.
+func limitWithHoles(limit, mapped, live, overhead int64) int64 {
+	return min(limit, max(limit-2*(mapped-limit), limit/3*2, live+limit/8, live+overhead+limit/16))
 }

@@ -23,12 +23,13 @@ func TestCapLeavesRoomForTheStacksOfManyCores(t *testing.T) {
 
 func TestHeapLimitYieldsToHoles(t *testing.T) {
 	const limit = 600
-	assert.EqualValues(t, limit, limitWithHoles(limit, 100, 50))
-	assert.EqualValues(t, limit, limitWithHoles(limit, limit, 50))
-	assert.EqualValues(t, 500, limitWithHoles(limit, 650, 50))
-	assert.EqualValues(t, 400, limitWithHoles(limit, 900, 50))
-	assert.EqualValues(t, 525, limitWithHoles(limit, 900, 450), "what is live keeps some room")
-	assert.EqualValues(t, limit, limitWithHoles(limit, 900, 700))
+	assert.EqualValues(t, limit, limitWithHoles(limit, 100, 50, 20))
+	assert.EqualValues(t, limit, limitWithHoles(limit, limit, 50, 20))
+	assert.EqualValues(t, 500, limitWithHoles(limit, 650, 50, 20))
+	assert.EqualValues(t, 400, limitWithHoles(limit, 900, 50, 20))
+	assert.EqualValues(t, 525, limitWithHoles(limit, 900, 450, 20), "what is live keeps some room")
+	assert.EqualValues(t, 537, limitWithHoles(limit, 900, 350, 150), "also beside many stacks")
+	assert.EqualValues(t, limit, limitWithHoles(limit, 900, 700, 20))
 }
 
 func TestCollectorIsToldOfHoles(t *testing.T) {
