@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -18,7 +19,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // failingDisk does something to each operation of the first node's disk while it is on.
@@ -61,6 +61,12 @@ func tableSyncs(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".table")
 }
 
+func bulkRows(yield func(waybill.Row, error) bool) {
+	for i := 0; i < 5000 && yield(waybill.Row{Key: fmt.Appendf(nil, "z%06d", i), Value: make([]byte, 100)}, nil); {
+		i++
+	}
+}
+
 func (c cluster) fill(bytes int) {
 	c.t.Helper()
 	value := make([]byte, 64<<10)
@@ -94,9 +100,6 @@ func TestNodeThatCannotFlushHoldsUpNoRangeAndRecovers(t *testing.T) {
 }
 
 func TestNodeWhoseReadsHangIsReported(t *testing.T) {
-	if known.Issue(t, "A disk whose reads hang goes unnoticed") {
-		return
-	}
 	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
 		return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".table")
 	})
@@ -113,6 +116,41 @@ func TestNodeWhoseReadsHangIsReported(t *testing.T) {
 	require.NoError(t, getErr)
 }
 
+// A split reads on the range's own loop, which then can hand no lease on.
+func TestHolderWhoseLoopHangsInAReadLeavesItsRange(t *testing.T) {
+	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
+		return op.Kind == errorfs.OpFileReadAt && strings.Contains(string(debug.Stack()), "openRight")
+	})
+	d.fill(4 << 20)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte(key), 1)) })
+	d.on.Store(true)
+	go func() { _ = d.db.Split(d.ctx, []byte("k3")) }()
+	d.awaitProblem("a read has waited for the disk")
+	d.put("during")
+
+	d.on.Store(false)
+	d.awaitLife(0, 0)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte(key), 1)) })
+	d.requireValue("during")
+}
+
+// Beside a stopped node its leases must not lapse, since the last node could not take them without it.
+func TestNodeWhoseReadHangsGoesOnWhereItIsNeeded(t *testing.T) {
+	var once atomic.Bool
+	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
+		return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".table") && !once.Swap(true)
+	})
+	require.NoError(t, d.db.Split(d.ctx, []byte("k0"), []byte("k:")))
+	d.fill(4 << 20)
+	d.Stop(2)
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte("k0"), 1)) })
+	d.on.Store(true)
+	go func() { _, _ = d.db.Get(d.ctx, []byte("k0")) }()
+	d.awaitProblem("a read has waited for the disk")
+	time.Sleep(6 * time.Second)
+	d.put("during")
+}
+
 func TestNodeThatCannotFlushCanBeStopped(t *testing.T) {
 	d := startFailing(t, 3, syscall.EIO, tableSyncs)
 	d.on.Store(true)
@@ -125,15 +163,10 @@ func TestNodeThatCannotFlushCanBeStopped(t *testing.T) {
 
 // A failed write of a committed entry would end the node, and again at each start.
 func TestEveryKindOfBulkWorkWaitsForRoom(t *testing.T) {
-	rows := func(yield func(waybill.Row, error) bool) {
-		for i := 0; i < 5000 && yield(waybill.Row{Key: fmt.Appendf(nil, "z%06d", i), Value: make([]byte, 100)}, nil); {
-			i++
-		}
-	}
 	// Each prepares something, and returns the step that is taken on a full disk.
 	for name, prepare := range map[string]func(*failingDisk) func() error{
 		"an abort": func(d *failingDisk) func() error {
-			held, err := d.db.ImportRows(d.ctx, rows, waybill.ImportOptions{Hold: true})
+			held, err := d.db.ImportRows(d.ctx, bulkRows, waybill.ImportOptions{Hold: true})
 			require.NoError(d.t, err)
 			return func() error { return d.db.AbortImport(d.ctx, held.Job) }
 		},
@@ -170,11 +203,6 @@ func TestEveryKindOfBulkWorkWaitsForRoom(t *testing.T) {
 
 // All later entries wait for the one that waits for the disk, a transfer of the lease too.
 func TestHolderThatWaitsForItsDiskInBulkWorkLeavesItsRange(t *testing.T) {
-	rows := func(yield func(waybill.Row, error) bool) {
-		for i := 0; i < 5000 && yield(waybill.Row{Key: fmt.Appendf(nil, "z%06d", i), Value: make([]byte, 100)}, nil); {
-			i++
-		}
-	}
 	for _, abort := range []bool{false, true} {
 		t.Run(fmt.Sprint("abort ", abort), func(t *testing.T) {
 			d := startFailing(t, 3, syscall.EIO, func(op errorfs.Op) bool {
@@ -185,7 +213,7 @@ func TestHolderThatWaitsForItsDiskInBulkWorkLeavesItsRange(t *testing.T) {
 			d.on.Store(!abort)
 			ctx, cancel := context.WithTimeout(d.ctx, 40*time.Second)
 			defer cancel()
-			held, err := d.db.ImportRows(ctx, rows, waybill.ImportOptions{Hold: true})
+			held, err := d.db.ImportRows(ctx, bulkRows, waybill.ImportOptions{Hold: true})
 			require.NoError(t, err)
 			if d.on.Store(true); abort {
 				require.NoError(t, d.db.AbortImport(ctx, held.Job))

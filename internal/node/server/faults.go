@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// A node whose store is damaged, or cannot flush, says so and hands its leases on, as for a slow disk. It goes on
+// A node whose store is damaged, or cannot flush or read, says so and hands its leases on, as for a slow disk. It goes on
 // voting and acknowledging. It waits for a disk that cannot be written, and gives up a damaged store when that is safe (R12).
 
 var probeGivenUp = probe.New("server_damaged_store_given_up")
@@ -32,6 +33,9 @@ type faults struct {
 	endPatience context.CancelFunc
 	// stopped gets the damage that has stopped the store.
 	stopped chan error
+	// readsHung and readsStuck are what watchReads has made of reads.
+	reads                 *countedReads
+	readsHung, readsStuck atomic.Bool
 }
 
 func (s storage) damage() error {
@@ -48,6 +52,9 @@ func (inc *incarnation) diskFault() string {
 	}
 	if err := inc.storage.engine.FlushTrouble(); err != nil {
 		return fmt.Sprintf("%v. The node waits until its disk takes writes again", err)
+	}
+	if inc.faults.readsHung.Load() {
+		return hungReadFault
 	}
 	return ""
 }
@@ -121,7 +128,7 @@ func (inc *incarnation) fatal(err error) {
 	}
 }
 
-// notes is the disk as liveness sees it, which hangs while the engine is stuck (L2). The store's loops then wait too, and
+// notes is the disk as liveness sees it, which hangs while the engine or a read is stuck (L2). The store's loops then wait too, and
 // can hand no lease on, so the leases must lapse.
 type notes struct {
 	*raftlog.Log
@@ -129,7 +136,9 @@ type notes struct {
 }
 
 func (n notes) SetNote(name string, value []byte, done func()) {
-	stuck := func() bool { return n.inc.storage.engine.Stuck() && len(n.inc.members.Stores()) > 1 }
+	stuck := func() bool {
+		return n.inc.faults.readsStuck.Load() || n.inc.storage.engine.Stuck() && len(n.inc.members.Stores()) > 1
+	}
 	if done == nil || !stuck() {
 		n.Log.SetNote(name, value, done)
 		return

@@ -80,6 +80,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
 	inc.inquiry.inc, inc.inquiry.recovered = inc, n.dir.Exists(n.dir.Store().Loss)
 	inc.asides.inc, inc.asides.dir = inc, n.dir
+	inc.faults.reads = n.reads
 	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {
@@ -109,7 +110,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchReads)
 	return inc, nil
 }
 
@@ -154,10 +155,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.storage.engine.Persevere(inc.faults.patience)
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
-		Meter: &inc.meter, Admission: inc.admission,
-		TakesLeases: func(store wire.StoreID) bool {
-			return inc.members.Active(store) && !inc.members.Node(wire.NodeOf(store)).GetDiskSlow() && network.Connected(store)
-		},
+		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
@@ -171,6 +169,10 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		})
 	})
 	return nil
+}
+
+func (inc *incarnation) takesLeases(store wire.StoreID) bool {
+	return inc.members.Active(store) && !inc.members.Node(wire.NodeOf(store)).GetDiskSlow() && inc.network.Connected(store)
 }
 
 func (inc *incarnation) onClose(stop func()) { inc.stops = append(inc.stops, stop) }

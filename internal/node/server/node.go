@@ -45,6 +45,7 @@ type Node struct {
 	clock   *hlc.Clock
 	dir     *datadir.Dir
 	sectors *sectors
+	reads   *countedReads
 	shared  *sharedListener
 
 	ctx    context.Context
@@ -82,7 +83,8 @@ func Start(cfg Config) (*Node, error) {
 	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	files := newDescriptors(cfg.Logger)
-	n.sectors = &sectors{FS: patientFS{cfg.FS, files, n.ctx}}
+	n.reads = &countedReads{FS: cfg.FS}
+	n.sectors = &sectors{FS: patientFS{n.reads, files, n.ctx}}
 	n.cfg.FS, n.cfg.Listener = n.sectors, boundedListener{cfg.Listener, files}
 	if cfg.HTTP != nil {
 		n.cfg.HTTP = boundedListener{cfg.HTTP, files}
