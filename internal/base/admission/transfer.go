@@ -39,10 +39,17 @@ func (c *Controller) Answering(size int, giveWay func()) *Transfer {
 	return watch(size, func() bool { return c.answersAwaited.Load() > 0 }, giveWay)
 }
 
-func (c *Controller) bytesAwaited() bool {
+// Replying is Answering for one whose request still holds bytes or rows.
+func (c *Controller) Replying(size int, giveWay func()) *Transfer {
+	return watch(size, func() bool { return c.answersAwaited.Load() > 0 || c.bytesAwaited() || c.awaited(Cost{Rows: 1}) }, giveWay)
+}
+
+func (c *Controller) bytesAwaited() bool { return c.awaited(Cost{Bytes: 1}) }
+
+func (c *Controller) awaited(kind Cost) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.budget.queue(New, Cost{Bytes: 1}).Len()+c.budget.queue(Finishing, Cost{Bytes: 1}).Len() > 0
+	return c.budget.queue(New, kind).Len()+c.budget.queue(Finishing, kind).Len() > 0
 }
 
 func watch(size int, othersWait func() bool, giveWay func()) *Transfer {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tallowmere/waybill/api"
@@ -114,7 +115,7 @@ func Window(start, end hlc.Timestamp) Object { return Object{}.Time("start", sta
 // Error is a failure.
 func Error(err error) Object {
 	e := api.AsError(err)
-	body := Object{}.With("code", e.Code.Name()).With("message", e.Message)
+	body := Object{}.With("code", e.Code.Name()).With("message", shortened(e.Message))
 	if e.Code == api.Code_NOT_COVERED {
 		windows := make([]Object, len(e.Windows))
 		for i, w := range e.Windows {
@@ -127,4 +128,13 @@ func Error(err error) Object {
 		body = body.With("id", unknown.TxnID())
 	}
 	return Object{}.With("error", body)
+}
+
+// shortened leaves out the middle of a long message. That may quote a request, and nothing holds room for a refusal.
+func shortened(message string) string {
+	const kept = 4 << 10
+	if len(message) <= 2*kept {
+		return message
+	}
+	return strings.ToValidUTF8(message[:kept]+"…"+message[len(message)-kept:], "")
 }

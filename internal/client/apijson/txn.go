@@ -1,6 +1,7 @@
 package apijson
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"slices"
@@ -52,11 +53,19 @@ func ReadAdmittedTxn(r io.Reader, admit func(rows int) error) (*api.TxnRequest, 
 func readAdmitted[T proto.Message](
 	r io.Reader, lists []string, readPiece func(io.Reader) (T, error), sizeOf func(T) (rows, bytes int), admit func(rows int) error,
 ) (last T, err error) {
-	// Earlier pieces are kept encoded, which is far smaller, since the whole may yet be refused.
+	// Pieces are kept encoded, which is far smaller, since the rest may be long in coming, wait for room, or be refused.
+	// Only the last is not, if it has few rows.
+	const fewRows = 32
 	earlier, size, rows := []byte(nil), 0, 0
-	last = last.ProtoReflect().New().Interface().(T)
+	empty := func() T { return last.ProtoReflect().New().Interface().(T) }
+	encode := func() (err error) {
+		earlier, err = proto.MarshalOptions{}.MarshalAppend(earlier, last)
+		last = empty()
+		return err
+	}
+	last = empty()
 	err = inPieces(r, lists, func(text io.Reader) (err error) {
-		if earlier, err = (proto.MarshalOptions{}).MarshalAppend(earlier, last); err != nil {
+		if err = encode(); err != nil {
 			return err
 		}
 		if last, err = readPiece(text); err != nil {
@@ -66,7 +75,10 @@ func readAdmitted[T proto.Message](
 		if rows, size = rows+moreRows, size+moreBytes; size > api.MaxTxnBytes {
 			return invalid("the transaction is over the limit of %d bytes (16 MiB); split it, or use an import", api.MaxTxnBytes)
 		}
-		return api.CheckTxnRows(rows)
+		if moreRows > fewRows {
+			err = encode()
+		}
+		return cmp.Or(err, api.CheckTxnRows(rows))
 	})
 	if err == nil {
 		err = admit(rows)
@@ -74,7 +86,7 @@ func readAdmitted[T proto.Message](
 	if err != nil || len(earlier) == 0 {
 		return last, err
 	}
-	req := last.ProtoReflect().New().Interface().(T)
+	req := empty()
 	err = proto.Unmarshal(earlier, req)
 	proto.Merge(req, last)
 	return req, err

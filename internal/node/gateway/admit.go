@@ -57,6 +57,7 @@ func (h *holding) release() {
 			h.budget.Release(admission.Class(class), cost)
 		}
 	}
+	clear(h.held[:])
 }
 
 // takeBytes waits until the node has room for some. Nothing takes more than half of the budget, so that the

@@ -12,21 +12,26 @@ import (
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
-// admitBody waits until the node has room for an HTTP request's body, before that is read.
-func (h *holding) admitBody(w http.ResponseWriter, r *http.Request) error {
+// briefBytes is enough for a span's two keys with every byte escaped.
+const briefBytes = 64 << 10
+
+var errNotBrief = api.Errorf(api.Code_INVALID, "the request is over the limit of %d bytes of JSON; the limit is 4 KiB for a key", briefBytes)
+
+// admitBody waits until the node has room for an HTTP request's body, before that is read. No more than most will be.
+func (h *holding) admitBody(w http.ResponseWriter, r *http.Request, most int64) error {
 	body := &steadyBody{ReadCloser: r.Body, conn: http.NewResponseController(w)}
 	size, expected := r.ContentLength, r.ContentLength
 	if r.Body = body; size < 0 {
 		// Its length is not known, so unless it ends soon it may be the longest.
 		head, _ := io.ReadAll(io.LimitReader(body, smallBytes+1)) // an error comes again
 		if r.Body, size = io.NopCloser(io.MultiReader(bytes.NewReader(head), body)), int64(len(head)); size > smallBytes {
-			size, expected = maxBodyBytes, api.MaxTxnBytes
+			size, expected = most, min(most, api.MaxTxnBytes)
 		}
 	}
 	if size <= smallBytes {
 		return nil
 	}
-	if err := h.takeBytes(r.Context(), copies*min(size, maxBodyBytes)); err != nil {
+	if err := h.takeBytes(r.Context(), copies*min(size, most)); err != nil {
 		return err
 	}
 	body.transfer = h.budget.Receiving(int(expected), func() { _ = body.conn.SetReadDeadline(time.Now()) })
@@ -34,18 +39,29 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// readTxn decodes a transaction once there is room for its rows. A large body has room for one piece by its bytes.
+// readRows decodes a request once there is room for its rows. A large body has room for one piece by its bytes.
 // A small one has none, so it is taken to have a row for each comma.
-func (h *holding) readTxn(r *http.Request) (*api.TxnRequest, error) {
+func readRows[T any](h *holding, r *http.Request, read func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
 	body := io.MultiReader(bytes.NewReader(head), r.Body)
 	if len(head) > smallBytes {
-		return apijson.ReadAdmittedTxn(body, func(rows int) error { return h.takeRows(r.Context(), rows) })
+		return read(body, func(rows int) error { return h.takeRows(r.Context(), rows) })
 	}
 	if err := h.takeRows(r.Context(), bytes.Count(head, []byte(","))); err != nil {
-		return nil, err
+		return none, err
 	}
-	return apijson.ReadTxn(body)
+	return read(body, func(int) error { return nil })
+}
+
+// readBrief decodes a request that has no lists, and gives back its room, since a stream may go on for ever.
+func readBrief[T any](h *holding, r *http.Request, read func(io.Reader) (T, error)) (none T, _ error) {
+	defer h.release()
+	body := &io.LimitedReader{R: r.Body, N: briefBytes + 1}
+	req, err := read(body)
+	if body.N == 0 {
+		return none, errNotBrief
+	}
+	return req, err
 }
 
 // steadyBody fails if its sender stalls or, once it holds budget, is slow while others wait.
@@ -79,11 +95,15 @@ func (b *steadyBody) end() {
 	}
 }
 
-// answer replies with what holds room until it has been written, unless release is nil.
-func (s *service) answer(w http.ResponseWriter, status int, body apijson.Object, release func()) {
+// answer replies at a pace that is watched if the request holds room, or the answer does and so release is not nil.
+func (h *holding) answer(w http.ResponseWriter, status int, body apijson.Object, release func()) {
 	if release != nil {
 		defer release()
-		w = watchedWriter{w, s.budget}
+	}
+	if h.held != ([admission.Classes]admission.Cost{}) {
+		w = watchedWriter{w, h.budget.Replying}
+	} else if release != nil {
+		w = watchedWriter{w, h.budget.Answering}
 	}
 	reply(w, status, body)
 }
@@ -91,11 +111,11 @@ func (s *service) answer(w http.ResponseWriter, status int, body apijson.Object,
 // watchedWriter judges a caller's pace only once the answer has been encoded.
 type watchedWriter struct {
 	http.ResponseWriter
-	budget *admission.Controller
+	watch func(size int, giveWay func()) *admission.Transfer
 }
 
 func (w watchedWriter) Write(p []byte) (written int, err error) {
-	transfer := w.budget.Answering(len(p), func() { _ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now()) })
+	transfer := w.watch(len(p), func() { _ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now()) })
 	defer transfer.End()
 	for written < len(p) && err == nil {
 		var n int

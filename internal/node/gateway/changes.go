@@ -63,13 +63,13 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 }
 
 // httpChanges streams a version or a resolved time a line, and ends as a scan does.
-func (s *service) httpChanges(w http.ResponseWriter, r *http.Request) error {
-	req, err := apijson.ReadChanges(r.Body)
+func (h *holding) httpChanges(w http.ResponseWriter, r *http.Request) error {
+	req, err := readBrief(h, r, apijson.ReadChanges)
 	if err != nil {
 		return err
 	}
 	conn, out, started := http.NewResponseController(w), bufio.NewWriterSize(w, 64<<10), false
-	err = s.changes(r.Context(), req, func(resp *api.ChangesResponse) error {
+	err = h.changes(r.Context(), req, func(resp *api.ChangesResponse) error {
 		if !started {
 			started = true
 			w.Header().Set("Content-Type", "application/x-ndjson")

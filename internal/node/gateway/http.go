@@ -23,13 +23,13 @@ const maxBodyBytes = apijson.MaxRequestBytes
 func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
 	s := newService(db, budget)
 	mux := http.NewServeMux()
-	mux.Handle("/v1/get", s.post(s.httpGet))
-	mux.Handle("/v1/scan", s.post(s.httpScan))
-	mux.Handle("/v1/changes", s.post(s.httpChanges))
-	mux.Handle("/v1/txn", s.post(s.httpTxn))
-	mux.Handle("/v1/lock", s.post(s.httpLock))
-	mux.Handle("/v1/txn/status", s.post(s.httpTxnStatus))
-	mux.Handle("/v1/now", s.post(s.httpNow))
+	mux.Handle("/v1/get", s.post((*holding).httpGet, briefBytes))
+	mux.Handle("/v1/scan", s.post((*holding).httpScan, briefBytes))
+	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
+	mux.Handle("/v1/txn", s.post((*holding).httpTxn, maxBodyBytes))
+	mux.Handle("/v1/lock", s.post((*holding).httpLock, maxBodyBytes))
+	mux.Handle("/v1/txn/status", s.post((*holding).httpTxnStatus, briefBytes))
+	mux.Handle("/v1/now", s.post((*holding).httpNow, briefBytes))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
@@ -38,8 +38,11 @@ func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
 	return mux
 }
 
-// post serves a call whose handler writes nothing if it fails.
-func (s *service) post(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+// A handler writes nothing if it fails.
+type handler func(*holding, http.ResponseWriter, *http.Request) error
+
+// post serves a call that reads at most so many bytes.
+func (s *service) post(handle handler, most int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
@@ -52,24 +55,25 @@ func (s *service) post(handle func(http.ResponseWriter, *http.Request) error) ht
 			err = auth.CheckOrigin(r, "")
 		}
 		if err == nil {
-			err = s.serveAdmitted(w, r, handle)
+			err = s.serveAdmitted(w, r, handle, most)
 		}
 		if err != nil {
+			status, refusal := httpStatus(err), apijson.Error(err)
 			// Many callers read no answer until they have sent all, and would see only a broken connection.
 			_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
-			reply(w, httpStatus(err), apijson.Error(err))
+			reply(w, status, refusal)
 		}
 	}
 }
 
-func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
+func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle handler, most int64) error {
 	h := holding{service: s}
 	defer h.release()
 	s.budget.AwaitCollector(callCost)
-	if err := h.admitBody(w, r); err != nil {
+	if err := h.admitBody(w, r, most); err != nil {
 		return err
 	}
-	err := handle(w, r)
+	err := handle(&h, w, r)
 	if err != nil && h.body != nil && h.body.err == admission.ErrTooSlow { //nolint:errorlint // A parser has reworded it.
 		return h.body.err
 	}
@@ -110,12 +114,12 @@ func httpStatus(err error) int {
 	}
 }
 
-func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
-	req, err := apijson.ReadGet(r.Body)
+func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
+	req, err := readBrief(h, r, apijson.ReadGet)
 	if err != nil {
 		return err
 	}
-	resp, release, err := s.get(r.Context(), req)
+	resp, release, err := h.get(r.Context(), req)
 	if err != nil {
 		return err
 	}
@@ -123,19 +127,19 @@ func (s *service) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if resp.Row.Absent {
 		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
 	}
-	s.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), release)
+	h.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), release)
 	return nil
 }
 
 // httpScan streams a row a line. The last line is {"done":true} or, since the status has been sent
 // by then, an error.
-func (s *service) httpScan(w http.ResponseWriter, r *http.Request) error {
-	req, err := apijson.ReadScan(r.Body)
+func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
+	req, err := readBrief(h, r, apijson.ReadScan)
 	if err != nil {
 		return err
 	}
 	conn, started := http.NewResponseController(w), false
-	err = s.scan(r.Context(), req, func(resp *api.ScanResponse) error {
+	err = h.scan(r.Context(), req, func(resp *api.ScanResponse) error {
 		if !started {
 			started = true
 			w.Header().Set("Content-Type", "application/x-ndjson")
@@ -168,40 +172,36 @@ func endStream(w http.ResponseWriter, err error) {
 	_ = apijson.Write(w, last)
 }
 
-func (s *service) httpTxn(w http.ResponseWriter, r *http.Request) error {
-	h := holding{service: s}
-	defer h.release()
-	req, err := h.readTxn(r)
+func (h *holding) httpTxn(w http.ResponseWriter, r *http.Request) error {
+	req, err := readRows(h, r, apijson.ReadAdmittedTxn)
 	if err != nil {
 		return err
 	}
-	resp, release, err := s.txn(r.Context(), req)
+	resp, release, err := h.txn(r.Context(), req)
 	if err == nil {
-		s.answer(w, http.StatusOK, apijson.TxnResult(resp), release)
+		h.answer(w, http.StatusOK, apijson.TxnResult(resp), release)
 	}
 	return err
 }
 
-func (s *service) httpLock(w http.ResponseWriter, r *http.Request) error {
-	h := holding{service: s}
-	defer h.release()
-	req, err := apijson.ReadLock(r.Body, func(rows int) error { return h.takeRows(r.Context(), rows) })
+func (h *holding) httpLock(w http.ResponseWriter, r *http.Request) error {
+	req, err := readRows(h, r, apijson.ReadLock)
 	if err != nil {
 		return err
 	}
-	resp, err := s.Lock(r.Context(), req)
+	resp, err := h.Lock(r.Context(), req)
 	if err == nil {
-		reply(w, http.StatusOK, apijson.Locked(resp))
+		h.answer(w, http.StatusOK, apijson.Locked(resp), nil)
 	}
 	return err
 }
 
-func (s *service) httpTxnStatus(w http.ResponseWriter, r *http.Request) error {
-	req, err := apijson.ReadTxnStatus(r.Body)
+func (h *holding) httpTxnStatus(w http.ResponseWriter, r *http.Request) error {
+	req, err := readBrief(h, r, apijson.ReadTxnStatus)
 	if err != nil {
 		return err
 	}
-	resp, err := s.TxnStatus(r.Context(), req)
+	resp, err := h.TxnStatus(r.Context(), req)
 	if err == nil {
 		outcome := apijson.Outcome(strings.ToLower(resp.State.String()), resp.Timestamp)
 		if resp.KnownSince != 0 {
@@ -212,8 +212,9 @@ func (s *service) httpTxnStatus(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (s *service) httpNow(w http.ResponseWriter, r *http.Request) error {
-	resp, err := s.Now(r.Context(), &api.NowRequest{})
+func (h *holding) httpNow(w http.ResponseWriter, r *http.Request) error {
+	h.release() // It reads no body.
+	resp, err := h.Now(r.Context(), &api.NowRequest{})
 	if err == nil {
 		reply(w, http.StatusOK, apijson.Object{}.Time("timestamp", resp.Timestamp))
 	}

@@ -3,9 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"net"
-	"net/http"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
@@ -67,34 +64,4 @@ func (n *Node) mostHandshakes() int {
 	const budgetForEach = 128 << 10
 	budget := cmp.Or(n.cfg.Limits.Admission.Bytes, admission.DefaultLimit.Bytes)
 	return min(int(budget/budgetForEach), mostConnections()/3)
-}
-
-// secureListener serves TLS over connections that have come through an entrance.
-type secureListener struct {
-	net.Listener
-	config   *tls.Config
-	entrance rpc.Entrance
-}
-
-func (l secureListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return tls.Server(l.entrance.Enter(conn), l.config), nil
-}
-
-// watchConn is an HTTP server's hook, for a plain listener or a secureListener.
-func watchConn(conn net.Conn, state http.ConnState) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		arrival := secure.NetConn().(*rpc.Arrival)
-		if conn = arrival.Conn; state == http.StateClosed {
-			arrival.Leave()
-		} else if state != http.StateNew {
-			arrival.Shows(auth.RoleOn(new(secure.ConnectionState())))
-		}
-	}
-	if state == http.StateNew {
-		limitUnsent(conn)
-	}
 }

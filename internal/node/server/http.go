@@ -62,15 +62,12 @@ func (n *Node) serveHTTP() {
 		mux.Handle(pattern, handler)
 	}
 	server := &http.Server{
-		Handler: n.checkCluster(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
+		Handler: fewHeaders(n.checkCluster(mux)), ReadHeaderTimeout: headTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
 		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		ConnState:   watchConn,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
-	listener := n.cfg.HTTP
-	if config := n.cfg.listenerTLS(); config != nil {
-		listener = secureListener{listener, config, rpc.NewEntrance(n.mostHandshakes())}
-	}
+	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), rpc.NewEntrance(n.mostHandshakes())}
 	n.wg.Go(func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {
 			n.cfg.Logger.Error("the HTTP listener failed", "error", err)

@@ -1,0 +1,97 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sort"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+func TestRefusalQuotesLittleOfTheRequest(t *testing.T) {
+	h, long := startHTTP(t), strings.Repeat("x", 1<<20)
+	for _, body := range []string{`{"%s":1}`, `{"%s":1,"%[1]s":1}`, `{"read_timestamp":"%s"}`, `{"id":"%s"}`} {
+		require.Less(t, h.post("/v1/txn", fmt.Sprintf(body, long), http.StatusBadRequest).Body.Len(), 16<<10, body)
+	}
+}
+
+func TestRequestsWithoutListsAreBrief(t *testing.T) {
+	h, key := startHTTP(t), strings.Repeat(`\u0001`, 4<<10)
+	h.post("/v1/scan", fmt.Sprintf(`{"from":"%s","to":"%[1]s"}`, key), http.StatusOK)
+	for _, path := range []string{"/v1/get", "/v1/scan", "/v1/changes", "/v1/txn/status"} {
+		require.Contains(t, h.post(path, "{}"+strings.Repeat(" ", 64<<10), http.StatusBadRequest).Body.String(), "limit of 65536 bytes")
+	}
+}
+
+// A list that turns out to be invalid shows whether it was decoded before there was room for it.
+func TestSmallBodyOfManyRowsIsNotDecodedUntilThereIsRoom(t *testing.T) {
+	budget := admission.NewController(admission.Cost{})
+	handler, _, _ := startWithRows(t, 1, budget)
+	full := admission.Cost{Rows: budget.Limit().Rows}
+	for _, path := range []string{"/v1/txn", "/v1/lock"} {
+		budget.Charge(admission.Finishing, full)
+		w, served := httptest.NewRecorder(), make(chan struct{})
+		go func() {
+			defer close(served)
+			handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"reads":[`+strings.Repeat("{},", 5000)+`1]}`)))
+		}()
+		require.Eventually(t, func() bool { return budget.Usage()[admission.Finishing].Waiting == 1 }, 20*time.Second, time.Millisecond, path)
+		budget.Release(admission.Finishing, full)
+		<-served
+		require.Equal(t, http.StatusBadRequest, w.Code)
+	}
+}
+
+func TestStreamKeepsNoRoomForItsRequest(t *testing.T) {
+	budget := admission.NewController(admission.Cost{})
+	handler, _, _ := startWithRows(t, 1, budget)
+	held := func(padding int) (bytes int64) {
+		w := hookedWriter{httptest.NewRecorder(), func() { bytes = budget.Usage()[admission.New].Held.Bytes }} // last for "done"
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/scan", strings.NewReader("{}"+strings.Repeat(" ", padding))))
+		require.Equal(t, http.StatusOK, w.Code)
+		return bytes
+	}
+	require.Equal(t, held(0), held(60<<10))
+}
+
+func TestUnreadAnswerGivesUpItsRequestsRoom(t *testing.T) {
+	var keys []string
+	for i := range 20 {
+		keys = append(keys, fmt.Sprintf(`{"key":"%04000d"}`, i))
+	}
+	for name, body := range map[string]string{"txn": `{"get":[%s]}`, "lock": `{"owner":{"id":"1","since":"-1s"},"keys":[%s]}`} {
+		t.Run(name, func(t *testing.T) {
+			budget := admission.NewController(admission.Cost{})
+			handler, _, _ := startWithRows(t, 1, budget)
+			listener, server := rpc.NewListener(&net.TCPAddr{}), &http.Server{Handler: handler}
+			go server.Serve(listener) //nolint:errcheck // It ends with Close.
+			defer server.Close()
+			near, far := net.Pipe()
+			defer near.Close()
+			listener.Hand(far)
+			req, err := http.NewRequest(http.MethodPost, "http://localhost/v1/"+name, strings.NewReader(fmt.Sprintf(body, strings.Join(keys, ","))))
+			require.NoError(t, err)
+			require.NoError(t, req.Write(near))
+			status := make([]byte, len("HTTP/1.1 200"))
+			_, err = io.ReadFull(near, status)
+			require.NoError(t, err)
+			require.Equal(t, "HTTP/1.1 200", string(status))
+
+			free := sort.Search(int(budget.Limit().Bytes), func(n int) bool { return !budget.HasRoom(admission.New, admission.Cost{Bytes: int64(n + 1)}) })
+			budget.Charge(admission.New, admission.Cost{Bytes: int64(free)})
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			require.NoError(t, budget.Acquire(ctx, admission.New, admission.Cost{Bytes: 64 << 10}))
+		})
+	}
+}
