@@ -297,3 +297,6 @@ Others read the changes from the catch-up test on. The slow disk's test is **sli
 The simulator's last read of the changes is **looser** by one refusal: that of [bug 271](bug-271-feed-refused-for-disks-lost-in-turn.md), if it names two disks or more and all were really lost. The feed is then resumed without its receipt, and checked as before.
 
 `TestRevivedDecisionWaitsForABackupThatCannotBeRead` looked for the reason of the wait in the job's error. It now looks in the job's progress, since a wait is no failure (bug 275). Its other checks are the same.
+
+`TestRefusedPollDoesNotFailAJob` fills the node's door again if its first poll got in. The client's own poll of the members may hold a place while the door is filled, and then free it.
+That was found by reading, and shown with a call that was ended by hand. It must still meet a refusal, and its checks and limits are the same.

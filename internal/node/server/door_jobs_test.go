@@ -43,11 +43,13 @@ func TestRefusedPollDoesNotFailAJob(t *testing.T) {
 	require.NoError(t, err)
 	full, release := context.WithCancel(c.ctx)
 	defer release()
-	c.fillDoor(full)
-
-	brief, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
-	defer cancel()
-	_, err = c.db.WaitJob(brief, held.Job, nil)
+	// If the client's own poll of the members was open meanwhile, it leaves room for one call.
+	for err == nil {
+		c.fillDoor(full)
+		brief, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
+		_, err = c.db.WaitJob(brief, held.Job, nil)
+		cancel()
+	}
 	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 
 	time.AfterFunc(300*time.Millisecond, release)
