@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
-import { Bounds, type Bytes, checkFields, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
+import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import { hasCode, invalid, WaybillError } from "./error.js";
 import { Contention, newOwner, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
@@ -55,6 +55,7 @@ export class Client {
   async get(key: Bytes, options: ReadOptions = {}): Promise<Row | undefined> {
     checkFields("the options", options, "asOf", "signal");
     const { asOf, ...call } = options;
+    checkTimes(asOf);
     return new Snapshot(this.transport, asOf).get(key, this.transport.deadline(call));
   }
 
@@ -62,12 +63,14 @@ export class Client {
   async *scan(span: Span, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
     checkFields("the options", options, "asOf", "limit", "reverse", "signal");
     const { asOf, ...rest } = options;
+    checkTimes(asOf);
     yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
   }
 
   /** Streams every version of a span since a time, each key's oldest first, with the times to resume from. */
   async *changes(span: Span, options: ChangesOptions): AsyncGenerator<Change> {
     checkFields("the options", options, "since", "until", "follow", "signal");
+    checkTimes(options.since, options.until);
     yield* changes(this.transport, Bounds.of(span), options);
   }
 

@@ -105,6 +105,15 @@ export function checkFields(what: string, object: object, ...known: string[]): v
   if (unknown) throw invalid(`${what} cannot have the field "${unknown[0]}", only ${known.join(", ")}`);
 }
 
+/** Refuses a time that JSON would not carry as text. It makes null of NaN and of an invalid Date, and that means none. */
+export function checkTimes(...times: unknown[]): void {
+  for (const time of times) {
+    if (time !== undefined && time !== null && typeof (time instanceof Date ? time.toJSON() : time) !== "string") {
+      throw invalid(`a time must be a string, such as a timestamp or "-5m", and not ${String(time)}`);
+    }
+  }
+}
+
 export function checkLimit(limit: number | undefined): void {
   if (limit !== undefined && !(Number.isInteger(limit) && limit > 0)) throw invalid("a limit must be a whole number from 1 up");
 }
