@@ -13,8 +13,17 @@ Found by the reviews of `patterns`, `transactions` and `ageing` before this roun
 ## Open
 
 **Beside imports.** The gaps lie around an import's commit: its keys wait for that, and then every transaction that read one runs again, all at once.
-Each then makes some tens of attempts, which a starved cluster pays for in seconds. No call failed. [Bug 203](bug-203-lost-attempt-kept-its-parts.md) made each slower, and is fixed; the run beside imports was not repeated since. Fewer attempts would need older transactions to abort younger ones, or parts to be prepared in order; neither was tried.
-`TestWideTransactionsOfASlowClusterNeedFewAttempts` is expected to fail.
+Each then makes some tens of attempts, which a starved cluster pays for in seconds. No call failed. [Bug 203](bug-203-lost-attempt-kept-its-parts.md) made each slower, and is fixed; the run beside imports was not repeated since. Fewer attempts would need older transactions to abort younger ones, which was not tried, or parts to be prepared in order.
+`TestWideTransactionsOfASlowClusterNeedFewAttempts` is expected to fail. Rough drafts of the second idea, which changed only the coordinator, did worse in that test and were dropped. Each ran twice:
+
+| Parts are prepared | Commits in 10 s | Attempts made again |
+|---|---|---|
+| All at once, as now | 35, 38 | 900, 928 |
+| In key order after a lost attempt, and only the first may wait | 15, 10 | 12,510, 9,563 |
+| The same, and each may wait | 11, 8 | 18,129, 9,424 |
+| Always in key order, and each may wait | 6, 1 | 399, 503 |
+
+Fifteen parts in a row take fifteen round trips, for which the first keys are held. Why two drafts made so many more attempts was not traced.
 
 **A hot key.** With 160 callers on six nodes, it made 45 commits a second and the longest wait was 8.5 s. On 24 nodes, whose leases kept lapsing, it made five, and that was 46 s. With four times the busy loops it made under one, and most calls ran out of their 70 s.
 Where the calls ended, the median wait was about the queue's length times a turn, so we saw no sign of a waiter being passed over. `TestHotKeyOfASlowClusterIsServedInTurn` holds a slow cluster to that. Only more CPU or fewer callers would shorten it.

@@ -13,12 +13,15 @@ The TypeScript client locks a thousand keys at a time, since a larger call might
 **Splits.** With 990,000 keys, ten runs in 200 s did not commit; another try committed in its seventh. Its own reads kept splitting the ranges, and a split dropped locks.
 Now a range keeps its locks, and the new range's first holder gets those on the keys that moved, if it is on the same store, as it usually is. Waiters queue anew.
 
-**Still open.** A lease that moves drops its locks, and the balancer spreads the leases of new ranges. `TestLongUpdateGetsThroughWhileItsLeaseMoves` shows that this alone starves it, and is expected to fail.
-Locks would have to travel with the handoff, up to a million of them, which has not been tried. With splits fixed, one try of 990,000 keys still had not committed after six runs and 200 s, on three cores that other tests also used.
-It may not be the only cause: with load splits off, the one run with renewals that ended in time lost too.
+**Handoffs.** A lease that moved dropped its locks, and the balancer spreads the leases of new ranges. Now the command that ends a lease carries the renewed locks of the four oldest owners, as locks on spans.
+Over 32 of one owner become a single span, so the command stays small. A node of protocol 3 would stop at the new field, so none go before the cluster is at version 4.
+
+**Still open.** With that, two tries of 990,000 keys still had not committed after 200 s and seven or eight runs, on three cores that tests also used. Why those runs lost was not traced.
+One cause is left for certain: a commit gives up its locks at its anchor for a place in the queue, which a split or a handoff drops, and such a commit took 4 to 12 s.
+`TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit` shows that, and is expected to fail. With splits in place of handoffs it starved in 12 tries of 15.
 
 **What failed.** The commit gives up its locks at its anchor for a place in the queue, which lasts 3.2 s at most. With that renewed too, one try committed in its sixth run and one not in eleven, so the change was dropped.
 
-**Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. A split goes through all its range's locks, and a range that is merged away drops its own. TypeScript still sends every key's name with each renewal.
+**Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. After a handoff, writers of keys inside a joined span wait too. A split or a handoff goes through all its range's locks, and a range that is merged away drops its own. TypeScript still sends every key's name with each renewal.
 
-**Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, `TestLongUpdateGetsThroughWhileItsRangesSplit`, `TestSplitLeavesEachLockWithItsKeys`, and "many keys are locked in several calls".
+**Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, `TestLongUpdateGetsThroughWhileItsRangesSplit`, `TestSplitLeavesEachLockWithItsKeys`, `TestLongUpdateGetsThroughWhileItsLeaseMoves`, `TestHandoffCarriesOnlyRenewedLocks`, `TestHandoffCarriesLittleOfManyLocks`, and "many keys are locked in several calls".

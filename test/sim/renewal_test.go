@@ -2,8 +2,10 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,13 +50,51 @@ func TestLongUpdateGetsThroughWhileItsRangesSplit(t *testing.T) {
 }
 
 func TestLongUpdateGetsThroughWhileItsLeaseMoves(t *testing.T) {
-	if known.Issue(t, "A long Update can starve while its leases keep moving") {
-		return
-	}
 	rewriteBeside(t, func(ctx context.Context, s stage, n int) error {
 		move := &wire.Request{Key: keys.User([]byte("z")), TransferLease: &wire.TransferLease{Store: wire.StoreID(1 + n%3)}}
 		_, err := s.node(1).process.node.KV().Router().Do(ctx, move)
 		return err
+	})
+}
+
+// A commit of very many keys takes seconds, so something is likely to happen during each.
+func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
+	if known.Issue(t, "An Update of close to a million keys can starve") {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "z")
+		s.network.mu.Lock()
+		s.network.distances = map[path]time.Duration{}
+		for _, near := range []int{1, 3} {
+			s.network.distances[path{s.node(2).address, s.node(near).address}] = 300 * time.Millisecond
+		}
+		s.network.mu.Unlock()
+		keys := [][]byte{[]byte("a"), []byte("z")}
+		defer s.crowd(8, func(ctx context.Context, _ int) error {
+			time.Sleep(20 * time.Millisecond)
+			_, err := s.db.Put(ctx, keys[0], number())
+			return err
+		}).disperse()
+		var moves sync.WaitGroup
+		defer moves.Wait()
+		runs := 0
+		for range 20 { // Now and then the move comes too late.
+			_, err := s.db.Update(s.within(time.Minute), func(tx *waybill.Tx) error {
+				runs++
+				if _, err := tx.GetManyForUpdate(keys); err != nil {
+					return err
+				}
+				time.Sleep(2 * time.Second)
+				to := 1 + runs%2*2
+				moves.Go(func() {
+					time.Sleep(30 * time.Millisecond)
+					_ = s.db.TransferLease(s.within(patience), keys[0], to)
+				})
+				return errors.Join(tx.Put(keys[0], nil), tx.Put(keys[1], nil))
+			})
+			require.NoError(s.t, err, "after %d runs in all", runs)
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -146,6 +147,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached,
+		Upgraded:  func() bool { return inc.members.ClusterVersion() >= protocol.Second },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

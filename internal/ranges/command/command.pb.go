@@ -689,6 +689,8 @@ type Command struct {
 	Acquire *Acquire `protobuf:"bytes,10,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// Ends the lease in favour of this store.
 	ReleaseTo uint32 `protobuf:"varint,11,opt,name=release_to,json=releaseTo,proto3" json:"release_to,omitempty"`
+	// With release_to, the locks that the next holder begins with. From protocol version 4 on.
+	Locks *Locks `protobuf:"bytes,50,opt,name=locks,proto3" json:"locks,omitempty"`
 	// Takes over the keys of the frozen range with this ID.
 	Absorb uint64 `protobuf:"varint,12,opt,name=absorb,proto3" json:"absorb,omitempty"`
 	// The command counts as applied only once its state is durable in the engine.
@@ -812,6 +814,13 @@ func (x *Command) GetReleaseTo() uint32 {
 		return x.ReleaseTo
 	}
 	return 0
+}
+
+func (x *Command) GetLocks() *Locks {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
 }
 
 func (x *Command) GetAbsorb() uint64 {
@@ -1125,6 +1134,121 @@ func (x *Clear) GetSearch() bool {
 	return false
 }
 
+// Locks go with a handoff. They only save retries, and no state keeps them.
+type Locks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []*HeldLocks           `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Locks) Reset() {
+	*x = Locks{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Locks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Locks) ProtoMessage() {}
+
+func (x *Locks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Locks.ProtoReflect.Descriptor instead.
+func (*Locks) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Locks) GetHeld() []*HeldLocks {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldLocks is what one transaction has locked in a range.
+type HeldLocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in its claim.
+	Since         uint64       `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	Conflicts     uint32       `protobuf:"varint,3,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Spans         []*wire.Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldLocks) Reset() {
+	*x = HeldLocks{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldLocks) ProtoMessage() {}
+
+func (x *HeldLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldLocks.ProtoReflect.Descriptor instead.
+func (*HeldLocks) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HeldLocks) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *HeldLocks) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *HeldLocks) GetConflicts() uint32 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return 0
+}
+
+func (x *HeldLocks) GetSpans() []*wire.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Acquire is a lease record.
 type Acquire struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1138,7 +1262,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1274,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1287,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1198,7 +1322,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1334,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1347,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1278,7 +1402,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1414,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1427,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1421,7 +1545,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
 	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\"\x9f\x05\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\xcd\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1435,7 +1559,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\aacquire\x18\n" +
 	" \x01(\v2\x18.waybill.command.AcquireR\aacquire\x12\x1d\n" +
 	"\n" +
-	"release_to\x18\v \x01(\rR\treleaseTo\x12\x16\n" +
+	"release_to\x18\v \x01(\rR\treleaseTo\x12,\n" +
+	"\x05locks\x182 \x01(\v2\x16.waybill.command.LocksR\x05locks\x12\x16\n" +
 	"\x06absorb\x18\f \x01(\x04R\x06absorb\x12\x14\n" +
 	"\x05flush\x18\r \x01(\bR\x05flush\x12,\n" +
 	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12#\n" +
@@ -1460,7 +1585,14 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x16\n" +
-	"\x06search\x18\x04 \x01(\bR\x06search\"@\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\"7\n" +
+	"\x05Locks\x12.\n" +
+	"\x04held\x18\x01 \x03(\v2\x1a.waybill.command.HeldLocksR\x04held\"\x7f\n" +
+	"\tHeldLocks\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x1c\n" +
+	"\tconflicts\x18\x03 \x01(\rR\tconflicts\x12(\n" +
+	"\x05spans\x18\x04 \x03(\v2\x12.waybill.wire.SpanR\x05spans\"@\n" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +
@@ -1493,7 +1625,7 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ranges_command_command_proto_goTypes = []any{
 	(Import_Phase)(0),               // 0: waybill.command.Import.Phase
 	(*State)(nil),                   // 1: waybill.command.State
@@ -1507,52 +1639,57 @@ var file_internal_ranges_command_command_proto_goTypes = []any{
 	(*Record)(nil),                  // 9: waybill.command.Record
 	(*Ingest)(nil),                  // 10: waybill.command.Ingest
 	(*Clear)(nil),                   // 11: waybill.command.Clear
-	(*Acquire)(nil),                 // 12: waybill.command.Acquire
-	(*Outcome)(nil),                 // 13: waybill.command.Outcome
-	(*Part)(nil),                    // 14: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 15: waybill.wire.Descriptor
-	(*wire.Span)(nil),               // 16: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 17: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 18: waybill.v1.Error
-	(*wire.Row)(nil),                // 19: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 20: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 21: waybill.wire.Attempt
+	(*Locks)(nil),                   // 12: waybill.command.Locks
+	(*HeldLocks)(nil),               // 13: waybill.command.HeldLocks
+	(*Acquire)(nil),                 // 14: waybill.command.Acquire
+	(*Outcome)(nil),                 // 15: waybill.command.Outcome
+	(*Part)(nil),                    // 16: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 17: waybill.wire.Descriptor
+	(*wire.Span)(nil),               // 18: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 19: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 20: waybill.v1.Error
+	(*wire.Row)(nil),                // 21: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 22: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 23: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	15, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	17, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
 	5,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
 	4,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
 	3,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
 	2,  // 4: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	16, // 5: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	16, // 6: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	15, // 7: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	18, // 5: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	18, // 6: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	17, // 7: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
 	0,  // 8: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	16, // 9: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	16, // 10: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	17, // 11: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	18, // 9: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	18, // 10: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	19, // 11: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	8,  // 12: waybill.command.Command.writes:type_name -> waybill.command.Version
 	9,  // 13: waybill.command.Command.records:type_name -> waybill.command.Record
 	1,  // 14: waybill.command.Command.state:type_name -> waybill.command.State
 	1,  // 15: waybill.command.Command.right:type_name -> waybill.command.State
 	10, // 16: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
 	11, // 17: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	12, // 18: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	16, // 19: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	16, // 20: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	16, // 21: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	18, // 22: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	19, // 23: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	20, // 24: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	21, // 25: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	16, // 26: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	8,  // 27: waybill.command.Part.writes:type_name -> waybill.command.Version
-	19, // 28: waybill.command.Part.results:type_name -> waybill.wire.Row
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 18: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	12, // 19: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	18, // 20: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	18, // 21: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	18, // 22: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	13, // 23: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	18, // 24: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	20, // 25: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	21, // 26: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	22, // 27: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	23, // 28: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	18, // 29: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	8,  // 30: waybill.command.Part.writes:type_name -> waybill.command.Version
+	21, // 31: waybill.command.Part.results:type_name -> waybill.wire.Row
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -1566,7 +1703,7 @@ func file_internal_ranges_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

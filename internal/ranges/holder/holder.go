@@ -41,6 +41,8 @@ type Env struct {
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Upgraded, if set, reports whether all nodes know the commands of protocol version 4. Others would stop at one (U2).
+	Upgraded func() bool
 	// Reached, if set, returns how far the logs of a range's voters are known to have come.
 	Reached func(*wire.Descriptor) []*wire.Reached
 	// Horizon says before when transactions must have been born for their outcomes to be gone.

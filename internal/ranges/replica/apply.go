@@ -67,6 +67,9 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 		}
 		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
 			write(batch, c, r.records.Apply)
+			if c.Locks != nil && c.ReleaseTo == r.env.Store {
+				r.handover = txn.Received(c.Locks, r.env.Mono())
+			}
 		}
 		if c.GetState() != nil || c.GetAcquire() != nil {
 			save = true

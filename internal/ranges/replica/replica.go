@@ -121,7 +121,7 @@ type Replica struct {
 	turn     turn
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
-	// handover has the locks that a split has brought, until the range has its first lease.
+	// handover has the locks that a split or a handoff has brought, until the range has its next lease.
 	handover *txn.Handover
 	trust    trust
 	ballot   ballot

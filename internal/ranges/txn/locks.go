@@ -37,6 +37,8 @@ type Owner struct {
 	Deadline time.Duration
 	// Leaves is when its call is sent back, if that is still waiting.
 	Leaves time.Duration
+	// renews says that the lock which has this owner has been renewed.
+	renews bool
 }
 
 // compare puts the older first.
@@ -49,8 +51,9 @@ func (o Owner) Until(now, d time.Duration) time.Duration {
 	return min(now+d, cmp.Or(o.Deadline, now+d))
 }
 
-// putOff has the owner's deadline come no sooner than another.
-func (o *Owner) putOff(deadline time.Duration) {
+// renew has the owner's deadline come no sooner than that of a renewal.
+func (o *Owner) renew(deadline time.Duration) {
+	o.renews = true
 	if deadline == 0 || o.Deadline != 0 && o.Deadline < deadline {
 		o.Deadline = deadline
 	}
@@ -132,14 +135,17 @@ func (l *Locks) current(key []byte, now time.Duration) *lock {
 	if k == nil {
 		return nil
 	}
-	if r, renewed := l.renewed[k.owner.ID]; renewed {
-		k.owner.putOff(r.deadline)
-		k.expires = max(k.expires, k.owner.Until(r.at, k.owner.lockTime()))
-	}
-	if k.expires <= now && !l.pass(k, now) {
+	if l.takeUpRenewal(k); k.expires <= now && !l.pass(k, now) {
 		return nil
 	}
 	return k
+}
+
+func (l *Locks) takeUpRenewal(k *lock) {
+	if r, renewed := l.renewed[k.owner.ID]; renewed {
+		k.owner.renew(r.deadline)
+		k.expires = max(k.expires, k.owner.Until(r.at, k.owner.lockTime()))
+	}
 }
 
 // renew has all of an owner's locks last anew, in a time that does not depend on their number.

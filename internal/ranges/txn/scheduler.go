@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -123,7 +122,7 @@ func (s *Scheduler) Renew(owner uint64, deadline, now time.Duration) {
 	s.Locks.renew(owner, deadline, now)
 	for _, k := range s.Spans.locks {
 		if k.owner.ID == owner {
-			k.owner.putOff(deadline)
+			k.owner.renew(deadline)
 			k.expires = k.owner.Until(now, k.owner.lockTime())
 		}
 	}
@@ -211,22 +210,6 @@ func (s *Scheduler) Awaited(writes []*command.Version) []byte {
 	}
 	return nil
 }
-
-// Handover has the locks on the keys that a split has moved. Its times are those of one store.
-type Handover struct {
-	locks Locks
-	spans SpanLocks
-}
-
-// Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
-func (s *Scheduler) Reshape(bounds span.Span) *Handover {
-	moved := &Handover{s.Locks.narrow(bounds), s.Spans.narrow(bounds)}
-	s.restart()
-	return moved
-}
-
-// Inherit is for a scheduler that has not been used yet.
-func (s *Scheduler) Inherit(h *Handover) { s.Locks, s.Spans = h.locks, h.spans }
 
 func (s *Scheduler) restart() {
 	s.Queue.Clear()

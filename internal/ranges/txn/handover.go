@@ -1,0 +1,119 @@
+package txn
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// A handoff carries the locks of the oldest few owners. Those of one that has more than carriedSpans become a single
+// lock on all from the first to the last, so that the command stays small.
+const (
+	carriedOwners = 4
+	carriedSpans  = 32
+)
+
+// Handover has the locks on the keys that a split or a handoff has moved. Its times are those of one store.
+type Handover struct {
+	locks Locks
+	spans SpanLocks
+}
+
+// Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
+func (s *Scheduler) Reshape(bounds span.Span) *Handover {
+	moved := &Handover{s.Locks.narrow(bounds), s.Spans.narrow(bounds)}
+	s.restart()
+	return moved
+}
+
+// Inherit is for a scheduler that has not been used yet.
+func (s *Scheduler) Inherit(h *Handover) { s.Locks, s.Spans = h.locks, h.spans }
+
+// held is what one owner has locked.
+type held struct {
+	owner Owner
+	spans []*wire.Span
+	count int
+	// first and last are the locks' least and greatest bounds. The last one counts as locked if it is a key.
+	first, last []byte
+	lastIsKey   bool
+}
+
+// add takes a span or, without an end, a key.
+func (h *held) add(start, end []byte) {
+	if h.count++; h.count <= carriedSpans {
+		h.spans = append(h.spans, &wire.Span{Start: start, End: end})
+	}
+	if h.count == 1 || bytes.Compare(start, h.first) < 0 {
+		h.first = start
+	}
+	if len(end) == 0 && bytes.Compare(start, h.last) >= 0 {
+		h.last, h.lastIsKey = start, true
+	} else if bytes.Compare(end, h.last) > 0 {
+		h.last, h.lastIsKey = end, false
+	}
+}
+
+func (h *held) summary() *command.HeldLocks {
+	spans := h.spans
+	if h.count > carriedSpans {
+		all := &wire.Span{Start: h.first, End: h.last}
+		if h.lastIsKey {
+			all.End = span.Next(h.last)
+		}
+		spans = []*wire.Span{all}
+	}
+	return &command.HeldLocks{Owner: h.owner.ID, Since: h.owner.Claim.GetSince(), Conflicts: h.owner.Claim.GetConflicts(), Spans: spans}
+}
+
+// Carried returns the locks that go with a handoff, or nil: those that are being renewed. Their owners' runs are so long
+// that each might meet a handoff, and none get through (X10).
+func (s *Scheduler) Carried(now time.Duration) *command.Locks {
+	owners := map[uint64]*held{}
+	add := func(o *Owner, expires time.Duration, start, end []byte) {
+		if !o.renews || expires <= now {
+			return
+		}
+		h := owners[o.ID]
+		if h == nil {
+			h = &held{owner: *o}
+			owners[o.ID] = h
+		}
+		h.add(start, end)
+	}
+	for _, k := range s.Locks.locks.all() {
+		s.Locks.takeUpRenewal(k)
+		add(&k.owner, k.expires, k.key, nil)
+	}
+	for _, k := range s.Spans.locks {
+		add(&k.owner, k.expires, k.Keys.Start, k.Keys.End)
+	}
+	if len(owners) == 0 {
+		return nil
+	}
+	carried := &command.Locks{}
+	oldest := slices.SortedFunc(maps.Values(owners), func(a, b *held) int { return a.owner.compare(b.owner) })
+	for _, h := range oldest[:min(len(oldest), carriedOwners)] {
+		carried.Held = append(carried.Held, h.summary())
+	}
+	return carried
+}
+
+// Received returns carried locks as locks on spans, which last as if they had been renewed at the time now.
+func Received(carried *command.Locks, now time.Duration) *Handover {
+	h := &Handover{}
+	for _, held := range carried.GetHeld() {
+		o := Owner{ID: held.Owner, Claim: &wire.Claim{Since: held.Since, Conflicts: held.Conflicts}, renews: true}
+		for _, keys := range held.Spans {
+			// The command's memory is used again.
+			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: now + o.lockTime()}
+			h.spans.locks = append(h.spans.locks, lock)
+		}
+	}
+	return h
+}
