@@ -8,6 +8,4 @@
 
 **Cost.** More get 431, and lose their connection. A failed handshake is no longer in the debug log.
 
-**What remains.** Connections with a role are bounded only by the limit on open files. 12,000 that each had one header of 24 KB left that node alive, at 674 MB.
-
 **Test.** `TestRequestOfManyHeadersIsRefusedBeforeItEnds`.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -17,10 +19,12 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm"
 )
 
-// descriptors keeps callers from using up the process's file descriptors, and has the store wait if they run out all the same.
+// descriptors keeps callers from using up the process's file descriptors or memory, and has the store wait if the descriptors run out all the same.
 type descriptors struct {
 	log      *slog.Logger
 	complain rate.Sometimes
+	// fitting is how many connections the heap has room for.
+	fitting int
 
 	mu sync.Mutex
 	// accepted has the connections that were open when it was last pruned, and all since.
@@ -29,7 +33,10 @@ type descriptors struct {
 }
 
 func newDescriptors(log *slog.Logger) *descriptors {
-	return &descriptors{log: log, complain: rate.Sometimes{Interval: complainEvery}}
+	// A connection may hold its buffers, its headers and a small body before anything is charged. Peers always need some.
+	const connectionBytes, fewest = 80 << 10, 2048
+	fitting := int(min(max(debug.SetMemoryLimit(-1)/connectionBytes, fewest), math.MaxInt32))
+	return &descriptors{log: log, complain: rate.Sometimes{Interval: complainEvery}, fitting: fitting}
 }
 
 // mostConnections leaves the tables their share, and an eighth to the log and the node's own calls.
@@ -48,7 +55,7 @@ func (d *descriptors) admit(conn net.Conn) bool {
 	if err != nil {
 		return false
 	}
-	most := mostConnections()
+	most := min(mostConnections(), d.fitting)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if since := time.Since(d.pruned); since > time.Second || len(d.accepted) >= most && since > time.Duration(most)*time.Microsecond {
@@ -57,7 +64,7 @@ func (d *descriptors) admit(conn net.Conn) bool {
 	}
 	if len(d.accepted) >= most {
 		d.complain.Do(func() {
-			d.log.Warn("refusing connections: close idle clients, or raise the limit on open files", "open", most)
+			d.log.Warn("refusing connections: close idle clients, or give the node more open files and memory", "open", most)
 		})
 		return false
 	}
