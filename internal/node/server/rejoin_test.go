@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 const data = servertest.Dir + "/data"
@@ -125,6 +128,33 @@ func TestDamagedStoreRejoins(t *testing.T) {
 			c.requireServedBy(2, "v")
 		})
 	}
+}
+
+// An engine from before a split has no right half yet, so nothing shows until it applies that again.
+func TestOldEngineThatIsNoticedAtASplitRejoins(t *testing.T) {
+	c := start(t, 3)
+	c.put("v")
+	c.Stop(2)
+	old := c.CopyDisk(2)
+	c.Restart(2)
+	require.NoError(t, c.db.Split(c.ctx, []byte("y")))
+	require.NoError(t, c.db.TransferLease(c.ctx, []byte("y"), 3))
+	c.Stop(2)
+
+	// The right half's log begins at its end, as after a copy.
+	log, err := raftlog.Open(raftlog.Options{FS: c.Disk(2), Dir: data + "/log"})
+	require.NoError(t, err)
+	right := log.Group(slices.MaxFunc(log.Groups(), func(a, b raftlog.GroupID) int { return cmp.Compare(a.Range, b.Range) }))
+	log.Append([]raftlog.Write{{Group: right, Reset: &raftlog.Position{Index: right.State().Commit, Term: right.State().Term}}}, nil)
+	require.Greater(t, right.Base().Index, uint64(1))
+	require.NoError(t, log.Close())
+
+	require.NoError(t, c.Disk(2).RemoveAll(data+"/engine"))
+	_, err = vfs.Clone(old, c.Disk(2), data+"/engine", data+"/engine", vfs.CloneSync)
+	require.NoError(t, err)
+	c.Launch(2)
+	c.awaitLife(2, 1)
+	c.requireServedBy(2, "v")
 }
 
 func TestDataStaysUntilTheClusterGrantsANewLife(t *testing.T) {

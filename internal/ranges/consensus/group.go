@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
@@ -72,7 +71,7 @@ func Open(log *raftlog.Log, id raftlog.GroupID, m *command.Machine) (*Group, err
 func (g *Group) reconcile(log *raftlog.Log) error {
 	applied := raftlog.Position{Index: g.machine.Progress.Index, Term: g.machine.Progress.Term}
 	if base := g.log.Base(); base.Index > applied.Index {
-		return api.Errorf(api.Code_DAMAGED, "range %d has applied entry %d, but its log starts after %d", g.id.Range, applied.Index, base.Index)
+		return raftlog.Missing("range %d has applied entry %d, but its log starts after %d", g.id.Range, applied.Index, base.Index)
 	}
 	write := raftlog.Write{Group: g.log}
 	if term, err := g.log.Term(applied.Index); err != nil || term != applied.Term {

@@ -155,6 +155,11 @@ type Damage struct {
 	unread bool
 }
 
+// Missing is the error of one who needs entries that the log has dropped.
+func Missing(format string, args ...any) *Damage {
+	return &Damage{error: api.Errorf(api.Code_DAMAGED, format, args...)}
+}
+
 func (d *Damage) Unwrap() error { return d.error }
 
 // ForgetFailedReads ends the damage, if that was only reads which the disk failed.
