@@ -61,6 +61,9 @@ func (d *driver) drive(loops ...*loop) {
 // step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports
 // whether the loop has more. The iteration's last step need not keep anything back.
 func (d *driver) step(l *loop, limit int, last bool) (more bool) {
+	if d.store.ctx.Err() != nil {
+		return false // If a write failed, the replicas are ahead of their groups and of the engine.
+	}
 	defer d.stopAtDamage(l)
 	var urgent bool
 	d.events, urgent, more = l.inbox.take(d.events, limit)

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLoopHandlesNoEventsAfterTheStepThatStoppedItsStore(t *testing.T) {
+	s := &Store{cfg: Config{Fatal: func(error) {}}}
+	s.ctx, s.cancel = context.WithCancel(t.Context())
+	l, handled := newLoop(s), false
+	l.inbox.urgent = []event{{run: func() { s.fatal(errors.New("a write failed")) }}}
+	l.inbox.add([]event{{run: func() { handled = true }}})
+	l.inbox.admit()
+
+	<-l.free
+	(&driver{store: s}).drive(l)
+	require.Error(t, s.ctx.Err())
+	require.False(t, handled)
+}
