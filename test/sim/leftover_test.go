@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,6 +39,36 @@ func TestLeftoverReplicasDoNotKeepANodeFromBeingAbandoned(t *testing.T) {
 		s.requireProblem("waybill node abandon 1")
 		require.NoError(t, s.db.Abandon(s.within(patience), 1))
 		require.NoError(t, s.put("k"))
+	})
+}
+
+// Nobody has those ranges any more, so no peer tells node 3 that its replicas were removed.
+func TestLeftoversOfMergedRangesGoSoonAfterTheirNodeIsBack(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		const ranges = 120
+		for i := range ranges {
+			require.NoError(t, s.db.Split(s.within(patience), fmt.Appendf(nil, "k%03d", i)))
+		}
+		_, err := s.db.SetSetting(s.within(patience), "dead_after", "5s")
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		s.node(3).process.stop() // so that its engine has the splits
+		s.node(3).crash()
+		s.addMachine().start(0)
+		time.Sleep(time.Minute)
+		for range ranges - 1 {
+			require.NoError(t, s.db.Merge(s.within(patience), []byte("k000")))
+		}
+		require.NoError(t, s.db.Drain(s.within(patience), 3)) // or copies of the merged range would push them out
+		s.node(3).start(0)
+		replicas := func(after time.Duration) int {
+			time.Sleep(after)
+			nodes, err := s.db.Nodes(s.within(patience))
+			require.NoError(t, err)
+			return nodes[2].Replicas
+		}
+		require.Greater(t, replicas(5*time.Second), ranges/2)
+		require.Less(t, replicas(20*time.Second), 10)
 	})
 }
 

@@ -51,7 +51,7 @@ func (r *Replica) erase(keys span.Span) error {
 
 func (r *Replica) auditIfLonely(now time.Duration) {
 	e := &r.election
-	if e.auditDue != 0 && now >= e.auditDue && r.env.LonelyAudits.Allow() {
+	if e.auditDue != 0 && now >= e.auditDue && (r.env.Leftover(r.desc()) && r.env.LeftoverAudits.Allow() || r.env.LonelyAudits.Allow()) {
 		r.Audit()
 	}
 	if now >= e.auditDue {

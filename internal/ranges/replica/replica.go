@@ -38,9 +38,13 @@ type Env struct {
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
 	LonelyAudits *rate.Limiter
-	CatchUps     *CatchUps
-	Births       Births
-	Turns        Turns
+	// Leftover reports whether the directory has a replica's keys in later ranges that do without this store. Such a one keeps
+	// its store in doubt (R6), so it asks under the wider limit of LeftoverAudits.
+	Leftover       func(*wire.Descriptor) bool
+	LeftoverAudits *rate.Limiter
+	CatchUps       *CatchUps
+	Births         Births
+	Turns          Turns
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }

@@ -121,6 +121,7 @@ func Open(cfg Config) (*Store, error) {
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Upgraded: cfg.Upgraded,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
+	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))
 	}

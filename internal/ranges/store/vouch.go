@@ -43,12 +43,12 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 	}
 	for _, r := range s.index.all() {
 		// A replica whose keys have all gone to ranges that do without this store stays until a holder says so, and there may be none.
-		latest := s.latest(r.Route().Range)
-		if !slices.ContainsFunc(latest, func(d *wire.Descriptor) bool { return d.ReplicaOn(s.cfg.ID) != nil }) {
+		own := r.Route().Range
+		if s.leftover(own) {
 			continue
 		}
 		awaited = append(awaited, r.Awaited()...)
-		for _, d := range latest {
+		for _, d := range s.latest(own) {
 			if d.ReplicaOn(s.cfg.ID) != nil {
 				needed = append(needed, s.needed(d)...)
 			}
@@ -57,6 +57,11 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 	slices.Sort(awaited)
 	slices.Sort(needed)
 	return slices.Compact(awaited), slices.Compact(needed)
+}
+
+// leftover reports whether all of a replica's keys are known to have gone to ranges that do without this store.
+func (s *Store) leftover(d *wire.Descriptor) bool {
+	return !slices.ContainsFunc(s.latest(d), func(later *wire.Descriptor) bool { return later.ReplicaOn(s.cfg.ID) != nil })
 }
 
 // latest returns the ranges that all of a replica's keys are known to have gone to since, or else its own.
