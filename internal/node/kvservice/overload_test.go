@@ -391,6 +391,28 @@ func TestRouterThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 	})
 }
 
+func TestOnlySoManyStreamsMayHaveStoppedReading(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const fit, more = budgetBytes / (2 * (256 << 10)), 10
+		value := make([]byte, 200<<10)
+		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
+			done(&wire.Response{Rows: []*wire.Row{{Value: value}}})
+		})
+		var streams []rawStream
+		for range fit + more {
+			stream := c.stream()
+			require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{get("a")}}))
+			streams = append(streams, stream)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		for i, stream := range streams {
+			_, err := stream.Recv()
+			require.Equal(c.t, i < more, err != nil, "stream %d: %v", i, err)
+		}
+	})
+}
+
 func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const asked = 100

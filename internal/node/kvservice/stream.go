@@ -45,6 +45,7 @@ type stream struct {
 	news    wire.ResponseBatch
 	moveSeq uint64
 	granted admission.Credit
+	stall   stall
 
 	// deferred holds the reads that met congestion. They have given back their budget, so a router that
 	// has stopped reading holds up only itself: its stream is not read until they have started again.
@@ -269,6 +270,10 @@ func (st *stream) write() {
 	defer clear(st.frames)
 	if st.pinged.Swap(false) && len(st.frames) == 0 {
 		st.frames = append(st.frames, rpc.NewFrame())
+	}
+	if st.fromClient {
+		st.stall.begin(s.stalled, st.conn)
+		defer st.stall.end()
 	}
 	for _, f := range st.frames {
 		size, news := f.Size(), &st.news

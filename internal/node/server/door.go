@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/tap"
 
 	"github.com/tallowmere/waybill/api"
@@ -29,18 +30,33 @@ func newDoor() door { return door{rpc.NewLobby(rpc.MaxStrangers), semaphore.NewW
 
 func (d door) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
 	role, needed := auth.RoleOf(ctx), roleFor(call.FullMethodName)
+	headers, places := weigh(call.Header)
 	switch err := role.Require(needed); {
 	case err != nil || needed == auth.Node:
 		return ctx, err
+	case headers > maxHeaders:
+		return ctx, errManyHeaders
 	case role < auth.Read:
 		ctx, end := context.WithCancel(ctx)
 		context.AfterFunc(ctx, d.strangers.Enter(1, end))
 		return ctx, nil
-	case !d.calls.TryAcquire(1):
+	case !d.calls.TryAcquire(places):
 		return ctx, errTooManyCalls
 	}
-	context.AfterFunc(ctx, func() { d.calls.Release(1) })
+	context.AfterFunc(ctx, func() { d.calls.Release(places) })
 	return ctx, nil
+}
+
+// weigh counts a call's headers, which it keeps while it is open, and the calls that it therefore stands for.
+func weigh(header metadata.MD) (headers int, places int64) {
+	const headerBytes, callBytes = 100, 8 << 10
+	size := 0
+	for name, values := range header {
+		for _, value := range values {
+			headers, size = headers+1, size+headerBytes+len(name)+len(value)
+		}
+	}
+	return headers, int64(1 + size/callBytes)
 }
 
 // requestBytes returns the most that a method's request can need. The KV service admits its own by the
