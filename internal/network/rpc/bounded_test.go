@@ -95,8 +95,8 @@ func TestLargeFirstMessagesOfStreamsTakeTurns(t *testing.T) {
 	<-paused
 	send(t.Context(), 200<<10)
 	select {
-	case <-feed.got:
-		t.Error("the second was read beside the first")
+	case err := <-feed.got:
+		t.Error("the second was read beside the first", err)
 	case <-time.After(200 * time.Millisecond):
 		defer func() { require.NoError(t, <-feed.got) }()
 	}
