@@ -27,7 +27,7 @@ type Status struct {
 
 // AssumeNew tells [Init] that none of the nodes has ever had a cluster, so that it need not wait for them.
 // It is off because there may be two clusters afterwards if that is wrong. Use it when a listed node is not built yet.
-// It saves only that wait, which was not measured. See journal/cluster-identity.md.
+// It saves only that wait, which was not measured. See journal/decisions/cluster-identity.md.
 func AssumeNew() Option { return func(o *options) { o.assumeNew = true } }
 
 // Init founds a cluster on the first endpoint that answers, and returns the cluster's ID. It waits

@@ -42,7 +42,7 @@ type BackupSchedule struct {
 	// A new chain starts once the last full backup is FullEvery old, or its chain cannot be continued.
 	Every, FullEvery time.Duration
 	// Keep, if not zero, has the schedule expire what only times older than this need, which bounds the storage; by how much was
-	// not measured. It is off because it deletes backups. Set it once you know how far back you must restore. See journal/chain-upkeep.md.
+	// not measured. It is off because it deletes backups. Set it once you know how far back you must restore. See journal/decisions/chain-upkeep.md.
 	Keep time.Duration
 	// Span is the keys that every link has, whatever other backups go to the URL. Nil is all keys.
 	Span *Span
@@ -154,7 +154,7 @@ type ExpireOptions struct {
 	Apply bool
 	// ClusterGone says that the cluster which made the backup is gone for good. Without it, only that cluster may expire the URL.
 	// It is off because a mistyped URL would cost another cluster its backups. Turn it on to free a lost cluster's storage; it has no
-	// measured gain. See journal/bug-035-any-cluster-expires.md.
+	// measured gain. See journal/bugs/035-any-cluster-expires.md.
 	ClusterGone bool
 }
 

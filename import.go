@@ -53,7 +53,7 @@ type ImportOptions struct {
 	// import can start over if its node is lost. Otherwise the rows are kept in a temporary file for that. If they
 	// exceed 1 GiB they are not, and the loss fails the import with [ErrUnavailable]. It is off because an iterator that
 	// cannot start again would lose rows. Turn it on for one that can, to save the file and its limit; the time that this
-	// saves was not measured. See journal/jobs.md.
+	// saves was not measured. See journal/decisions/jobs.md.
 	Repeatable bool
 
 	// KeyTemplate makes each key of [DB.ImportFiles] from a record's fields, as in "shipment/{id}",

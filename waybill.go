@@ -55,7 +55,7 @@ type options struct {
 // WithCluster names the cluster that the caller expects, by the ID that [DB.Cluster] and "waybill status"
 // give. Endpoints of any other are passed over, and if all are, [Open] fails with [ErrRefused].
 // It is off because a new user has no ID yet. Use it wherever an address may pass to another cluster, or goes through
-// a tunnel. Its gain was not measured. See journal/cluster-identity.md.
+// a tunnel. Its gain was not measured. See journal/decisions/cluster-identity.md.
 func WithCluster(id string) Option { return func(o *options) { o.rpc.Cluster = id } }
 
 // WithDialer makes every connection through dial instead of TCP.
@@ -64,7 +64,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 }
 
 // WithTLS protects every connection with TLS, and gives the caller its certificate's role. It is off because it needs
-// certificates. Use it whenever the nodes have them. Its cost is in docs/security.md. See journal/frames.md.
+// certificates. Use it whenever the nodes have them. Its cost is in docs/security.md. See journal/decisions/frames.md.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.rpc.TLS = config } }
 
 // LoadCerts returns the settings for [WithTLS] from a directory made by "waybill cert create". The files

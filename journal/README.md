@@ -1,18 +1,22 @@
 # Journal
 
-One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong.
+| Folder | Has |
+|---|---|
+| [`decisions`](decisions) | One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong |
+| [`measurements`](measurements) | Runs and checks, with their method and all their results |
+| [`bugs`](bugs) | One file for each numbered bug: how it showed, its cause, the fix, the test and the cost |
+
 Figures and names here are of their time: see [the vocabulary](vocabulary.md). Current ones are in [the manual](../README.md#documentation).
-Each `bug-NNN-*.md` is one numbered bug: how it showed, its cause, the fix, the test and the cost.
 
 | Subject | Files |
 |---|---|
-| Leases | [Read tracking](read-tracking.md), [liveness, ceilings and old disks](liveness.md), [vouching for a restarted disk](vouching.md), [fresh reads across ranges](fresh-reads.md), [failover](failover.md), [a node that returns](catching-up.md) |
-| Transactions | [Committing across ranges](commit-across-ranges.md), [stored outcomes](outcomes.md), [hot keys](hot-keys.md), [splitting the holder](holder.md), [a thin client's first read](first-reads.md) |
-| Storage | [A store of our own](own-store.md), [versions in Pebble](version-layout.md), [the shared log](shared-log.md), [what one entry costs](raft-cost.md), [steady replication](steady-replication.md), [where a store's CPU goes](store-cost.md), [cache misses](cache-misses.md), [what the engine costs](engine-cost.md) |
-| Network | [Routing](routing.md), [the directory](directory.md), [frames instead of gRPC](frames.md), [batching](batching.md), [the request path](request-path.md), [direct calls or relays](relays.md), [the client's tail](client-tail.md), [one beat](beat.md), [making CPU follow the load](pacing.md), [overload](overload.md), [bulk transfers](bulk-flow.md) |
-| The cluster | [Membership](membership.md), [cluster identity](cluster-identity.md), [placement](placement.md), [upkeep](upkeep.md), [storms](storms.md), [the idle node](idle.md), [merges](merges.md), [jobs](jobs.md), [a lost majority](lost-majority.md) |
-| Imports | [Sorting](imports.md), [stray quotes and joined files](import-files.md), [undecided rows](undecided-rows.md), [what an ingest costs](ingest-cost.md) |
-| Backups | [Restoring past an aborted import](chain-restore.md), [chain length](chain-length.md), [looking after chains](chain-upkeep.md), [what a backup costs](backup-cost.md), [proving that a link may extend its parent](chain-proof.md), [continuous backup](continuous-backup.md), [the change feed](change-feed.md) |
-| Tools | [The console](console.md), [the TypeScript client](typescript-client.md), [the blob server](blob-server.md), [trying the command line](command-line.md), [the vocabulary](vocabulary.md) |
-| Measuring | [The baseline](baseline.md), [checking every answer](workload-checking.md), [targets that are still missed](missed-targets.md), [from 6 machines to 120](fleet.md), [the target's rate on real machines](fleet-traffic.md), [two terabytes](two-terabytes.md), [long runs](test-runs.md), [what correctness cost](cost-of-correctness.md) |
-| Bugs | [In the store](bugs-found-in-the-store.md), [by simulation](bugs-found-by-simulation.md), [by faults](bugs-found-by-faults.md), [by reading](assumptions.md), [changes to the checks](test-changes.md), [the promises, checked afresh](promises-checked.md), [the manual's caveats](caveats.md) |
+| Leases | [Read tracking](decisions/read-tracking.md), [liveness, ceilings and old disks](decisions/liveness.md), [vouching for a restarted disk](decisions/vouching.md), [fresh reads across ranges](decisions/fresh-reads.md), [failover](decisions/failover.md), [a node that returns](decisions/catching-up.md) |
+| Transactions | [Committing across ranges](decisions/commit-across-ranges.md), [stored outcomes](decisions/outcomes.md), [hot keys](decisions/hot-keys.md), [splitting the holder](decisions/holder.md), [a thin client's first read](decisions/first-reads.md) |
+| Storage | [A store of our own](decisions/own-store.md), [versions in Pebble](decisions/version-layout.md), [the shared log](decisions/shared-log.md), [what one entry costs](decisions/raft-cost.md), [steady replication](decisions/steady-replication.md), [where a store's CPU goes](decisions/store-cost.md), [cache misses](decisions/cache-misses.md), [what the engine costs](decisions/engine-cost.md) |
+| Network | [Routing](decisions/routing.md), [the directory](decisions/directory.md), [frames instead of gRPC](decisions/frames.md), [batching](decisions/batching.md), [the request path](decisions/request-path.md), [direct calls or relays](decisions/relays.md), [the client's tail](decisions/client-tail.md), [one beat](decisions/beat.md), [making CPU follow the load](decisions/pacing.md), [overload](decisions/overload.md), [bulk transfers](decisions/bulk-flow.md) |
+| The cluster | [Membership](decisions/membership.md), [cluster identity](decisions/cluster-identity.md), [placement](decisions/placement.md), [upkeep](decisions/upkeep.md), [storms](decisions/storms.md), [the idle node](decisions/idle.md), [merges](decisions/merges.md), [jobs](decisions/jobs.md), [a lost majority](decisions/lost-majority.md) |
+| Imports | [Sorting](decisions/imports.md), [stray quotes and joined files](decisions/import-files.md), [undecided rows](decisions/undecided-rows.md), [what an ingest costs](decisions/ingest-cost.md) |
+| Backups | [Restoring past an aborted import](decisions/chain-restore.md), [chain length](decisions/chain-length.md), [looking after chains](decisions/chain-upkeep.md), [what a backup costs](decisions/backup-cost.md), [proving that a link may extend its parent](decisions/chain-proof.md), [continuous backup](decisions/continuous-backup.md), [the change feed](decisions/change-feed.md) |
+| Tools | [The console](decisions/console.md), [the TypeScript client](decisions/typescript-client.md), [the blob server](decisions/blob-server.md), [trying the command line](decisions/command-line.md), [the vocabulary](vocabulary.md) |
+| Measuring | [The baseline](measurements/baseline.md), [checking every answer](measurements/workload-checking.md), [targets that are still missed](measurements/missed-targets.md), [from 6 machines to 120](measurements/fleet.md), [the target's rate on real machines](measurements/fleet-traffic.md), [two terabytes](measurements/two-terabytes.md), [long runs](measurements/test-runs.md), [what correctness cost](measurements/cost-of-correctness.md) |
+| Bugs | [In the store](bugs/found-in-the-store.md), [by simulation](bugs/found-by-simulation.md), [by faults](bugs/found-by-faults.md), [by reading](bugs/assumptions.md), [changes to the checks](bugs/test-changes.md), [the promises, checked afresh](measurements/promises-checked.md), [the manual's caveats](bugs/caveats.md) |

@@ -101,9 +101,9 @@ func TestIndexesListEveryPage(t *testing.T) {
 		_, table, _ := strings.Cut(read(t, "README.md"), "## Documentation")
 		assert.True(t, strings.Contains(table, "]("+page+")"), "the README's table lacks %s", page)
 	}
-	for _, page := range pagesIn(t, "journal") {
-		name := path.Base(page)
-		assert.True(t, name == "README.md" || strings.HasPrefix(name, "bug-") || strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
+	for _, page := range append(pagesIn(t, "journal/decisions"), pagesIn(t, "journal/measurements")...) {
+		name := strings.TrimPrefix(page, "journal/")
+		assert.True(t, strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
 	}
 }
 

@@ -43,7 +43,7 @@ type Limits struct {
 	// SlowStart gives each node one task at first, and room for one more with each that it finishes. A slow node then
 	// does not take on what the others would have to wait for. It is off because a node with a few long tasks would do them
 	// nearly one at a time, so turn it on for many short ones. With one other change, it took an import beside a slow node from 54 s
-	// to between 30 and 39; it was not measured alone. See journal/bulk-flow.md.
+	// to between 30 and 39; it was not measured alone. See journal/decisions/bulk-flow.md.
 	SlowStart bool
 	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration

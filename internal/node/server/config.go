@@ -36,24 +36,24 @@ type Config struct {
 	Dir string
 	// Listener takes clients and other nodes, and HTTP the monitoring pages and the JSON API. The
 	// node closes both, even if it fails to start. HTTP is off so that no port is opened unasked; turn it on for the console,
-	// metrics or clients in other languages. What that gains was not measured. See journal/console.md.
+	// metrics or clients in other languages. What that gains was not measured. See journal/decisions/console.md.
 	Listener, HTTP net.Listener
 	// Advertise is where others reach Listener, by default its own address.
 	Advertise string
 	// Join names nodes through which to find the cluster. It may include this one.
 	Join []string
-	// Zone spreads each range's replicas over zones, so that the loss of one costs no majority: in journal/fleet-traffic.md,
+	// Zone spreads each range's replicas over zones, so that the loss of one costs no majority: in journal/measurements/fleet-traffic.md,
 	// ranges served again within 5 s after a zone was cut off. It is unset because a node cannot know its zone. Set it wherever
 	// nodes can fail together.
 	Zone string
 	// Cluster, if not zero, is the only cluster that the node may be part of, so a wrong address cannot lead it into another.
-	// That gain was not measured. It is unset because the ID exists only after init. Set it from then on. See journal/cluster-identity.md.
+	// That gain was not measured. It is unset because the ID exists only after init. Set it from then on. See journal/decisions/cluster-identity.md.
 	Cluster uint64
 	// Certs, if set, turns on TLS and roles on both listeners, for about 3% of the CPU (docs/security.md). It is off
-	// because certificates must be made first. Turn it on for any node that listens beyond loopback. See journal/frames.md.
+	// because certificates must be made first. Turn it on for any node that listens beyond loopback. See journal/decisions/frames.md.
 	Certs *auth.Certs
 	// Insecure allows listeners beyond loopback without them, which saves that CPU and the certificates. It is off because
-	// whoever reaches the node may then do anything. Turn it on only in a network that is closed to others. See journal/command-line.md.
+	// whoever reaches the node may then do anything. Turn it on only in a network that is closed to others. See journal/decisions/command-line.md.
 	Insecure bool
 
 	// Dial, Wall and Blobs default to TCP, the system's clock and S3.
@@ -86,7 +86,7 @@ type Limits struct {
 	// SteadyTime goes to the clock, and OutcomeTime to the store.
 	SteadyTime, OutcomeTime time.Duration
 	// NoLevelling keeps the node from moving replicas for the sake of their counts, so that they stay where a test has put them.
-	// It is off because stores would drift apart, and is only for such tests. See journal/test-changes.md.
+	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.
 	NoLevelling bool
 	// DirectPeers goes to the router.
 	DirectPeers int

@@ -29,7 +29,7 @@ type Config struct {
 	Address     string
 	Index, Size int
 	// Insecure lets member 0 listen beyond loopback, so that clients on several machines share a run. It is off because the
-	// meeting has no authentication. Turn it on in a closed network. It has no measured gain. See journal/fleet.md.
+	// meeting has no authentication. Turn it on in a closed network. It has no measured gain. See journal/measurements/fleet.md.
 	Insecure bool
 }
 
