@@ -3,7 +3,6 @@ package docs
 import (
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,10 +16,7 @@ func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 			shown = append(shown, match[1])
 		}
 	}
-	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, match := range entry.FindAllStringSubmatch(section, -1) {
+	for _, match := range entry.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(shown)

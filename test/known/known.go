@@ -16,7 +16,7 @@ const showing = "WAYBILL_KNOWN_ISSUE"
 
 // Issue runs the calling test again in a process of its own, where Issue returns false and the test goes on.
 // Here it returns true, having failed the test unless that process did, so that the mark goes with the bug.
-// The title is that of an entry in the README's known issues.
+// The title is that of an entry in docs/known-issues.md.
 //
 //	if known.Issue(t, "Title") {
 //		return
@@ -32,7 +32,7 @@ func Issue(t *testing.T, title string) bool {
 	case err != nil:
 		t.Errorf("the test of known issue %q did not run: %v\n%s", title, err, output)
 	default:
-		t.Errorf("known issue %q no longer shows: remove this mark, and the README's entry", title)
+		t.Errorf("known issue %q no longer shows: remove this mark, and its entry in docs/known-issues.md", title)
 	}
 	return true
 }
