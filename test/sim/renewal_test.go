@@ -60,7 +60,7 @@ func TestLongUpdateGetsThroughWhileItsLeaseMoves(t *testing.T) {
 
 // U2: a node of the last release would stop at a command that has locks.
 func TestHandoffCarriesNoLocksDuringAnUpgrade(t *testing.T) {
-	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.First, Newest: protocol.First} }
+	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3} }
 	onPreparedStage(t, 3, old, func(s stage) {
 		s.spread("z")
 		key, writer := []byte("z"), s.handles(1)[0]

@@ -162,7 +162,7 @@ func TestThreeClocksAheadOfSevenLeaveNothingBehindDuringAnUpgrade(t *testing.T) 
 	if known.Issue(t, "A few wrong clocks can leave a time in the future if their nodes ask no others") {
 		return
 	}
-	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.First, Newest: protocol.First} }
+	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3} }
 	onPreparedStage(t, 3, old, func(s stage) {
 		s.addBareNodes(4)
 		s.jump(2*time.Hour, 20*time.Second, 1, 2, 3)

@@ -2,7 +2,7 @@
 //
 // A program speaks a range of versions, and refuses a peer whose range does not meet its own. A cluster has a
 // version too, which rises to the newest that all its members speak. A node sends or replicates what a version
-// adds only once the cluster has reached it: see member.Table.ClusterVersion.
+// adds only once the cluster has reached it: see member.Table.Has.
 package protocol
 
 import (
@@ -13,18 +13,20 @@ import (
 
 // The versions so far. A release that adds a message, a field of a command or a kind of stored row adds one.
 const (
-	// Unstated is spoken by the first release, whose gRPC calls name no version.
-	Unstated = 2
-	// First is the version of a cluster that has never raised it.
-	First = 3
-	// Second follows First a node at a time.
-	Second = 4
+	// V2 is spoken by release e96c8f4, whose gRPC calls name no version.
+	V2 = 2
+	// V3, of release 6de72b7, adds stated versions. It is that of a cluster that has never raised its own.
+	V3 = 3
+	// V4, of release 72cf4eef, adds vouching by holders, signed chains and inquiries about imports.
+	V4 = 4
+	// V5 adds the features in feature.go.
+	V5 = 5
 )
 
 // The versions that this program speaks.
 const (
-	Oldest = First
-	Newest = Second
+	Oldest = V3
+	Newest = V5
 )
 
 // Versions is a range of versions, with both its ends.

@@ -70,5 +70,8 @@ func Draining(p *wire.Policy, m *wire.Member) bool {
 // send or replicate what a version adds only once this has reached it (U3).
 func (t *Table) ClusterVersion() uint32 { return ClusterVersion(t.Policy()) }
 
+// Has reports whether every member understands a feature, now and from now on.
+func (t *Table) Has(f protocol.Feature) bool { return f.In(t.ClusterVersion()) }
+
 // ClusterVersion returns the one that a policy records.
-func ClusterVersion(p *wire.Policy) uint32 { return max(p.GetClusterVersion(), protocol.First) }
+func ClusterVersion(p *wire.Policy) uint32 { return max(p.GetClusterVersion(), protocol.V3) }

@@ -21,7 +21,7 @@ import (
 
 // canInquire reports whether all holders answer the steps that find lost history.
 func (p *Protocol) canInquire() bool {
-	return p.ClusterVersion == nil || p.ClusterVersion() >= protocol.Second
+	return p.ClusterVersion == nil || p.ClusterVersion() >= protocol.V4
 }
 
 // findings is what ranges know of an import.

@@ -276,7 +276,7 @@ func missingRow(s *scene) {
 }
 
 func missingRowDuringUpgrade(s *scene) {
-	s.first.ClusterVersion = func() uint32 { return protocol.First }
+	s.first.ClusterVersion = func() uint32 { return protocol.V3 }
 	missingRow(s)
 }
 

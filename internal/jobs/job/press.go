@@ -41,7 +41,7 @@ func (m *Manager) Press(awaited <-chan uint64, clusterVersion func() uint32) {
 			case <-m.ctx.Done():
 				return
 			case id := <-awaited:
-				if clusterVersion() < protocol.Second {
+				if clusterVersion() < protocol.V4 {
 					continue
 				}
 				if _, already := pressing.LoadOrStore(id, true); !already {

@@ -250,7 +250,7 @@ func TestDecisionThatABackupContradictsWaitsForTheUpgrade(t *testing.T) {
 	defer c.gate(1, func(blobtest.Call) bool { return true }).open()
 	c.putBack(saved)
 	p := ingest.New(c.KV(0), ingest.Limits{})
-	p.ClusterVersion = func() uint32 { return protocol.Second - 1 }
+	p.ClusterVersion = func() uint32 { return protocol.V4 - 1 }
 	p.AskBackups = func(context.Context, uint64, uint64) (ingest.Testimony, error) {
 		return ingest.Testimony{Aborted: aborted}, nil
 	}

@@ -36,7 +36,7 @@ func stateVersions(v protocol.Versions) string {
 
 func statedVersions(header []string) (v protocol.Versions) {
 	if _, err := fmt.Sscanf(strings.Join(header, ""), versionsFormat, &v.Oldest, &v.Newest); err != nil {
-		return protocol.Versions{Oldest: protocol.Unstated, Newest: protocol.Unstated}
+		return protocol.Versions{Oldest: protocol.V2, Newest: protocol.V2}
 	}
 	return v
 }

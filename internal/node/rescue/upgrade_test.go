@@ -17,7 +17,7 @@ import (
 func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, 3, func(cfg *server.Config) {
-		cfg.Protocol = protocol.Versions{Oldest: protocol.First, Newest: protocol.First}
+		cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3}
 	})
 	for i := range 3 {
 		c.Stop(i)

@@ -147,7 +147,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached,
-		Upgraded:  func() bool { return inc.members.ClusterVersion() >= protocol.Second },
+		Upgraded:  func() bool { return inc.members.ClusterVersion() >= protocol.V4 },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 
 // sendHeartbeat notes each such node that it tells of an old disk.
 func (inc *incarnation) sendHeartbeat(to wire.StoreID, h *wire.Heartbeat) {
-	if h.GetAnswer().GetStale() && inc.members.Node(wire.NodeOf(to)).GetProtocol() < protocol.Second {
+	if h.GetAnswer().GetStale() && inc.members.Node(wire.NodeOf(to)).GetProtocol() < protocol.V4 {
 		if _, known := inc.suspects.LoadOrStore(to, true); !known {
 			inc.log.Warn("a node that is not upgraded seems to run from an old disk, so writes may be lost", "peer", wire.NodeOf(to))
 		}

@@ -15,7 +15,7 @@ import (
 
 func TestStatusTellsOfAnOldDiskDuringTheUpgrade(t *testing.T) {
 	c := start(t, 3, func(cfg *server.Config) {
-		cfg.Protocol = protocol.Versions{Oldest: protocol.First, Newest: protocol.First}
+		cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3}
 	})
 	old := c.CopyDisk(2)
 	c.Restart(2)

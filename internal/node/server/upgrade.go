@@ -75,10 +75,10 @@ func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
 
 // allUpgraded does not wait for the version's next raise: a new cluster's first chain would go unsigned, and its first feed without receipts.
 func (inc *incarnation) allUpgraded(ctx context.Context) (all bool, err error) {
-	if inc.members.ClusterVersion() < protocol.Second && enrol.CommonVersion(inc.members, 0) >= protocol.Second {
+	if inc.members.ClusterVersion() < protocol.V4 && enrol.CommonVersion(inc.members, 0) >= protocol.V4 {
 		err = enrol.RaiseVersion(ctx, inc.db, inc.members)
 	}
-	return inc.members.ClusterVersion() >= protocol.Second, err
+	return inc.members.ClusterVersion() >= protocol.V4, err
 }
 
 // clearVacantRange deletes the rows of the first release's directory, if this store has a replica of their range.

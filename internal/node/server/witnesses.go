@@ -36,7 +36,7 @@ func (s clockServer) Read(_ context.Context, req *wire.ReadClockRequest) (*wire.
 // chooseWitnesses offers liveness every member that can tell the time. A record that its node never wrote has no process behind it.
 func (inc *incarnation) chooseWitnesses() []wire.StoreID {
 	var members []wire.StoreID
-	if inc.members.ClusterVersion() >= protocol.Second {
+	if inc.members.ClusterVersion() >= protocol.V4 {
 		for _, m := range inc.members.Members() {
 			if m.Version != 0 {
 				members = append(members, m.Store)

@@ -106,7 +106,7 @@ func (c *collector) confirm(ctx context.Context, limit *cutoff) error {
 func (c *collector) collect(ctx context.Context, d *wire.Descriptor, oldest hlc.Timestamp) error {
 	var below hlc.Timestamp
 	for key := d.Start; len(key) > 0; {
-		step := &wire.Collect{Oldest: oldest, WithinKeys: member.ClusterVersion(c.Members.Policy()) >= protocol.Second, Below: below}
+		step := &wire.Collect{Oldest: oldest, WithinKeys: member.ClusterVersion(c.Members.Policy()) >= protocol.V4, Below: below}
 		began := time.Now()
 		resp, err := c.ask(ctx, stepTimeout, &wire.Request{Key: key, End: d.End, Collect: step})
 		if err != nil {
