@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -23,20 +25,29 @@ const (
 )
 
 // Certs is a certificate and the authorities that it trusts. The files are read again for each new
-// connection, so they can be replaced without a restart.
+// connection, and every second while one is open, so they can be replaced without a restart.
 type Certs struct {
 	dir, name string
 
 	mu sync.Mutex
 	// last stays in use while the files are unreadable or half replaced.
-	last material
+	last   material
+	readAt time.Time
 	// ending holds, by holder, the peers' certificates that are near their end.
 	ending map[string]*x509.Certificate
 }
 
 type material struct {
-	own   tls.Certificate
-	roots *x509.CertPool
+	own tls.Certificate
+	authorities
+}
+
+// authorities is one content of their file.
+type authorities struct {
+	bundle []byte
+	roots  *x509.CertPool
+	// verified has the ends of certificates that were found good under them. Certs.mu guards it.
+	verified map[shown]time.Time
 }
 
 // Load reads the authorities, and the certificate with the given name, from a directory. A node's
@@ -61,42 +72,54 @@ func read(dir, name string) (m material, err error) {
 	if m.own, err = loadPair(dir, name); err != nil {
 		return m, err
 	}
+	m.authorities, err = readAuthorities(dir)
+	return m, err
+}
+
+func readAuthorities(dir string) (authorities, error) {
 	bundle, err := os.ReadFile(filepath.Join(dir, AuthorityName+".crt"))
-	if err != nil {
-		return m, err
+	a := authorities{bundle, x509.NewCertPool(), map[shown]time.Time{}}
+	if err == nil && !a.roots.AppendCertsFromPEM(bundle) {
+		err = errors.New(AuthorityName + ".crt holds no certificate")
 	}
-	if m.roots = x509.NewCertPool(); !m.roots.AppendCertsFromPEM(bundle) {
-		return m, errors.New(AuthorityName + ".crt holds no certificate")
-	}
-	return m, nil
+	return a, err
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {
 	return tls.LoadX509KeyPair(filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key"))
 }
 
-func (c *Certs) current() material {
+func (c *Certs) current() material { return c.readWithin(0) }
+
+// readWithin returns what the files held no longer ago than age.
+func (c *Certs) readWithin(age time.Duration) material {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if m, err := read(c.dir, c.name); err == nil {
-		c.last = m
+	if time.Since(c.readAt) < age {
+		return c.last
+	}
+	c.readAt = time.Now()
+	if own, err := loadPair(c.dir, c.name); err == nil {
+		c.last.own = own
+	}
+	if a, err := readAuthorities(c.dir); err == nil && !bytes.Equal(a.bundle, c.last.bundle) {
+		c.last.authorities = a
 	}
 	return c.last
 }
 
-// Server returns the settings for a listener. A caller may come with no certificate, and is then Nobody.
+// Server returns the settings for a listener whose connections come from [NewConn]. A caller may come with no certificate, and is then Nobody.
 func (c *Certs) Server() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		conn, ok := hello.Conn.(watched)
+		if !ok {
+			return nil, fmt.Errorf("a %T would outlast its certificate", hello.Conn)
+		}
 		m := c.current()
 		return &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.own},
 			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: m.roots, SessionTicketsDisabled: true,
-			VerifyConnection: func(conn tls.ConnectionState) error {
-				if len(conn.VerifiedChains) > 0 {
-					c.remember(conn.PeerCertificates[0])
-				}
-				return nil
-			},
+			VerifyConnection: func(state tls.ConnectionState) error { return c.admit(conn, state, m.own.Leaf) },
 		}, nil
 	}}
 }
@@ -111,13 +134,18 @@ func (c *Certs) Client() *tls.Config {
 // BlobClient returns the settings for a connection to the blob storage at host. That is either the cluster's
 // own blob server, or one whose certificate the system trusts for that host.
 func (c *Certs) BlobClient(host string) *tls.Config {
-	return c.caller(func(conn tls.ConnectionState) error {
+	config := c.caller(func(conn tls.ConnectionState) error {
 		if c.verifyRole(conn, Blob, Node) == nil {
-			c.remember(conn.PeerCertificates[0])
+			if !conn.HandshakeComplete {
+				c.remember(conn.PeerCertificates[0])
+			}
 			return nil
 		}
-		return verify(conn, x509.VerifyOptions{DNSName: host})
+		_, err := c.trust(conn, purpose{x509.ExtKeyUsageServerAuth, host})
+		return err
 	})
+	config.ServerName = host
+	return config
 }
 
 func (c *Certs) caller(verifyServer func(tls.ConnectionState) error) *tls.Config {
@@ -132,20 +160,9 @@ func (c *Certs) caller(verifyServer func(tls.ConnectionState) error) *tls.Config
 }
 
 func (c *Certs) verifyRole(conn tls.ConnectionState, roles ...Role) error {
-	if err := verify(conn, x509.VerifyOptions{Roots: c.current().roots}); err != nil {
-		return err
-	}
 	if role := roleIn(conn.PeerCertificates[0]); !slices.Contains(roles, role) {
 		return fmt.Errorf("the server's certificate has the role %s, not %s", role, roles[0])
 	}
-	return nil
-}
-
-func verify(conn tls.ConnectionState, options x509.VerifyOptions) error {
-	options.Intermediates = x509.NewCertPool()
-	for _, intermediate := range conn.PeerCertificates[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	_, err := conn.PeerCertificates[0].Verify(options)
+	_, err := c.trust(conn, asServer)
 	return err
 }

@@ -78,7 +78,7 @@ func (m material) authority() (found *x509.Certificate) {
 	}
 	for _, chain := range chains {
 		above := chain[min(1, len(chain)-1):]
-		first := slices.MinFunc(above, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		first := firstToEnd(above)
 		if found == nil || first.NotAfter.After(found.NotAfter) {
 			found = first
 		}

@@ -14,8 +14,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/tallowmere/waybill/api"
@@ -57,13 +55,6 @@ type Options struct {
 	ForClients func(method string) bool
 	// Handshakes tells a server how many connections may be at their handshake.
 	Handshakes int
-}
-
-func (o Options) credentials() credentials.TransportCredentials {
-	if o.TLS == nil {
-		return insecure.NewCredentials()
-	}
-	return credentials.NewTLS(o.TLS)
 }
 
 // Dial returns a connection to HOST:PORT without waiting for it. While the node is away, calls fail

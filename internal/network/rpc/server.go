@@ -106,22 +106,31 @@ func (c sorter) Clone() credentials.TransportCredentials {
 }
 
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	s, hangUp := c.server, func() { _ = raw.Close() }
-	defer context.AfterFunc(s.ctx, hangUp)()
+	s, socket := c.server, raw
+	defer context.AfterFunc(s.ctx, func() { _ = socket.Close() })()
 	arrival := s.entrance.Enter(raw)
-	conn, info, err := c.handshake(arrival)
+	if c.Info().SecurityProtocol == "tls" {
+		raw = auth.NewConn(arrival)
+	}
+	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
 	preface := make([]byte, prefaceBytes)
 	if err == nil {
 		_, err = io.ReadFull(conn, preface)
 	}
 	if err != nil {
 		arrival.Leave()
+		_ = raw.Close()
 		return nil, nil, err
 	}
 	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
 	arrival.Shows(auth.RoleOf(ctx))
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
+		if watched, secure := raw.(*auth.Conn); secure {
+			parting := newPartingConn(conn)
+			watched.AfterRetired(parting.goAway)
+			conn = parting
+		}
 		return newCallerConn(conn, raw, preface, arrival.Leave), info, nil
 	}
 	s.mu.Lock()
@@ -134,34 +143,6 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1]))
 	})
 	return nil, nil, credentials.ErrConnDispatched
-}
-
-// handshake lets a caller whose certificate is refused hear why. It learns that only by reading, after it has
-// begun to write, and closing a socket that has unread bytes resets it.
-func (c sorter) handshake(raw *Arrival) (net.Conn, credentials.AuthInfo, error) {
-	if c.Info().SecurityProtocol != "tls" {
-		return c.TransportCredentials.ServerHandshake(raw.Conn)
-	}
-	kept := &keptOpen{Conn: raw, keeping: true}
-	conn, info, err := c.TransportCredentials.ServerHandshake(kept)
-	if kept.keeping = false; err != nil {
-		_ = raw.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.Copy(io.Discard, raw)
-	}
-	return conn, info, err
-}
-
-// keptOpen ignores Close for a time. gRPC closes a connection whose handshake has failed anyway.
-type keptOpen struct {
-	net.Conn
-	keeping bool
-}
-
-func (c *keptOpen) Close() error {
-	if c.keeping {
-		return nil
-	}
-	return c.Conn.Close()
 }
 
 func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Kind says what a stream carries.
@@ -60,6 +61,9 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 	raw, err := o.dial(ctx, addr)
 	if err != nil {
 		return nil, broken(err)
+	}
+	if o.TLS != nil {
+		raw = auth.NewConn(raw)
 	}
 	conn, _, err := o.credentials().ClientHandshake(ctx, addr, raw)
 	if err != nil {

@@ -67,6 +67,7 @@ func (n *Node) serveHTTP() {
 		ConnState:   watchConn,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
+	auth.CloseRetired(server)
 	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), rpc.NewEntrance(n.mostHandshakes())}
 	n.wg.Go(func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {

@@ -42,7 +42,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 		return &httpConn{Conn: raw}, nil
 	}
 	arrival := l.entrance.Enter(raw)
-	secure := tls.Server(arrival, l.config)
+	secure := tls.Server(auth.NewConn(arrival), l.config)
 	return secureConn{&httpConn{Conn: secure}, secure, arrival}, nil
 }
 
@@ -94,6 +94,9 @@ type secureConn struct {
 	secure  *tls.Conn
 	arrival *rpc.Arrival
 }
+
+// NetConn returns the connection below TLS.
+func (c secureConn) NetConn() net.Conn { return c.secure.NetConn() }
 
 // ConnectionState makes the handshake. The server asks for it once, before it reads.
 func (c secureConn) ConnectionState() tls.ConnectionState {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -60,7 +59,7 @@ func (f *blobFlags) run(ctx context.Context, a *app) error {
 		if err != nil {
 			return err
 		}
-		listener, endpoint = tls.NewListener(listener, certs.Server()), "https://"+listener.Addr().String()
+		listener, endpoint = certs.Listen(listener), "https://"+listener.Addr().String()
 	}
 	server, err := blobserver.Open(f.dir, a.logger(slog.LevelInfo))
 	if err != nil {
