@@ -5,7 +5,7 @@ Found by the review of `operator` before this round.
 **Cause.** A survivor that lags lacks its share of later transactions, whose other shares live on. And a prepared part in a sound range is dropped if its anchor has lost the decision.
 
 **What cannot be had.** The lost shares exist nowhere, and a resolved write does not name its transaction. So either transactions show in part, or all ranges go back to one time,
-which gives up acknowledged writes that were never at risk, hours of them if the survivor was down for hours. That choice is the operator's. `TestRecoveryLeavesNoTransactionInPart` is expected to fail.
+which gives up acknowledged writes that were never at risk, hours of them if the survivor was down for hours. That choice is the operator's. `TestRecoveryLeavesNoTransactionInPart` passes with [`--whole`](341-recover-serves-parts.md).
 
 **Fix.** The plan admits to all of it. It names the keys of other ranges whose parts hang on a changed range, and the imports that committed in the doubtful period. It also gives a time as of which
 every transaction is whole: the lowest floor of the changed users' ranges that is [known to be committed](220-recover-revives-a-write.md), and below the votes of the doubtful parts. Reads as of that time are consistent, and `revert --to` makes the present so.

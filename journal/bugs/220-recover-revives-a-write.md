@@ -13,4 +13,4 @@ An import's decision can be checked against its ranges: see [bug 219](219-recove
 
 **Cost.** That time is earlier by a range's last write, since a log learns of a commit with its next entry.
 
-**Tests.** `TestPlanNamesATimeBeforeAnyWriteThatItMayRevive`. `TestRecoveryRevivesNoWriteThatWasCalledAborted` is expected to fail.
+**Tests.** `TestPlanNamesATimeBeforeAnyWriteThatItMayRevive`. `TestRecoveryRevivesNoWriteThatWasCalledAborted` passes with [`--whole`](341-recover-serves-parts.md).

@@ -123,7 +123,7 @@ func TestRunbookLostMajority(t *testing.T) {
 	d.awaitReady(moved) // Only once its address is recorded does an empty disk there count as node 2.
 	d.destroy(moved)
 	d.Nodes[0].Stop(patience)
-	require.Contains(t, d.run(d.steps[1]+d.steps[2], "STORE="+d.Nodes[0].Store, "NODE=1", "LOST=2,3"), "writes up to")
+	require.Contains(t, d.run(d.steps[1]+d.steps[2], "STORE="+d.Nodes[0].Store, "NODE=1", "LOST=2,3", "CHOICE=--keep-partial"), "writes up to")
 	d.start(d.Nodes[0])
 	d.start(moved)
 	d.replace(3, d.Spares[0])

@@ -14,6 +14,16 @@ var outcomeBugs = []bug{
 		"./internal/node/rescue", "TestRecoveredRangeCallsNoLostCommitAborted",
 	},
 	{
+		"R20", "a recovered node serves clients while it reverts",
+		[]edit{{"internal/node/kvservice/service.go", "if s.checkOpen != nil {", "if false {"}},
+		"./internal/node/rescue", "TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd",
+	},
+	{
+		"R20", "a recovered node reverts although others have gone on with another choice",
+		[]edit{{"internal/node/rewind/gate.go", "r.written <= g.order.Stopped", "r.written <= g.order.Stopped || r.To != g.order.To"}},
+		"./internal/node/rescue", "TestLateNodeWithAnotherChoiceRevertsNothingThatWasServed",
+	},
+	{
 		"I6", "an import is forgotten while its rows still need its outcome",
 		[]edit{{"internal/ranges/holder/collect.go", "return len(imp.Spans) == 0 && max(", "return max("}},
 		storeTests, "TestRangeForgetsPastImportsAndKeepsTheirRows",

@@ -49,7 +49,11 @@ func (c *cluster) lag(i int) (lose func()) {
 	return func() { c.recoverWithout(peers...) }
 }
 
-func (c *cluster) recoverWithout(lost ...int) *rescue.Plan {
+func keepPartial(*rescue.Plan) error { return nil }
+
+func (c *cluster) recoverWithout(lost ...int) *rescue.Plan { return c.recoverBy(keepPartial, lost...) }
+
+func (c *cluster) recoverBy(choose func(*rescue.Plan) error, lost ...int) *rescue.Plan {
 	var survivors []int
 	var numbers []uint32
 	var surveys []*rescue.Survey
@@ -67,6 +71,7 @@ func (c *cluster) recoverWithout(lost ...int) *rescue.Plan {
 	}
 	plan, err := rescue.NewPlan(surveys, numbers)
 	require.NoError(c.t, err)
+	require.NoError(c.t, choose(plan))
 	for _, i := range survivors {
 		require.NoError(c.t, plan.Apply(c.t.Context(), c.Disk(i), servertest.Dir))
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // lastWords loses all that one node sends, or with deaf all that it receives, from the first message that has some bytes.
@@ -316,7 +315,7 @@ func TestLinkListsNoRevivedDecision(t *testing.T) {
 }
 
 // recoverAbortedWrite recovers a cluster from a node whose log alone has a write that the others have called aborted.
-func recoverAbortedWrite(t *testing.T) (*cluster, *rescue.Plan) {
+func recoverAbortedWrite(t *testing.T, choose func(*rescue.Plan) error) (*cluster, *rescue.Plan) {
 	var w lastWords
 	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
 	c.write(state{"k": "live"})
@@ -330,22 +329,19 @@ func recoverAbortedWrite(t *testing.T) (*cluster, *rescue.Plan) {
 	outcome, err := c.db.TxnStatus(c.patience(), id)
 	require.NoError(t, err)
 	require.Equal(t, waybill.TxnAborted, outcome.State)
-	return c, c.recoverWithout(1, 2)
+	return c, c.recoverBy(choose, 1, 2)
 }
 
 // P4. The survivor's disk would be the same if the others had committed the write, and acknowledged it.
 func TestRecoveryRevivesNoWriteThatWasCalledAborted(t *testing.T) {
 	t.Parallel()
-	if known.Issue(t, "`recover` can leave a transaction in part, or apply one that was reported as aborted") {
-		return
-	}
-	c, _ := recoverAbortedWrite(t)
+	c, _ := recoverAbortedWrite(t, (*rescue.Plan).ChooseWhole)
 	require.Equal(t, c.record, c.scan(""))
 }
 
 func TestPlanNamesATimeBeforeAnyWriteThatItMayRevive(t *testing.T) {
 	t.Parallel()
-	c, plan := recoverAbortedWrite(t)
+	c, plan := recoverAbortedWrite(t, keepPartial)
 	_, err := c.db.Revert(c.patience(), waybill.Span{}, waybill.Timestamp(plan.Whole))
 	require.NoError(t, err)
 	require.Equal(t, c.record, c.scan(""))
@@ -353,9 +349,6 @@ func TestPlanNamesATimeBeforeAnyWriteThatItMayRevive(t *testing.T) {
 
 // P2. The lost share is on no disk, and the share that is left does not name its transaction.
 func TestRecoveryLeavesNoTransactionInPart(t *testing.T) {
-	if known.Issue(t, "`recover` can leave a transaction in part, or apply one that was reported as aborted") {
-		return
-	}
 	c := seeded(t, 3)
 	c.split("n")
 	c.lag(2)
@@ -365,7 +358,7 @@ func TestRecoveryLeavesNoTransactionInPart(t *testing.T) {
 	c.Stop(0)
 	c.Stop(1)
 	c.keepOnly(0, "m")
-	c.recoverWithout(1)
+	c.recoverBy((*rescue.Plan).ChooseWhole, 1)
 	require.Len(t, c.scan("n/"), len(c.scan("m/")))
 }
 

@@ -80,6 +80,8 @@ type Config struct {
 	// Fetch gets the blocks that ingests offer, for which Disk must have room.
 	Fetch wire.Fetcher
 	Disk  *diskspace.Disk
+	// CheckOpen says why the node takes no clients yet. Nil means that it always does.
+	CheckOpen func() error
 	// Meter may be nil.
 	Meter Meter
 }
@@ -100,6 +102,7 @@ type Server struct {
 	node        *route.NodeConfig
 	clockOK     func() bool
 	takesLeases func(wire.StoreID) bool
+	checkOpen   func() error
 	meter       Meter
 	coordinator *coordinate.Coordinator
 	tasks       *route.Tasks
@@ -126,6 +129,7 @@ func Start(config Config) *Server {
 		tasks:       route.NewTasks(),
 		started:     time.Now(),
 		takesLeases: config.TakesLeases,
+		checkOpen:   config.CheckOpen,
 		admission:   config.Admission,
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}

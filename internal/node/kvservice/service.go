@@ -13,7 +13,14 @@ const streamPatience = 30 * time.Second
 
 // Register adds the request streams and the routing service to a server that is not yet serving.
 func (s *Server) Register(server *rpc.Server) {
-	server.Handle(rpc.ClientRequests, streamPatience, func(conn *rpc.Stream) error { return s.serveStream(conn, true) })
+	server.Handle(rpc.ClientRequests, streamPatience, func(conn *rpc.Stream) error {
+		if s.checkOpen != nil {
+			if err := s.checkOpen(); err != nil {
+				return err
+			}
+		}
+		return s.serveStream(conn, true)
+	})
 	server.Handle(rpc.NodeRequests, streamPatience, func(conn *rpc.Stream) error { return s.serveStream(conn, false) })
 	wire.RegisterRoutingServer(server, routingService{server: s})
 }

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -11,7 +10,7 @@ import (
 func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
-	empty := slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.From == nil })
+	empty := p.leavesEmpty()
 	if p.Whole == 0 {
 		if empty {
 			say("transactions after the time T to which you restore the empty ranges may show in part: to go back to then, run %s", around)
@@ -19,6 +18,8 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 		return lines
 	}
 	switch whole := "later transactions may show in part, in any range, but all are whole as of " + show(p.Whole); {
+	case p.reverts:
+		say("before they serve, the nodes revert all keys to %s: every later transaction, import and restore is undone, in all ranges", show(p.Whole))
 	case p.Aged:
 		say("%s: the cluster's history no longer reaches back to then, so only a backup can give a state that is certain to be whole", whole)
 	case empty:

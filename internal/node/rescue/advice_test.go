@@ -28,6 +28,8 @@ func TestPlanAdvisesOnlyARevertThatCanWork(t *testing.T) {
 		plan, err := NewPlan(surveysOf(replicas...), []uint32{3, 4, 5})
 		require.NoError(t, err)
 		require.Regexp(t, want, strings.Join(plan.Advice(func(at hlc.Timestamp) string { return fmt.Sprint(at) }), "\n"))
+		possible := strings.Contains(want, "revert --to") || strings.Contains(want, "leaves out")
+		require.Equal(t, possible, plan.ChooseWhole() == nil, want)
 	}
 }
 

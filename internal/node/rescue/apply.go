@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -49,6 +50,9 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 	}
 	s := share{Plan: p, store: store, now: hlc.Timestamp(time.Now().Add(hlc.MaxOffset).UnixNano())}
 	if err := p.saveLoss(disk, store.Loss); err != nil {
+		return err
+	}
+	if err := rewind.Beside(disk, store.Loss).Save(p.order()); err != nil {
 		return err
 	}
 	if err := s.shutOutLost(disk); err != nil {

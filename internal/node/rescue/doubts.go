@@ -36,6 +36,7 @@ func (p *Plan) findDoubts(pieces []Change) {
 			}
 		}
 	}
+	p.avoidEarlierRevert()
 	for _, s := range p.surveys {
 		for id, at := range s.Commits {
 			if p.Whole != 0 && at > p.Whole {

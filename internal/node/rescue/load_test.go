@@ -191,9 +191,9 @@ func (l *traffic) misreported(plan *rescue.Plan) (wrong []string) {
 	return wrong
 }
 
-// One node lags, amid transactions across ranges, imports, splits, merges and moves. Two others are then lost.
-func TestRecoveryUnderLoadLosesOnlyWhatItAdmits(t *testing.T) {
-	l := &traffic{cluster: start(t, 5)}
+// crashUnderLoad has the first node of the order lag, amid transactions across ranges, imports, splits, merges and moves.
+func crashUnderLoad(t *testing.T) (l *traffic, order []int) {
+	l = &traffic{cluster: start(t, 5)}
 	for i := 0; i < buckets; i += 2 {
 		require.NoError(t, l.db.Split(l.ctx, key(i)))
 	}
@@ -206,7 +206,30 @@ func TestRecoveryUnderLoadLosesOnlyWhatItAdmits(t *testing.T) {
 		l.Crash(i)
 	}
 	stop()
+	return l, order
+}
 
+// R20
+func TestWholeRecoveryUnderLoadLeavesNothingInPart(t *testing.T) {
+	l, order := crashUnderLoad(t)
+	l.whole = true
+	plan := l.rescue(uint32(order[1]+1), uint32(order[2]+1))
+	now := l.rows(l.db.Scan(l.ctx, waybill.Span{}))
+	for _, w := range slices.Concat(l.txns, l.imports) {
+		kept := now.count(w) > 0 && !w.unwanted
+		if w.acknowledged != 0 {
+			kept = plan.Whole == 0 || uint64(w.acknowledged) <= plan.Whole
+		}
+		want := 0
+		if kept {
+			want = len(w.keys)
+		}
+		require.Equal(t, want, now.count(w), "%q, acknowledged at %d, after a revert to %d", w.keys, w.acknowledged, plan.Whole)
+	}
+}
+
+func TestRecoveryUnderLoadLosesOnlyWhatItAdmits(t *testing.T) {
+	l, order := crashUnderLoad(t)
 	plan := l.rescue(uint32(order[1]+1), uint32(order[2]+1))
 	for _, c := range plan.Changes {
 		t.Logf("range %d, %q to %q, goes on at store %d from %+v", c.ID, c.Span.Start, c.Span.End, c.Store, c.From)

@@ -36,6 +36,8 @@ type Plan struct {
 	// TLS, if the cluster has it, lets the plan ask the nodes whether they are running.
 	TLS *tls.Config
 
+	// reverts says that the operator has chosen to go back to Whole.
+	reverts    bool
 	cluster    uint64
 	surveys    map[wire.StoreID]*Survey
 	lost       []uint32

@@ -27,6 +27,8 @@ type cluster struct {
 	t   *testing.T
 	ctx context.Context
 	db  *waybill.DB
+	// whole makes rescue choose the revert.
+	whole bool
 }
 
 func start(t *testing.T, nodes int) *cluster {
@@ -77,6 +79,9 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 		}
 	}
 	plan := must(rescue.NewPlan(surveys, lost))
+	if c.whole {
+		require.NoError(c.t, plan.ChooseWhole())
+	}
 	for _, i := range survivors {
 		require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
 		c.Crash(i)

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -43,6 +44,8 @@ type Survey struct {
 	Commits map[uint64]hlc.Timestamp
 	// Loss is that of the last plan that was applied to the store, in whole or in part.
 	Loss Loss `json:",omitzero"`
+	// Order is what that plan left for the running nodes to do.
+	Order *rewind.Order `json:",omitempty"`
 
 	parts map[string]Part
 }
@@ -95,6 +98,9 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	}
 	s.ClusterVersion = member.ClusterVersion(known.Policy)
 	if s.Loss, err = loadLoss(disk, store.Loss); err != nil {
+		return nil, err
+	}
+	if s.Order, err = rewind.Beside(disk, store.Loss).Load(); err != nil {
 		return nil, err
 	}
 	for _, m := range known.Members {

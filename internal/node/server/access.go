@@ -59,6 +59,9 @@ func (n *Node) checkCall(ctx context.Context, method string) error {
 			return err
 		}
 	}
+	if err := n.checkRecovered(method); err != nil {
+		return err
+	}
 	return clusterid.Check(strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), ","), own)
 }
 

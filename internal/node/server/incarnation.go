@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
 	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
@@ -52,6 +53,7 @@ type incarnation struct {
 	api       http.Handler
 	console   http.Handler
 	meter     monitor.Meter
+	recovery  *rewind.Gate
 
 	// stale is closed, by markStale, when the store must never run again.
 	stale     chan struct{}
@@ -85,6 +87,9 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
 	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
 	if err != nil {
+		return nil, err
+	}
+	if inc.recovery, err = rewind.NewGate(rewind.Beside(n.cfg.FS, n.dir.Store().Loss)); err != nil {
 		return nil, err
 	}
 	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
@@ -158,6 +163,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
+		CheckOpen: inc.recovery.Check,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
@@ -225,7 +231,7 @@ func (inc *incarnation) ready() error {
 	if !inc.liveness.ClockOK() {
 		return api.Errorf(api.Code_UNAVAILABLE, "the node's clock is too far from the others'")
 	}
-	return nil
+	return inc.recovery.Check()
 }
 
 func (inc *incarnation) ownRecord() *wire.Member {

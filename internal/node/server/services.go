@@ -32,7 +32,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Forked: liveness.Forked, Runs: inc.members.Runs,
 		History: func() time.Duration { return inc.cfg.Limits.settings().With(inc.members.Policy()).History },
 	})
-	inc.api = gateway.Handler(inc.db, inc.admission)
+	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission))
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs})
 	api.RegisterJobsServer(inc.server, jobs)
@@ -68,7 +68,7 @@ func (inc *incarnation) startServices(n *Node) {
 	keeper := maintenance.New(maintenance.Config{
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
 		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling,
-		ReadHolds:  func(ctx context.Context) (maintenance.Holds, error) { return backup.LoadHolds(ctx, inc.db) },
+		ReadHolds:  inc.readHolds,
 		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) },
 	})
 	inc.keeper = keeper
@@ -91,5 +91,6 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.background(backups.RunSchedules)
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs
+	inc.background(inc.finishRecovery)
 	inc.startConsole(keeper, backups, archives)
 }

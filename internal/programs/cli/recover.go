@@ -59,17 +59,31 @@ func recoverApplyCommand(a *app) *cobra.Command {
 		Short: "Make a stopped node's store serve without the lost nodes",
 		Long: `List the ranges that cannot serve without the lost nodes, and what each will go on from.
 With --yes, do this store's share. Give every surviving node the same surveys, before starting any.
-It refuses while any node, lost or not, answers at its address with a store.`,
-		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --yes",
+It refuses while any node, lost or not, answers at its address with a store.
+
+The loss can leave transactions in part, and revive some that were reported as aborted. So --yes needs
+a choice, the same on every node. With --whole, the nodes revert all keys to a time before that, and only
+then serve: all later writes are given up. With --keep-partial, they serve all that has survived.`,
+		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --yes --whole",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	store := cmd.Flags().String("store", "", "the node's directory `D`")
 	lost := cmd.Flags().UintSlice("lost", nil, "the numbers `N,...` of the nodes whose data is gone for good")
 	yes := cmd.Flags().Bool("yes", false, "change the store, and do not only preview")
+	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
+	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
+	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	cobra.CheckErr(cmd.MarkFlagRequired("lost"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
+		if *yes && !*whole && !*partial {
+			return usagef("--yes needs a choice: --whole gives up all writes after a time at which every transaction is whole, " +
+				"and --keep-partial keeps all that have survived, though transactions may show in part")
+		}
 		plan, err := readPlan(files, *lost)
+		if err == nil && *whole {
+			err = plan.ChooseWhole()
+		}
 		if err != nil {
 			return err
 		}
@@ -88,7 +102,7 @@ It refuses while any node, lost or not, answers at its address with a store.`,
 		if err != nil {
 			return err
 		}
-		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are", "nothing was changed: add --yes to do so"))
+		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are", "nothing was changed: add --yes, and --whole or --keep-partial"))
 		return a.printPlan(plan)
 	})
 	return cmd

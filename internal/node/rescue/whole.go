@@ -1,0 +1,56 @@
+package rescue
+
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/rewind"
+)
+
+// ChooseWhole has the survivors revert to the plan's whole time before they serve. It refuses if there is no such time.
+func (p *Plan) ChooseWhole() error {
+	const otherwise = "restore a backup into a new cluster, or choose --keep-partial"
+	switch {
+	case p.leavesEmpty():
+		return refuse("there is no time at which all transactions are whole, since some keys have no replica left: %s", otherwise)
+	case p.Aged:
+		return refuse("the history no longer reaches back to %s, when all transactions were whole: %s", hlc.Format(p.Whole), otherwise)
+	}
+	p.reverts = true
+	return nil
+}
+
+func (p *Plan) leavesEmpty() bool {
+	return slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.From == nil })
+}
+
+// order returns what is left for the survivors to do once they run.
+func (p *Plan) order() (order rewind.Order) {
+	if p.reverts {
+		order.To = p.Whole
+	}
+	for _, s := range p.surveys {
+		for _, r := range s.Replicas {
+			if r.overlaps(keys.Systems) {
+				order.Stopped = max(order.Stopped, r.Written)
+			}
+		}
+	}
+	return order
+}
+
+// avoidEarlierRevert moves the whole time out of the period that an earlier recovery has reverted, or has begun to.
+// Transactions show in part there, and no client has written since its start but for what was to be given up.
+func (p *Plan) avoidEarlierRevert() {
+	var last rewind.Order
+	for _, store := range p.stores() {
+		// A node that knows an order to be done knows more than one that does not.
+		if o := p.surveys[store].Order; o != nil && (o.Stopped > last.Stopped || o.Stopped == last.Stopped && o.Done >= last.Done) {
+			last = *o
+		}
+	}
+	if last.To != 0 && (last.Done == 0 || p.Whole != 0 && p.Whole < last.Done) {
+		p.lowerWhole(last.To)
+	}
+}

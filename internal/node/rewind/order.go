@@ -1,0 +1,58 @@
+// Package rewind finishes a recovery at the survivors' first start (R20).
+//
+// A recovery can leave transactions in part. The operator either accepts that, or has all users' keys reverted to a time
+// at which every transaction was whole. No stopped store can do the latter alone, since its replicas may lag. So each
+// keeps an [Order], and its node's [Gate] refuses clients until the cluster has carried that out.
+package rewind
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/statefile"
+)
+
+const orderVersion = 1
+
+// Order is the operator's choice, as a store keeps it.
+type Order struct {
+	// To is the time to revert to, or zero to keep all that has survived.
+	To hlc.Timestamp `json:",string"`
+	// Stopped is at or above the last write that any survivor had of the cluster's own tables.
+	Stopped hlc.Timestamp `json:",string"`
+	// Done is when the cluster had carried the order out, or zero until this store's node knows that.
+	Done hlc.Timestamp `json:",string"`
+}
+
+// File is where a store keeps its last order.
+type File struct {
+	disk vfs.FS
+	path string
+}
+
+// Beside returns the file that goes with a store's record of what a recovery gave up.
+func Beside(disk vfs.FS, loss string) File {
+	return File{disk, disk.PathJoin(disk.PathDir(loss), "rewind")}
+}
+
+// Load returns nil if the store has never had an order.
+func (f File) Load() (*Order, error) {
+	content, err := statefile.Read(f.disk, f.path, orderVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	order := &Order{}
+	return order, json.Unmarshal(content, order)
+}
+
+// Save replaces the order durably.
+func (f File) Save(order Order) error {
+	content, _ := json.Marshal(order) // It always has a JSON form.
+	return statefile.Write(f.disk, f.path, orderVersion, content)
+}

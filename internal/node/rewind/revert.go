@@ -1,0 +1,153 @@
+package rewind
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+)
+
+const (
+	rangesAtOnce = 8
+	// readsAtOnce bounds the old values in memory, each of which may have 1 MiB.
+	readsAtOnce = 64
+	// A batch is committed once it has this much.
+	batchBytes = 1 << 20
+	batchRows  = 1000
+)
+
+// reverter gives each key that has changed since its record's time the state that it had then. It reads only what has
+// changed, and writes only what still differs, so after a crash it simply begins again.
+type reverter struct {
+	Node
+	record record
+	batch  []*wire.Row
+	bytes  int
+}
+
+// run returns the time at which it has marked the record as done.
+func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
+	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.dropOutcomes, r.flush} {
+		if err := step(ctx); err != nil {
+			return 0, err
+		}
+	}
+	done := r.record
+	done.Done = true
+	return r.commit(ctx, done.write)
+}
+
+// endImports fails until no import or restore is running. One that committed during the revert would be reverted in part.
+func (r *reverter) endImports(ctx context.Context) error {
+	jobs, err := r.Jobs.Unfinished(ctx)
+	for _, j := range jobs {
+		if j.State == api.Job_RUNNING && !j.Parked && (j.Kind == api.KindImport || j.Kind == backup.RestoreKind) {
+			if _, err := r.Jobs.Cancel(ctx, j.Id); err != nil {
+				return err
+			}
+			err = fmt.Errorf("job %d, which was running at the loss, has yet to end", j.Id)
+		}
+	}
+	return err
+}
+
+func (r *reverter) revertRows(ctx context.Context) error {
+	router := r.DB.Router()
+	now, err := router.Now(ctx)
+	if err != nil {
+		return err
+	}
+	return router.Each(ctx, keys.Users, rangesAtOnce, func(span.Span) *wire.Request {
+		return &wire.Request{Export: &wire.Export{Start: r.record.To, End: now}}
+	}, func(_ span.Span, page *wire.Response) error {
+		var changed [][]byte
+		for version, err := range rows.All(page.Block) {
+			if err != nil {
+				return err
+			}
+			changed = append(changed, bytes.Clone(version.Key))
+		}
+		for some := range slices.Chunk(slices.CompactFunc(changed, bytes.Equal), readsAtOnce) {
+			if err := r.revertKeys(ctx, some, now); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// revertKeys reads the present too, since a page may begin among one key's older versions.
+func (r *reverter) revertKeys(ctx context.Context, changed [][]byte, now hlc.Timestamp) error {
+	was, err := r.DB.GetMany(ctx, changed, r.record.To)
+	if err != nil {
+		return err
+	}
+	is, err := r.DB.GetMany(ctx, changed, now)
+	for i := 0; i < len(changed) && err == nil; i++ {
+		if was[i].Deleted != is[i].Deleted || !bytes.Equal(was[i].Value, is[i].Value) {
+			err = r.add(ctx, was[i])
+		}
+	}
+	return err
+}
+
+// dropOutcomes removes the later outcomes under callers' own IDs. Their writes are gone, so their repeats must apply (X6).
+func (r *reverter) dropOutcomes(ctx context.Context) error {
+	for row, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
+		if err == nil && row.Timestamp > r.record.To {
+			err = r.add(ctx, &wire.Row{Key: bytes.Clone(row.Key), Deleted: true})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reverter) add(ctx context.Context, row *wire.Row) error {
+	r.batch, r.bytes = append(r.batch, row), r.bytes+len(row.Key)+len(row.Value)
+	if len(r.batch) < batchRows && r.bytes < batchBytes {
+		return nil
+	}
+	return r.flush(ctx)
+}
+
+func (r *reverter) flush(ctx context.Context) error {
+	_, err := r.commit(ctx, func(tx *kv.Tx) (err error) {
+		// A write that is refused fails all later ones.
+		for _, row := range r.batch {
+			if row.Deleted {
+				err = tx.Delete(row.Key)
+			} else {
+				err = tx.Put(row.Key, row.Value)
+			}
+		}
+		return err
+	})
+	r.batch, r.bytes = nil, 0
+	return err
+}
+
+// commit writes only while the record is unchanged. An owner that was taken for dead could otherwise undo what clients
+// have written since its successor finished.
+func (r *reverter) commit(ctx context.Context, write func(*kv.Tx) error) (hlc.Timestamp, error) {
+	return r.DB.Update(ctx, func(tx *kv.Tx) error {
+		current, err := readRecord(tx)
+		if err != nil {
+			return err
+		}
+		if current != r.record {
+			return errNotOwner
+		}
+		return write(tx)
+	})
+}
