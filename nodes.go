@@ -71,12 +71,12 @@ func checkNode(node int) error {
 // until [DB.Undrain], even after a restart. Drain is refused, naming the ranges, if a lease has nowhere
 // to go. If ctx ends first the error is [ErrOutcomeUnknown], and the node goes on draining.
 func (db *DB) Drain(ctx context.Context, node int) error {
-	return db.order(ctx, node, api.OrderNodeRequest_DRAIN, nil)
+	return db.order(ctx, []int{node}, api.OrderNodeRequest_DRAIN, nil)
 }
 
 // Undrain ends a drain, or a decommission that has not finished.
 func (db *DB) Undrain(ctx context.Context, node int) error {
-	return db.order(ctx, node, api.OrderNodeRequest_UNDRAIN, nil)
+	return db.order(ctx, []int{node}, api.OrderNodeRequest_UNDRAIN, nil)
 }
 
 // Decommission moves every replica off a node, live or dead, and then removes it from the cluster for
@@ -85,7 +85,17 @@ func (db *DB) Undrain(ctx context.Context, node int) error {
 //
 // progress, unless nil, is told now and then what is still to do.
 func (db *DB) Decommission(ctx context.Context, node int, progress func(remaining string)) error {
-	return db.order(ctx, node, api.OrderNodeRequest_DECOMMISSION, progress)
+	return db.DecommissionAll(ctx, []int{node}, func(_ int, remaining string) {
+		if progress != nil {
+			progress(remaining)
+		}
+	})
+}
+
+// DecommissionAll is [DB.Decommission] for several nodes at once, so that no replica moves from one of them to
+// another. If it is refused, none of them has the order.
+func (db *DB) DecommissionAll(ctx context.Context, nodes []int, progress func(node int, remaining string)) error {
+	return db.order(ctx, nodes, api.OrderNodeRequest_DECOMMISSION, progress)
 }
 
 // Abandon lets the ranges go on that wait for an absent node after a restart, as [DB.Status] names it.
@@ -103,18 +113,32 @@ func (db *DB) Abandon(ctx context.Context, node int) error {
 	})
 }
 
-func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Order, progress func(string)) error {
-	if err := checkNode(node); err != nil {
-		return err
+func (db *DB) order(ctx context.Context, nodes []int, order api.OrderNodeRequest_Order, progress func(int, string)) error {
+	if len(nodes) == 0 {
+		return api.Errorf(api.Code_INVALID, "no node is named")
 	}
-	req := &api.OrderNodeRequest{Node: uint32(node), Order: order}
+	var numbers []uint32
+	for _, node := range nodes {
+		if err := checkNode(node); err != nil {
+			return err
+		}
+		numbers = append(numbers, uint32(node))
+	}
 	if err := db.amend(ctx, func(ctx context.Context, admin api.AdminClient, next uint64) error {
-		req.NextRevision = next
-		_, err := admin.OrderNode(ctx, req)
+		_, err := admin.OrderNode(ctx, &api.OrderNodeRequest{Node: numbers[0], MoreNodes: numbers[1:], Order: order, NextRevision: next})
 		return err
 	}); err != nil {
 		return err
 	}
+	for _, node := range numbers {
+		if err := db.awaitOrder(ctx, &api.OrderNodeRequest{Node: node, Order: order}, progress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (db *DB) awaitOrder(ctx context.Context, req *api.OrderNodeRequest, progress func(int, string)) error {
 	remaining := "the cluster has not said how far it is"
 	for range (retry.Policy{First: 25 * time.Millisecond, Max: 2 * time.Second}).Attempts(ctx) {
 		err := db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
@@ -128,8 +152,8 @@ func (db *DB) order(ctx context.Context, node int, order api.OrderNodeRequest_Or
 			return err
 		}
 		if progress != nil {
-			progress(remaining)
+			progress(int(req.Node), remaining)
 		}
 	}
-	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "node %d has its order, but is not done: %s", node, remaining)
+	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "node %d has its order, but is not done: %s", req.Node, remaining)
 }

@@ -996,7 +996,9 @@ type OrderNodeRequest struct {
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Order OrderNodeRequest_Order `protobuf:"varint,2,opt,name=order,proto3,enum=waybill.v1.OrderNodeRequest_Order" json:"order,omitempty"`
 	// As in SetSettingRequest.
-	NextRevision  uint64 `protobuf:"varint,3,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	NextRevision uint64 `protobuf:"varint,3,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	// More nodes for OrderNode, which gives the order to all or none. CheckOrder is for one node, and ignores them.
+	MoreNodes     []uint32 `protobuf:"varint,4,rep,packed,name=more_nodes,json=moreNodes,proto3" json:"more_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *OrderNodeRequest) GetNextRevision() uint64 {
 		return x.NextRevision
 	}
 	return 0
+}
+
+func (x *OrderNodeRequest) GetMoreNodes() []uint32 {
+	if x != nil {
+		return x.MoreNodes
+	}
+	return nil
 }
 
 type OrderNodeResponse struct {
@@ -1703,11 +1712,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x14TransferLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\"\x17\n" +
-	"\x15TransferLeaseResponse\"\xb8\x01\n" +
+	"\x15TransferLeaseResponse\"\xd7\x01\n" +
 	"\x10OrderNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\x05order\x18\x02 \x01(\x0e2\".waybill.v1.OrderNodeRequest.OrderR\x05order\x12#\n" +
-	"\rnext_revision\x18\x03 \x01(\x04R\fnextRevision\"1\n" +
+	"\rnext_revision\x18\x03 \x01(\x04R\fnextRevision\x12\x1d\n" +
+	"\n" +
+	"more_nodes\x18\x04 \x03(\rR\tmoreNodes\"1\n" +
 	"\x05Order\x12\v\n" +
 	"\aUNDRAIN\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +

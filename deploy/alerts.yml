@@ -15,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Some ranges have no majority. Run `waybill status`.
+          summary: No node serves some ranges. Run `waybill status`.
 
       - alert: WaybillRangesUnderReplicated
         expr: sum by (job) (waybill_ranges_under_replicated) > 0

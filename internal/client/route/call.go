@@ -69,6 +69,7 @@ type call struct {
 	doubt    bool
 	strayed  bool  // a store of the route has said that it has no such range
 	sentOn   bool  // the last answer named a newer holder
+	unheld   bool  // the last replica to answer knew of no holder
 	refused  bool  // the last pass ended with OVERLOADED
 	waited   bool  // it has paused between passes, or waited for a node that lost the lease
 	shed     bool  // it found no credit, and is not to wait for it
@@ -238,6 +239,9 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 	if heard != nil && heard.Holder == 0 && !h.forward && h.store == c.route.Holder {
 		c.router.backlog.failover.Store(true)
 	}
+	if heard != nil && !h.forward {
+		c.unheld = heard.Holder == 0
+	}
 	c.sentOn = heard.GetHolder() != 0 && heard.Term > c.route.Term
 	c.redirected(h, heard)
 	c.cause = nil
@@ -255,10 +259,7 @@ func (c *call) served(h hop, resp *wire.Response) {
 }
 
 func (c *call) failure(ctx context.Context) error {
-	cause := c.cause
-	if cause == nil {
-		cause = c.router.whyUnserved(c.route)
-	}
+	cause := c.blame()
 	if c.doubt && c.req.Commit != nil {
 		return outcomeUnknown(cause)
 	}
@@ -269,13 +270,6 @@ func (c *call) failure(ctx context.Context) error {
 		return api.Errorf(api.Code_OVERLOADED, "%v (%v)", cause, c.router.ended(ctx))
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "range %d is unavailable: %v (%v)", c.route.Range.Id, cause, c.router.ended(ctx))
-}
-
-func (r *Router) whyUnserved(route *wire.Route) error {
-	if route.Holder != 0 && !r.reachable(route.Holder) {
-		return r.link(route.Holder).fault()
-	}
-	return api.Errorf(api.Code_UNAVAILABLE, "no replica served the request; check that most of the range's nodes are up")
 }
 
 // ended returns why a call cannot go on, or nil.

@@ -120,7 +120,7 @@ func (r *Router) await(ctx context.Context, s *session, w *waiter) (got reply) {
 		select {
 		case got = <-w.replies:
 		case <-done:
-			return w.leave(s.link.errorf("has not finished the request, which may be waiting for an undecided transaction or import"))
+			return w.leave(s.link.errorf("has not finished the request, which may be waiting for the range's other replicas, or for an undecided transaction or import"))
 		}
 	}
 	if (got.answer.Bytes != nil || got.shed) && w.request.Size() <= keptBytes {

@@ -68,6 +68,8 @@ type incarnation struct {
 	registered chan struct{}
 	// fullStores lists the live stores whose disks are nearly full.
 	fullStores atomic.Pointer[[]wire.StoreID]
+	// unavailable counts the replicas whose ranges have been unserved for some seconds.
+	unavailable atomic.Int64
 	// suspects has the stores of protocol 3 that were told that their disk is old.
 	suspects sync.Map
 	// stops undo the steps that started the incarnation, and run in reverse.
@@ -115,7 +117,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterMembersServer(inc.server, gossip)
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
-	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage)
+	inc.background(gossip.Run, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.watchUnserved)
 	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchReads)
 	return inc, nil
 }

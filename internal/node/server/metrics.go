@@ -116,13 +116,12 @@ func (s scrape) ranges(inc *incarnation) {
 	}
 	s.gauge("nodes", "Members of the cluster.", float64(len(stores)))
 	s.gauge("nodes_live", "Members that were heard from lately.", float64(len(live)))
-	var unavailable, short float64
+	var short float64
 	for _, r := range inc.store.Ranges() {
-		working, voters := admin.LiveVoters(r.Route.Range, live)
-		unavailable += oneIf(!r.Held && voters > 0 && 2*working <= voters)
+		working, _ := admin.LiveVoters(r.Route.Range, live)
 		short += oneIf(r.Held && min(working, 1+len(r.Current)) < min(balance.Replicas, len(stores)))
 	}
-	s.gauge("ranges_unavailable", "Replicas on this node whose range has no live majority.", unavailable)
+	s.gauge("ranges_unavailable", "Replicas on this node whose range no node has served for some seconds.", float64(inc.unavailable.Load()))
 	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas that are live and caught up.", short)
 }
 

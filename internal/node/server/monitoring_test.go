@@ -202,3 +202,15 @@ func TestConsoleShowsTheLoadWhileLeasesMove(t *testing.T) {
 		require.Less(t, time.Since(began), 30*time.Second, "the console shows %.0f of %.0f requests a second", load, sent)
 	}
 }
+
+// R6: most of each range's nodes are live, but they wait for the third.
+func TestMetricCountsRangesThatWaitForAnAbsentNode(t *testing.T) {
+	w := startWatched(t)
+	w.Crash(1)
+	w.Crash(2)
+	w.await("/metrics", "waybill_nodes_live 1", "waybill_leases 0")
+	w.Launch(1)
+	w.await("/metrics", "waybill_nodes_live 2", "waybill_ranges_unavailable 4")
+	w.Launch(2)
+	w.await("/metrics", "waybill_ranges_unavailable 0")
+}
