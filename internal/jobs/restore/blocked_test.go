@@ -12,6 +12,7 @@ import (
 )
 
 func TestImportThatWaitsForABackupIsAProblemAndEndsWithItsTrueCause(t *testing.T) {
+	t.Parallel()
 	for name, cancelled := range map[string]bool{"left alone": false, "cancelled": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

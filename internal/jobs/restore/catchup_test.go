@@ -23,6 +23,7 @@ func (s served) catchUp(since waybill.Timestamp) error {
 
 // F6. The consumer is ahead of the last link, which may have lost writes too.
 func TestCatchUpFromAChainDoesNotPassOverARecovery(t *testing.T) {
+	t.Parallel()
 	for name, linkHasLostWrites := range map[string]bool{"a new chain": true, "the same chain": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -79,6 +79,7 @@ func TestJoinedLinksStayForTheirReaders(t *testing.T) {
 }
 
 func TestScheduleExpiresWhatItNeedNotKeep(t *testing.T) {
+	t.Parallel()
 	for name, fullEvery := range map[string]time.Duration{"whole chains": time.Second, "early links": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			c := seeded(t, 1)

@@ -132,6 +132,7 @@ func TestResumedRestoreSkipsNoRowAndCountsNoneTwice(t *testing.T) {
 }
 
 func TestBackupSurvivesItsOwnersDeath(t *testing.T) {
+	t.Parallel()
 	for name, point := range map[string]func(blobtest.Call) bool{
 		"while exporting":            calls(blobtest.OpPut, "data/", true),
 		"with the manifest just put": calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, true),

@@ -202,6 +202,7 @@ func TestBackupThatLostItsPlaceInLostHistoryStartsANewChain(t *testing.T) {
 
 // A refusal answers only the last try. The one before it may still be on its way.
 func TestBackupThatIsRefusedAfterItSentItsManifestHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"same owner": false, "next owner": true} {
 		t.Run(name, func(t *testing.T) {
 			c := seeded(t, 1)

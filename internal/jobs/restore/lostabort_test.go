@@ -43,6 +43,7 @@ func (c *cluster) cancel(id waybill.JobID) {
 
 // I9, here and below.
 func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		nodes     int
 		loseLater func(*cluster) func()
@@ -92,6 +93,7 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 
 // The import is still reading its input, so no range knows of it.
 func TestImportCancelledBeforeItStagedARowStaysCancelled(t *testing.T) {
+	t.Parallel()
 	for name, lostLinks := range map[string][]uint32{"sound backup": nil, "damaged backup": {0}, "empty storage": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			c := seeded(t, 1)
@@ -135,6 +137,7 @@ func TestHeldImportDoesNotCommitOnTheWordOfAPromise(t *testing.T) {
 }
 
 func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		nodes     int
 		loseLater func(*cluster) func()

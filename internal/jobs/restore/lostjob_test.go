@@ -12,6 +12,7 @@ import (
 )
 
 func TestImportThatTheClusterLostWholeIsNotUndecidedForEver(t *testing.T) {
+	t.Parallel()
 	c := start(t, 1, blobtest.NewMemory().Faulty, withServer).served()
 	saved := c.coldCopy()
 	id := c.hold(numbered("m/", 20, 1, "imported"))

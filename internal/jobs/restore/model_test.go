@@ -417,6 +417,7 @@ func (w *chains) read(s *site, catalog chain.Catalog, at waybill.Timestamp, want
 // P7, P8, B9, B11, B12: whatever chains overlap, files are away for a while, or jobs are overtaken by others, each
 // time that was promised restores exactly. A seed fixes the steps, and not the order of one job's calls.
 func TestEveryPromisedTimeOutlastsAnyUpkeep(t *testing.T) {
+	t.Parallel()
 	type step struct {
 		name   string
 		weight int

@@ -77,6 +77,7 @@ func (c *cluster) requireStartsAfresh(o waybill.BackupOptions, old waybill.Link,
 
 // B10.
 func TestBackupStartsAfreshOnceAllDisksArePutBack(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		// linksAfter are made after the writes that will be lost. The last may hold nothing at all.
 		linksAfter int

@@ -153,6 +153,7 @@ func TestRecoveredRangeIsNotReservedForEverByAFinishedRestore(t *testing.T) {
 }
 
 func TestRecoveredRangeLearnsWhatBecameOfAnImport(t *testing.T) {
+	t.Parallel()
 	rows := numbered("m/", 20, 1, "imported")
 	for name, test := range map[string]struct {
 		// The survivor had staged the rows, and had promised.
@@ -223,6 +224,7 @@ func TestImportDoesNotCommitWithoutTheRowsThatARecoveredRangeLost(t *testing.T) 
 }
 
 func TestJobLearnsTheDecisionThatTheClustersOwnTablesLost(t *testing.T) {
+	t.Parallel()
 	rows := numbered("m/", 20, 1, "imported")
 	for name, commit := range map[string]bool{"commit": true, "abort": false} {
 		t.Run(name, func(t *testing.T) {

@@ -132,6 +132,7 @@ func hasBytes(disk vfs.FS, path string, words []byte) bool {
 
 // P6, I9: a holder proposes the decision to commit, and dies. The others abort the import, back that up, and are lost.
 func TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook(t *testing.T) {
+	t.Parallel()
 	t.Run("a recovery", func(t *testing.T) {
 		overtakeDecision(t, func(c *cluster, _ copies) { c.recoverWithout(1, 2) })
 	})
@@ -260,6 +261,7 @@ func TestDecisionThatABackupContradictsWaitsForTheUpgrade(t *testing.T) {
 }
 
 func TestRevivedDecisionWaitsForABackupThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		end  func(*cluster)
 		rows int

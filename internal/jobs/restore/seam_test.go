@@ -11,6 +11,7 @@ import (
 
 // B10 holds for the chain at whose end a full backup starts, even if that is not the newest.
 func TestFullBackupPastADamagedChainMeetsTheOneBeforeOnlyInOneHistory(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		lose    bool
 		windows int

@@ -69,6 +69,7 @@ func TestLossOfSomeRangesDisksIsTold(t *testing.T) {
 }
 
 func TestLossIsToldHoweverOftenTheStoresHaveStarted(t *testing.T) {
+	t.Parallel()
 	for name, starts := range map[string]struct{ lost, since int }{"in the lost history": {6, 0}, "since they were put back": {0, 6}} {
 		t.Run(name, func(t *testing.T) {
 			c := apart(t)

@@ -109,6 +109,7 @@ func TestExpiryOnFullStorageSparesARunningRestore(t *testing.T) {
 
 // B9: a restore pins its links just before an expiry gives them up. The files that are kept for it serve its next owner too.
 func TestRestoreThatAnExpirySparedOutlivesItsNode(t *testing.T) {
+	t.Parallel()
 	for _, prefix := range []string{chain.BasesPrefix, chain.ExpiredPrefix} {
 		t.Run(prefix, func(t *testing.T) {
 			c := seeded(t, 3)

@@ -34,6 +34,7 @@ func (c *cluster) keepOnly(i int, key string) {
 
 // I8. Node 3 misses all of an import, and is the only survivor of the cluster's own tables. Node 1 has the import's first range.
 func TestImportThatTheClustersOwnTablesLostIsReportedIfItMayBeInPart(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		more state
 		want waybill.ImportState

@@ -12,6 +12,7 @@ import (
 
 // B8: the cluster holds history for the chain's keys alone, so a link of more keys cannot start where the chain ends.
 func TestWiderBackupLeavesOutNoMomentOfTheChainsKeys(t *testing.T) {
+	t.Parallel()
 	all := new(waybill.Span{})
 	for name, widen := range map[string]func(c *cluster){
 		"in full": func(c *cluster) { require.Zero(c.t, c.backUpInFull().Link) },
