@@ -30,6 +30,7 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/dev"
 	"github.com/tallowmere/waybill/test/faults/node"
 	"github.com/tallowmere/waybill/test/faults/proxy"
+	"github.com/tallowmere/waybill/test/short"
 )
 
 var (
@@ -66,6 +67,9 @@ func TestMain(m *testing.M) {
 	}
 	if len(os.Args) > 1 && os.Args[1] == "start" {
 		os.Exit(cli.Main())
+	}
+	if short.SkipsPackage() {
+		return
 	}
 	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
 		panic(err)

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/short"
 )
 
 // patience is far more than any step needs on a slow machine.
@@ -25,6 +27,9 @@ const patience = 5 * time.Minute
 var binary string
 
 func TestMain(m *testing.M) {
+	if short.SkipsPackage() {
+		return
+	}
 	dir, err := os.MkdirTemp("", "waybill-e2e-")
 	if err != nil {
 		panic(err)

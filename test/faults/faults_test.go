@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/test/short"
 )
 
 func TestMain(m *testing.M) {
@@ -21,6 +22,7 @@ func TestMain(m *testing.M) {
 
 // TestSlice is a short run of the command. It asserts no time limit, so a slow machine only meets fewer faults.
 func TestSlice(t *testing.T) {
+	short.Skip(t)
 	totals, err := run(t.Context(), options{
 		seed: 1, duration: 40 * time.Second, round: 20 * time.Second, nodes: 4, clients: 8, pause: 10 * time.Millisecond,
 		dir: filepath.Join(t.TempDir(), "run"),
@@ -34,6 +36,7 @@ func TestSlice(t *testing.T) {
 }
 
 func TestHarshSlice(t *testing.T) {
+	short.Skip(t)
 	relayed := func() uint64 { return probe.Counts()["relay_chosen_for_a_call"] }
 	before := relayed()
 	totals, err := run(t.Context(), options{

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/test/short"
 )
 
 var (
@@ -31,6 +32,9 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if short.SkipsPackage() {
+		return
+	}
 	if flag.Parse(); *binary == "" {
 		dir, err := os.MkdirTemp("", "waybill-overload-")
 		if err != nil {

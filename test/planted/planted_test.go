@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/short"
 )
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
@@ -17,6 +19,7 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 
 // The command tries all bugs. These few are worth their compile time in every run of the tests.
 func TestFailuresThatBiteAtScaleAreCaught(t *testing.T) {
+	short.Skip(t)
 	for _, b := range []bug{successorWritesBeneathRead, restoreIgnoresStatuses, restoreIgnoresIntroductions, rowLostBesideTombstones} {
 		t.Run(b.name, func(t *testing.T) {
 			output, err := b.try()
