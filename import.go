@@ -85,7 +85,8 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 
 // ImportRows imports rows, in any order and of any total size, as one transaction. It uses their keys
 // and values, which it copies. Reads and writes of the same keys go on meanwhile, and
-// [ImportOptions.OnExisting] goes by the rows that are live when it commits.
+// [ImportOptions.OnExisting] goes by the rows that are live when it commits. An import cannot delete, so
+// a row with Deleted set fails it with [ErrInvalid].
 //
 // The iterator runs on another goroutine. If it stops early for any reason but the end of ctx, it must yield an error.
 func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
@@ -95,10 +96,14 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 		batcher := source.NewBatcher(source.Input{Name: name, Emit: emit})
 		var number uint64
 		for row, err := range rows {
-			if number++; err == nil {
-				err = batcher.Add(row.Key, row.Value, number)
-			}
+			number++
 			if err != nil {
+				return err
+			}
+			if row.Deleted {
+				return batcher.RefuseDeletion(number)
+			}
+			if err := batcher.Add(row.Key, row.Value, number); err != nil {
 				return err
 			}
 		}

@@ -1263,8 +1263,10 @@ type Scan struct {
 	Reverse bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// If not zero, younger transactions' writes to the page's keys wait until this owner's Commit, Prepare or
 	// Unlock. As with a Get, that only saves retries.
-	LockOwner     uint64 `protobuf:"fixed64,5,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
-	Claim         *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	LockOwner uint64 `protobuf:"fixed64,5,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim     *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The sender only wants to know where ranges and live rows lie, so a restore's target counts as empty and not as busy.
+	Survey        bool `protobuf:"varint,7,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1341,13 @@ func (x *Scan) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Scan) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
 }
 
 // Observe returns a timestamp at or above every commit acknowledged in the span.
@@ -3223,7 +3232,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xc7\x01\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xdf\x01\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -3231,7 +3240,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x05 \x01(\x06R\tlockOwner\x12)\n" +
-	"\x05claim\x18\x06 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"\t\n" +
+	"\x05claim\x18\x06 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x16\n" +
+	"\x06survey\x18\a \x01(\bR\x06survey\"\t\n" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,8 @@ func (s *strike) probe(ctx context.Context, r waybill.Range, began time.Time) er
 	if err == nil || errors.Is(err, waybill.ErrSpanBusy) {
 		_, err = db.Get(ctx, key)
 	}
-	if !errors.Is(err, waybill.ErrNotFound) {
+	filling := errors.Is(err, waybill.ErrSpanBusy) && bytes.Contains(key, []byte("restored/"))
+	if !errors.Is(err, waybill.ErrNotFound) && !filling {
 		return errors.Join(fmt.Errorf("range %d did not serve again", r.ID), err)
 	}
 	if took, limit := time.Since(began), s.suite.failoverLimit; limit > 0 && took > limit {

@@ -95,6 +95,8 @@ type Op struct {
 
 	// Reads are those that succeeded. They count whatever the outcome, and exclude its own writes.
 	Reads []Read `json:",omitempty"`
+	// Asked is the span of a scan that may meet a restore, whatever the outcome.
+	Asked *Span `json:",omitempty"`
 	// ReadAt is the timestamp at which they hold, or zero if the client was not told.
 	ReadAt uint64 `json:",omitempty"`
 	// Fresh says that they must see every commit acknowledged before Call.

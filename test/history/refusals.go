@@ -7,7 +7,7 @@ func (c *checker) checkRefusal(op *Op) {
 	switch {
 	case op.Code == Conflict && len(op.Writes) > 0 && len(op.Reads) == 0 && !op.Fresh:
 		c.violate("P2", "refusal", evidence(op), "a transaction that read nothing had a conflict")
-	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget):
+	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget) && !c.mayHaveMetARestore(op):
 		c.violate("P6", "refusal", evidence(op), "keys that no restore was filling were busy: %s", op.Message)
 	// A held import's Call is that of its decision, and it may have met a key before.
 	case op.Code == AlreadyExists && op.Kind == Import && op.TxnID == "" && !c.mayHaveMetARow(op):
@@ -19,6 +19,16 @@ func (c *checker) checkRefusal(op *Op) {
 
 func (c *checker) inATarget(w Write) bool {
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Restore && op.Source.Target().Contains(w.Key) })
+}
+
+func (c *checker) mayHaveMetARestore(scan *Op) bool {
+	return scan.Asked != nil && slices.ContainsFunc(c.Ops, func(op *Op) bool {
+		if op.Kind != Restore || scan.Return < op.Call || op.Outcome == OK && op.Return < scan.Call {
+			return false
+		}
+		target := op.Source.Target()
+		return target.From < scan.Asked.To && scan.Asked.From < target.To
+	})
 }
 
 func (c *checker) mayHaveMetARow(op *Op) bool {

@@ -49,3 +49,13 @@ func TestARestoreSharesItsTargetWithNobody(t *testing.T) {
 	s.op("intruder").Timestamp = 89
 	require.Contains(t, findings(&s.Record), "P7 target")
 }
+
+func TestOnlyARunningRestoreMakesAScanBusy(t *testing.T) {
+	s := newStory()
+	s.add("busy scan", Op{Asked: &Span{"r/", "r0"}, Reply: Reply{Outcome: Failed, Code: SpanBusy}})
+	require.Equal(t, []string{"P6 refusal"}, findings(&s.Record))
+	s.overlap("restore", "busy scan")
+	require.Empty(t, findings(&s.Record))
+	s.op("busy scan").Asked = &Span{"a", "r/"}
+	require.Equal(t, []string{"P6 refusal"}, findings(&s.Record))
+}

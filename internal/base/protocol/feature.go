@@ -6,3 +6,6 @@ type Feature uint32
 
 // In reports whether a cluster of the given version has the feature.
 func (f Feature) In(version uint32) bool { return version >= uint32(f) }
+
+// BusyReads has holders refuse reads of a restore's target. Earlier nodes scan there to split it, and would fail the restore.
+const BusyReads Feature = V5

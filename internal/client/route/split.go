@@ -38,7 +38,7 @@ func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
 	starts := [][]byte{key}
 	if tag := key[:1]; len(key) > len(tag) {
 		// Only a reverse scan is addressed to the range below a key.
-		below, err := r.Do(ctx, &wire.Request{Key: tag, End: key, Scan: &wire.Scan{Limit: 1, Reverse: true}})
+		below, err := r.Do(ctx, &wire.Request{Key: tag, End: key, Scan: &wire.Scan{Limit: 1, Reverse: true, Survey: true}})
 		if err != nil {
 			return err
 		}

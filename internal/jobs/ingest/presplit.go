@@ -77,7 +77,7 @@ func (p *Protocol) emptyPieces(ctx context.Context, cuts [][]byte, end []byte) (
 	if len(cuts) == 0 {
 		return nil, nil
 	}
-	resp, err := p.router.Do(ctx, &wire.Request{Key: cuts[0], End: end, Scan: &wire.Scan{Limit: 1}})
+	resp, err := p.router.Do(ctx, &wire.Request{Key: cuts[0], End: end, Scan: &wire.Scan{Limit: 1, Survey: true}})
 	if err != nil {
 		return nil, err
 	}

@@ -111,12 +111,17 @@ func TestResumedRestoreSkipsNoRowAndCountsNoneTwice(t *testing.T) {
 	require.NoError(t, err)
 	whole := reads.seen.Load()
 
+	began := c.now("").at
 	halfway := c.gate((planning+whole)/2, calls(blobtest.OpGetRange, "data/", false))
 	options.DryRun = false
 	id, err := c.db.StartRestore(t.Context(), chainURL, options)
 	require.NoError(t, err)
 	halfway.await(t)
-	require.Empty(t, c.scan("copy/"), "rows are hidden until all are in")
+	require.ErrorIs(t, endOf(c.db.Scan(t.Context(), waybill.Prefix("copy/"))), waybill.ErrSpanBusy)
+	for e, err := range c.db.Changes(t.Context(), waybill.Prefix("copy/"), began, c.now("").at) {
+		require.NoError(t, err)
+		require.Empty(t, e.Key, "no row shows before the commit")
+	}
 	c.crashOwner(id)
 	c.write(state{"k/000": "in a link that came after the restore began"})
 	reads = c.gate(math.MaxInt32, calls(blobtest.OpGetRange, "data/", false))

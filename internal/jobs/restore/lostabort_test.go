@@ -21,7 +21,9 @@ import (
 )
 
 // stalledRestore starts a restore into m/ that has reserved its keys, and waits at a gate.
-func (c *cluster) stalledRestore() (waybill.JobID, *gate) {
+func (c *cluster) stalledRestore() (waybill.JobID, *gate) { return c.stalledRestoreInto("m/") }
+
+func (c *cluster) stalledRestoreInto(prefix string) (waybill.JobID, *gate) {
 	reading := c.gate(1, func(call blobtest.Call) bool {
 		if call.Op != blobtest.OpGetRange {
 			return false
@@ -29,7 +31,7 @@ func (c *cluster) stalledRestore() (waybill.JobID, *gate) {
 		_, err := c.db.Delete(c.t.Context(), []byte("m/probe"))
 		return errors.Is(err, waybill.ErrSpanBusy)
 	})
-	id, err := c.db.StartRestore(c.t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("m/")})
+	id, err := c.db.StartRestore(c.t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte(prefix)})
 	require.NoError(c.t, err)
 	reading.await(c.t)
 	return id, reading

@@ -109,11 +109,15 @@ func (r *run) ingest(ctx context.Context) error {
 		return err
 	}
 	defer stopRenewing()
+	// First of all, since readers are told that the rows do not exist until then.
+	if err := r.reserve(ctx, plan); err != nil {
+		return err
+	}
 	sections, err := archive.Sections(ctx, store, plan, r.unitBytes(plan, archive.Weight(plan.Layers)))
 	if err != nil {
 		return err
 	}
-	if err := r.reserve(ctx, plan, sections); err != nil {
+	if err := r.presplit(ctx, sections, 0); err != nil {
 		return err
 	}
 	if err := r.admitUnknown(ctx, plan); err != nil {
@@ -140,11 +144,14 @@ func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) erro
 	return r.handle.Save(ctx, encoded)
 }
 
-// reserve claims the key space that the rows will land in, and splits it to take them.
-func (r *run) reserve(ctx context.Context, plan *chainpb.Plan, sections []archive.Unit) error {
+// reserve claims the key space that the rows will land in.
+func (r *run) reserve(ctx context.Context, plan *chainpb.Plan) error {
 	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
-	// Begin is the check that counts. This one keeps a restore that will be refused from splitting anything.
+	// Begin is the check that counts. This one keeps a restore that will be refused from making live keys busy.
 	for row, err := range r.DB.Scan(ctx, into.Intersect(keys.Users), kv.ScanOptions{Limit: 1}) {
+		if api.HasCode(err, api.Code_SPAN_BUSY) && !r.req.DryRun {
+			break // The reservation may be that of this job's last owner.
+		}
 		if err != nil {
 			return err
 		}
@@ -154,9 +161,6 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan, sections []archiv
 	}
 	if r.req.DryRun {
 		return nil
-	}
-	if err := r.presplit(ctx, sections, 0); err != nil {
-		return err
 	}
 	asOf := plan.AsOf
 	if plan.Cluster != r.DB.Router().Node().Cluster {

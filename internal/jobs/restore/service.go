@@ -55,6 +55,7 @@ type Service struct {
 
 	cfg   Config
 	slots *semaphore.Weighted
+	whole wholeRestore
 }
 
 // New returns the service, and registers its runner with cfg.Jobs.

@@ -50,7 +50,7 @@ func (h healthService) status(service string) health.HealthCheckResponse_Serving
 	switch {
 	case service != "" && !isPublic(service):
 		return health.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.n.Ready() != nil:
+	case h.n.wantsClients() != nil:
 		return health.HealthCheckResponse_NOT_SERVING
 	default:
 		return health.HealthCheckResponse_SERVING

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -78,7 +79,10 @@ func (n *Node) serveHTTP() {
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := n.Ready(); err != nil {
+	if err := n.wantsClients(); err != nil {
+		if api.HasCode(err, api.Code_SPAN_BUSY) {
+			w.Header().Set("Waybill-Restoring", "true")
+		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

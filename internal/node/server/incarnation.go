@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/jobs/restore"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
@@ -49,6 +50,7 @@ type incarnation struct {
 	db        *kv.DB
 	admin     *admin.Service
 	keeper    *maintenance.Maintainer
+	restores  *restore.Service
 	jobs      *job.Manager
 	api       http.Handler
 	console   http.Handler
@@ -155,6 +157,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached,
 		Upgraded:  func() bool { return inc.members.ClusterVersion() >= protocol.V4 },
+		Has:       inc.members.Has,
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

@@ -12,6 +12,15 @@ import (
 // hungTime is how long a node stays ready after its disk has stopped it from holding leases.
 const hungTime = 10 * time.Second
 
+// wantsClients is what load balancers are told: the node is ready, and the cluster has its rows.
+func (n *Node) wantsClients() error {
+	inc := n.current()
+	if err := n.Ready(); err != nil || inc == nil {
+		return err
+	}
+	return inc.restores.CheckFilled()
+}
+
 // working fails unless the node does its share for its ranges, since a rolling restart may stop the next node on that word (R11).
 func (inc *incarnation) working() error {
 	switch live := inc.liveness; {

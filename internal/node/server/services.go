@@ -62,6 +62,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
 	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore})
+	inc.restores = restores
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)
 

@@ -27,7 +27,7 @@ func neighbours(ctx context.Context, router Router, bound []byte) (left, right *
 		return nil, nil, err
 	}
 	// Only a reverse scan is addressed to the range below a key.
-	below, err := router.Do(ctx, &wire.Request{Key: bound[:1], End: bound, Scan: &wire.Scan{Limit: 1, Reverse: true}})
+	below, err := router.Do(ctx, &wire.Request{Key: bound[:1], End: bound, Scan: &wire.Scan{Limit: 1, Reverse: true, Survey: true}})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -47,7 +47,8 @@ func (a access) checkAnswers(ctx context.Context, target string) error {
 		return err
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
+	// A cluster must open again in the midst of a restore, which may take longer than a start may.
+	if reply.StatusCode != http.StatusOK && reply.Header.Get("Waybill-Restoring") == "" {
 		return fmt.Errorf("%s answers %s", request.URL, reply.Status)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -136,6 +137,9 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 			return row, nil
 		}
 		v, err := h.env.Engine.Reads(e.brief).Get(key, hlc.Max, e.state.Committed)
+		if err == nil && absent(v) {
+			err = h.checkFilled(e.state, span.Span{Start: key}, hlc.Max)
+		}
 		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
 	})
 }

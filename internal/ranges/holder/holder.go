@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/prefetch"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
@@ -43,6 +44,8 @@ type Env struct {
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Upgraded, if set, reports whether all nodes know the commands of protocol version 4. Others would stop at one (U2).
 	Upgraded func() bool
+	// Has, if set, reports whether all nodes have a feature.
+	Has func(protocol.Feature) bool
 	// Reached, if set, returns how far the logs of a range's voters are known to have come.
 	Reached func(*wire.Descriptor) []*wire.Reached
 	// Horizon says before when transactions must have been born for their outcomes to be gone.

@@ -70,14 +70,7 @@ func (h *reader) lockSpan(c *Call) (*txn.SpanLock, verdict) {
 }
 
 // narrow gives up the part of a scan's lock that lies beyond its page.
-func (h *reader) narrow(lock *txn.SpanLock, page span.Span, reverse bool, resume []byte) {
-	switch {
-	case len(resume) == 0:
-	case reverse:
-		page.Start = resume
-	default:
-		page.End = resume
-	}
+func (h *reader) narrow(lock *txn.SpanLock, page span.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	lock.Keep(page)

@@ -44,5 +44,8 @@ func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok
 	if v, ok = c.env.Engine.Peek(key, p.value[:0], r.at, r.state.Committed); ok {
 		p.value = v.Value
 	}
+	if ok && absent(v) {
+		ok = c.checkFilled(r.state, r.span, hlc.Max) == nil
+	}
 	return v, r.at, ok && c.version.Load() == r.version
 }

@@ -33,6 +33,18 @@ func resume(req *wire.Request, done span.Span, next []byte) []byte {
 	return nil
 }
 
+// pageSpan returns the part of s that a page covers, if the rest goes on at next.
+func pageSpan(s span.Span, reverse bool, next []byte) span.Span {
+	switch {
+	case len(next) == 0:
+	case reverse:
+		s.Start = next
+	default:
+		s.End = next
+	}
+	return s
+}
+
 func uncertain(ts hlc.Timestamp) *wire.Response {
 	readUncertain.Hit()
 	return &wire.Response{Uncertain: true, Timestamp: ts}
@@ -60,6 +72,9 @@ func (h *reader) get(c *Call) Wait {
 	}
 	if e.Timestamp > r.at {
 		return h.finish(c, r, uncertain(e.Timestamp), err)
+	}
+	if err == nil && absent(e) {
+		err = h.checkFilled(r.state, r.span, seesUpTo(get.Timestamp, get.UncertainUntil))
 	}
 	// One allocation instead of three, on the most used path.
 	reply := &struct {
@@ -113,8 +128,12 @@ func (h *reader) scan(c *Call) Wait {
 	if page.Uncertain != 0 {
 		return h.finish(c, r, uncertain(page.Uncertain), err)
 	}
+	covered := pageSpan(r.span, scan.Reverse, page.Resume)
 	if lock != nil {
-		h.narrow(lock, r.span, scan.Reverse, page.Resume)
+		h.narrow(lock, covered)
+	}
+	if err == nil && !scan.Survey {
+		err = h.checkFilled(r.state, toldOf(covered, scan, page.Rows), seesUpTo(scan.Timestamp, scan.UncertainUntil))
 	}
 	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
 	if scan.Reverse {
@@ -148,6 +167,9 @@ func (h *reader) history(c *Call) Wait {
 		return c.conclude(v)
 	}
 	versions, below, err := h.env.Engine.History(req.Key, r.state.OldestIn(r.span), r.at, req.History.Below, h.env.PageBytes, r.state.Committed)
+	if err == nil {
+		err = h.checkFilled(r.state, r.span, seesUpTo(req.History.Timestamp, 0))
+	}
 	response := &wire.Response{Timestamp: r.at, Rows: versions, ResumeBelow: below}
 	if below != 0 {
 		response.Resume = req.Key

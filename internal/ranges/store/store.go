@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -55,6 +56,8 @@ type Config struct {
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Upgraded, if set, reports whether all nodes know the commands of protocol version 4. Others would stop at one (U2).
 	Upgraded func() bool
+	// Has, if set, reports whether all nodes have a feature.
+	Has func(protocol.Feature) bool
 	// Directory, if set, returns the latest route that the node has heard of for a key, or nil.
 	Directory func(key []byte, reverse bool) *wire.Route
 	Logger    *slog.Logger
@@ -118,7 +121,7 @@ func Open(cfg Config) (*Store, error) {
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
-		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Upgraded: cfg.Upgraded,
+		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Upgraded: cfg.Upgraded, Has: cfg.Has,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)

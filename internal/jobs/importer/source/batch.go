@@ -45,6 +45,11 @@ func (b *Batcher) Add(key, value []byte, line uint64) error {
 	return nil
 }
 
+// RefuseDeletion returns the error for a row that is marked as deleted. Storing it would make its key live.
+func (b *Batcher) RefuseDeletion(line uint64) error {
+	return b.in.errorAt(line, errors.New("this row is marked as deleted, and an import cannot delete; leave it out, and delete its key in a transaction"))
+}
+
 // Flush emits the rows gathered so far.
 func (b *Batcher) Flush() error {
 	full := b.batch

@@ -3,6 +3,7 @@ package source
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
@@ -18,16 +19,19 @@ type field struct {
 
 // mapping says how a record's fields make a row.
 type mapping struct {
-	// names are the fields that it reads. Without a template they are key, key_base64, value and
-	// value_base64.
+	// names are the fields that it reads. Without a template they are key, key_base64, value,
+	// value_base64 and deleted.
 	names []string
 	// literals is the template's text before each name and after the last, or nil without one.
 	literals []string
 }
 
+// deletedField is the place among those of the mark that feeds put on a deletion.
+const deletedField = 4
+
 func newMapping(template string) (mapping, error) {
 	if template == "" {
-		return mapping{names: []string{"key", "key_base64", "value", "value_base64"}}, nil
+		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted"}}, nil
 	}
 	var m mapping
 	var literal strings.Builder
@@ -75,7 +79,7 @@ func (m mapping) check(fields []field) error {
 		}
 		return nil
 	}
-	for i := 0; i < len(fields); i += 2 {
+	for i := 0; i < deletedField; i += 2 {
 		switch {
 		case fields[i].present || fields[i+1].present:
 		case fields[i].null || fields[i+1].null:
@@ -102,6 +106,9 @@ func newRowMaker(in Input, m mapping) *rowMaker {
 
 // addRecord adds the row that r.fields make. With a template, object is its value.
 func (r *rowMaker) addRecord(line uint64, object []byte) error {
+	if !r.templated() && marksDeletion(r.fields[deletedField].text) {
+		return r.RefuseDeletion(line)
+	}
 	if err := r.check(r.fields); err != nil {
 		return r.in.errorAt(line, err)
 	}
@@ -119,6 +126,11 @@ func (r *rowMaker) addRecord(line uint64, object []byte) error {
 		return r.in.errorAt(line, fmt.Errorf("key %q: %w", r.key[:min(len(r.key), api.MaxKeyBytes)], err))
 	}
 	return r.Add(r.key, r.value, line)
+}
+
+// marksDeletion takes all that does not plainly say no for a yes, since a wrong no brings a key back.
+func marksDeletion(text string) bool {
+	return text != "" && !slices.Contains([]string{"", "false", "f", "no", "n", "0"}, strings.ToLower(strings.TrimSpace(text)))
 }
 
 func (r *rowMaker) fillTemplate() error {

@@ -1,0 +1,120 @@
+package restore_test
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+)
+
+func failureOf[T any](_ T, err error) error { return err }
+
+func endOf[T any](items iter.Seq2[T, error]) error {
+	for _, err := range items {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readsOf reads a key at present in every way. The key a has a row, in another range.
+func readsOf(ctx context.Context, db *waybill.DB, key []byte) map[string]error {
+	a := []byte("a")
+	return map[string]error{
+		"get":         failureOf(db.Get(ctx, key)),
+		"get many":    failureOf(db.GetMany(ctx, [][]byte{a, key})),
+		"scan":        endOf(db.Scan(ctx, waybill.Prefix(string(key)))),
+		"scan all":    endOf(db.Scan(ctx, waybill.Span{})),
+		"reverse":     endOf(db.Scan(ctx, waybill.Span{}, waybill.Reverse())),
+		"history":     endOf(db.History(ctx, key)),
+		"fingerprint": failureOf(db.Fingerprint(ctx, waybill.Span{})),
+		"one-shot":    failureOf(db.Exec(ctx, waybill.NewTxn().Get(key))),
+		"condition":   failureOf(db.Exec(ctx, waybill.NewTxn().IfValue(key, []byte("old")).Put(a, a))),
+		"locking":     failureOf(db.Update(ctx, func(tx *waybill.Tx) error { return failureOf(tx.GetForUpdate(key)) })),
+		"second read": failureOf(db.Update(ctx, func(tx *waybill.Tx) error { return errors.Join(failureOf(tx.Get(a)), failureOf(tx.Get(key))) })),
+	}
+}
+
+func TestNoReadMissesRowsThatARestoreIsBringing(t *testing.T) {
+	t.Parallel()
+	c, ctx, key := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open)), t.Context(), []byte("m/k")
+	c.write(state{"a": "old", "k": "old", "z": "old"})
+	c.write(numbered("c", 50, 1, "old"))
+	c.split("b")
+	before := c.backUp().End
+	job, reading := c.stalledRestore()
+	for name, err := range readsOf(ctx, c.db, key) {
+		assert.ErrorIs(t, err, waybill.ErrSpanBusy, name)
+	}
+	require.ErrorIs(t, failureOf(c.db.AsOf(before).Get(ctx, key)), waybill.ErrNotFound)
+	require.ErrorIs(t, failureOf(c.db.Get(ctx, []byte("n"))), waybill.ErrNotFound)
+	require.NoError(t, endOf(c.db.Scan(ctx, waybill.Span{From: []byte("k")}, waybill.Limit(1))), "it ends short of the target")
+	require.NoError(t, endOf(c.db.Changes(ctx, waybill.Span{}, before, c.now("").at)))
+	c.split("m/d")
+
+	reading.open()
+	require.NoError(t, failureOf(c.db.WaitRestore(ctx, job, nil)))
+	for name, err := range readsOf(ctx, c.db, key) {
+		assert.NoError(t, err, name)
+	}
+}
+
+func TestNoNodeIsReadyWhileAllKeysAreRestored(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	lost, next := start(t, 1, blobs), start(t, 4, blobs)
+	lost.write(numbered("c", 50, 1, "old"))
+	lost.backUp()
+	requireAll := func(want health.HealthCheckResponse_ServingStatus) {
+		for _, address := range next.Endpoints() {
+			conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+			require.NoError(t, err)
+			require.Eventually(t, func() bool {
+				got, _ := health.NewHealthClient(conn).Check(t.Context(), &health.HealthCheckRequest{})
+				return got.GetStatus() == want
+			}, servertest.Patience, 10*time.Millisecond)
+			require.NoError(t, conn.Close())
+		}
+	}
+	narrow, reading := next.stalledRestore()
+	requireAll(health.HealthCheckResponse_SERVING)
+	next.cancel(narrow)
+	reading.open()
+
+	whole, reading := next.stalledRestoreInto("")
+	requireAll(health.HealthCheckResponse_NOT_SERVING)
+	reading.open()
+	require.NoError(t, failureOf(next.db.WaitRestore(t.Context(), whole, nil)))
+	requireAll(health.HealthCheckResponse_SERVING)
+}
+
+func TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	c.write(state{"k": "booked"})
+	since := c.now("").at
+	c.write(state{"a": "booked", "k": ""})
+	events := c.db.Changes(t.Context(), waybill.Span{}, since, c.now("").at)
+	_, err := c.db.ImportRows(t.Context(), func(yield func(waybill.Row, error) bool) {
+		for e, err := range events {
+			if e.Resolved == 0 && !yield(e.Row, err) {
+				return
+			}
+		}
+	}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting})
+	require.ErrorIs(t, err, waybill.ErrInvalid)
+	require.ErrorContains(t, err, "marked as deleted")
+	require.Equal(t, c.record, c.scan(""))
+}

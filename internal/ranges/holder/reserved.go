@@ -1,0 +1,40 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
+
+// checkFilled refuses to tell a reader that keys have no rows while a restore is bringing them (I10). The span's end is
+// empty for one key. Once the restore is promised, other ranges may show it, so reads wait for its outcome instead (I2).
+func (h *core) checkFilled(state *command.State, s span.Span, upTo hlc.Timestamp) error {
+	imp := state.Undecided(s.Start, s.End, func(imp *command.Import) bool { return imp.Reserves() && !imp.Promised() && imp.Opened <= upTo })
+	if imp == nil || !keys.Users.Contains(s.Start) || h.env.Has != nil && !h.env.Has(protocol.BusyReads) {
+		return nil
+	}
+	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling the keys that this read covers, from %q on: wait until it has ended", imp.Id, keys.Bare(s.Start))
+}
+
+// seesUpTo returns the latest time whose versions a read must not miss.
+func seesUpTo(ts, uncertainUntil hlc.Timestamp) hlc.Timestamp {
+	if ts == 0 {
+		return hlc.Max
+	}
+	return max(ts, uncertainUntil)
+}
+
+// toldOf returns the keys of a page of which it tells its reader: one that has reached its limit says nothing beyond its last row.
+func toldOf(page span.Span, scan *wire.Scan, found []*wire.Row) span.Span {
+	if scan.Limit == 0 || len(found) < int(scan.Limit) {
+		return page
+	}
+	return pageSpan(page, scan.Reverse, found[len(found)-1].Key)
+}
+
+func absent(v rows.Entry) bool { return v.Timestamp == 0 || v.Deleted }
