@@ -9,37 +9,81 @@ import (
 	"github.com/tallowmere/waybill/internal/client/feed"
 )
 
+// Cursor says where a change feed goes on, with no gap and no repeat. It is opaque text of at most 4 KB and one key in a
+// cluster of 120 nodes. It holds only for the span and part that gave it, and is refused with [ErrNotCovered] if
+// the cluster has lost the history that it came from.
+type Cursor string
+
+// Part is the Index-th of Of consumers, counted from 1, which together get every version once. A key always has the same part.
+// The zero Part gets all keys.
+type Part struct{ Index, Of uint32 }
+
 // Event is one step of a change feed: a committed version or, if Resolved is set, word that every version up to
-// that time has been given. A feed that starts at a resolved time goes on with no gap and no repeat.
+// that time has been given.
 //
 // Each key's versions come oldest first. Between two resolved times, different keys come in key order, so a
 // transaction's writes are whole only at a resolved time.
 type Event struct {
 	Row
 	Resolved Timestamp
+	// Cursor, unless empty, is where to go on after this event. Each resolved time has one, and so has at least every 100,000th version.
+	Cursor Cursor
 }
 
-// Changes yields every version of a span in (since, until], deletions included, and then until as resolved.
-// A zero until is the present. An error is the last thing it yields.
+// FeedOptions say which of a span's versions a feed gives.
+type FeedOptions struct {
+	// The feed starts after Cursor or, if that is empty, after Since. Store cursors: a time cannot show that history was lost.
+	Cursor Cursor
+	Since  Timestamp
+	// Until is the feed's last resolved time. Zero is the present, or a backup's end.
+	Until Timestamp
+	// Follow is in place of Until, as in [DB.Follow].
+	Follow bool
+	Part   Part
+}
+
+// Feed yields a span's versions, deletions included, and ends with a resolved time unless it follows. An error is the last thing it yields.
+func (db *DB) Feed(ctx context.Context, s Span, o FeedOptions) iter.Seq2[Event, error] {
+	return events(feed.Read(ctx, db.kv, o.of(s)))
+}
+
+func (o FeedOptions) of(s Span) feed.Options {
+	return feed.Options{
+		Span: s.tagged(), Cursor: string(o.Cursor), Since: uint64(o.Since), Until: uint64(o.Until), Follow: o.Follow, Part: rows.Part(o.Part),
+	}
+}
+
+// Changes is [DB.Feed] for the times in (since, until]. A zero until is the present.
 func (db *DB) Changes(ctx context.Context, s Span, since, until Timestamp) iter.Seq2[Event, error] {
-	return events(feed.Read(ctx, db.kv, feed.Options{Span: s.tagged(), Since: uint64(since), Until: uint64(until)}))
+	return db.Feed(ctx, s, FeedOptions{Since: since, Until: until})
 }
 
 // Follow is [DB.Changes] without an end, with a resolved time twice a second. A zero since is the present. It waits
-// out any outage, and ends only with its context, or with [ErrNotCovered] once it is behind the cluster's history.
+// out any outage or overload, and ends only with its context, or with [ErrNotCovered] once its history is too old or lost.
 func (db *DB) Follow(ctx context.Context, s Span, since Timestamp) iter.Seq2[Event, error] {
-	return events(feed.Read(ctx, db.kv, feed.Options{Span: s.tagged(), Since: uint64(since), Follow: true}))
+	return db.Feed(ctx, s, FeedOptions{Since: since, Follow: true})
+}
+
+// WithCursor returns the snapshot at a fixed time, and the cursor from which a feed of the span, or of any part of it, goes
+// on after that time. Scan the snapshot that it returns: the cursor does not answer for rows that were read before the call.
+func (s Snapshot) WithCursor(ctx context.Context, span Span) (Snapshot, Cursor, error) {
+	at, cursor, err := feed.CursorAt(ctx, s.db.kv, span.tagged(), uint64(s.at), func(uint64) error { return nil })
+	return s.db.AsOf(Timestamp(at)), Cursor(cursor), err
 }
 
 func events(batches iter.Seq2[feed.Batch, error]) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		for batch, err := range batches {
-			for _, v := range batch.Versions {
-				if !yield(Event{Row: versionRow(v)}, nil) {
+			for i, v := range batch.Versions {
+				event := Event{Row: versionRow(v)}
+				if i == len(batch.Versions)-1 {
+					event.Cursor = Cursor(batch.Cursor)
+				}
+				if !yield(event, nil) {
 					return
 				}
 			}
-			if (batch.Resolved != 0 || err != nil) && !yield(Event{Resolved: Timestamp(batch.Resolved)}, err) {
+			if (batch.Resolved != 0 || err != nil) && !yield(Event{Resolved: Timestamp(batch.Resolved), Cursor: Cursor(batch.Cursor)}, err) {
 				return
 			}
 		}

@@ -362,8 +362,10 @@ type ScanRequest struct {
 	// Zero reads the present.
 	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Zero means no limit.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Reverse       bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit   uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// End with a message that has a cursor.
+	WithCursor    bool `protobuf:"varint,5,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,11 +428,20 @@ func (x *ScanRequest) GetReverse() bool {
 	return false
 }
 
+func (x *ScanRequest) GetWithCursor() bool {
+	if x != nil {
+		return x.WithCursor
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The same in every message.
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// Where the changes of the same span go on from the scan's rows.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +490,13 @@ func (x *ScanResponse) GetReadTimestamp() uint64 {
 	return 0
 }
 
+func (x *ScanResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -487,8 +505,14 @@ type ChangesRequest struct {
 	Until uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
 	// Go on without end. Then until must be zero, and a zero since is the present.
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	// In place of until and follow, to read a period that was cut short again: the resolving that came with its versions.
-	Resolving     uint64 `protobuf:"fixed64,5,opt,name=resolving,proto3" json:"resolving,omitempty"`
+	// In place of until and follow, to read a period that was cut short again: the resolving that came with its versions, or
+	// else their newest timestamp. It gives way to the end that a cursor within a period names.
+	Resolving uint64 `protobuf:"fixed64,5,opt,name=resolving,proto3" json:"resolving,omitempty"`
+	// In place of since: go on exactly after a cursor of the same span and part.
+	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Give only the keys of one of several consumers, counted from 1. Both are zero for all keys.
+	Part          uint32 `protobuf:"varint,7,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,8,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,14 +582,37 @@ func (x *ChangesRequest) GetResolving() uint64 {
 	return 0
 }
 
+func (x *ChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
 // ChangesResponse has versions or a resolved time.
 type ChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	// Every version up to this time has been sent. A request with it as since goes on with no gap and no repeat.
+	// Every version up to this time has been sent.
 	Resolved uint64 `protobuf:"fixed64,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// With a period's first versions: the resolved time that will end it, if the cluster is to record that. It is no position yet.
-	Resolving     uint64 `protobuf:"fixed64,3,opt,name=resolving,proto3" json:"resolving,omitempty"`
+	// With a period's first versions: the resolved time that will end it, unless the request has an until or an upgrade is under way.
+	Resolving uint64 `protobuf:"fixed64,3,opt,name=resolving,proto3" json:"resolving,omitempty"`
+	// Where to go on after this message. It comes with each resolved time, and at least every 100,000 versions.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +666,13 @@ func (x *ChangesResponse) GetResolving() uint64 {
 		return x.Resolving
 	}
 	return 0
+}
+
+func (x *ChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 // Version is a value, or a deletion, that was committed.
@@ -1447,25 +1501,32 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\\\n" +
 	"\vGetResponse\x12&\n" +
 	"\x03row\x18\x01 \x01(\v2\x14.waybill.v1.KeyValueR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"{\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\x9c\x01\n" +
 	"\vScanRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"_\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1f\n" +
+	"\vwith_cursor\x18\x05 \x01(\bR\n" +
+	"withCursor\"w\n" +
 	"\fScanResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\x9b\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xdd\x01\n" +
 	"\x0eChangesRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x06R\x05until\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x1c\n" +
-	"\tresolving\x18\x05 \x01(\x06R\tresolving\"|\n" +
+	"\tresolving\x18\x05 \x01(\x06R\tresolving\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04part\x18\a \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\b \x01(\rR\x05parts\"\x94\x01\n" +
 	"\x0fChangesResponse\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x06R\bresolved\x12\x1c\n" +
-	"\tresolving\x18\x03 \x01(\x06R\tresolving\"\x81\x01\n" +
+	"\tresolving\x18\x03 \x01(\x06R\tresolving\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x81\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +

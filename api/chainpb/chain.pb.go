@@ -175,8 +175,10 @@ type Manifest struct {
 	// The time as of which the import status table was read. The next link lists what has changed since.
 	LedgerAsOf uint64 `protobuf:"fixed64,31,opt,name=ledger_as_of,json=ledgerAsOf,proto3" json:"ledger_as_of,omitempty"`
 	// Between these times the cluster may have given versions that it then lost, and that the link lacks. Both are 0 if it knew of none.
-	LostFrom      uint64 `protobuf:"fixed64,32,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
-	LostUntil     uint64 `protobuf:"fixed64,33,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	LostFrom  uint64 `protobuf:"fixed64,32,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	LostUntil uint64 `protobuf:"fixed64,33,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// How far the stores' logs had come when the link was witnessed. It goes into the cursors that the link gives.
+	CursorProof   []byte `protobuf:"bytes,50,opt,name=cursor_proof,json=cursorProof,proto3" json:"cursor_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *Manifest) GetLostUntil() uint64 {
 		return x.LostUntil
 	}
 	return 0
+}
+
+func (x *Manifest) GetCursorProof() []byte {
+	if x != nil {
+		return x.CursorProof
+	}
+	return nil
 }
 
 // Tip says how far a chain had come at some moment.
@@ -1279,7 +1288,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb6\x06\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd9\x06\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1315,7 +1324,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"ledgerAsOf\x12\x1b\n" +
 	"\tlost_from\x18  \x01(\x06R\blostFrom\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18! \x01(\x06R\tlostUntil\"\x96\x01\n" +
+	"lost_until\x18! \x01(\x06R\tlostUntil\x12!\n" +
+	"\fcursor_proof\x182 \x01(\fR\vcursorProof\"\x96\x01\n" +
 	"\x03Tip\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +

@@ -21,60 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Outage_State int32
-
-const (
-	Outage_UNSTATED Outage_State = 0
-	// There is no such period at the time in question.
-	Outage_UP   Outage_State = 1
-	Outage_DOWN Outage_State = 2
-	// The store did not exist yet.
-	Outage_NEW Outage_State = 3
-)
-
-// Enum value maps for Outage_State.
-var (
-	Outage_State_name = map[int32]string{
-		0: "UNSTATED",
-		1: "UP",
-		2: "DOWN",
-		3: "NEW",
-	}
-	Outage_State_value = map[string]int32{
-		"UNSTATED": 0,
-		"UP":       1,
-		"DOWN":     2,
-		"NEW":      3,
-	}
-)
-
-func (x Outage_State) Enum() *Outage_State {
-	p := new(Outage_State)
-	*p = x
-	return p
-}
-
-func (x Outage_State) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Outage_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_feed_proto_enumTypes[0].Descriptor()
-}
-
-func (Outage_State) Type() protoreflect.EnumType {
-	return &file_api_wire_feed_proto_enumTypes[0]
-}
-
-func (x Outage_State) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Outage_State.Descriptor instead.
-func (Outage_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{7, 0}
-}
-
 // IdleRequest asks about the keys in [key, end) and the times in (since, until].
 type IdleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -82,15 +28,11 @@ type IdleRequest struct {
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Since uint64                 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
 	Until uint64                 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
-	// If not zero, the store says whether it was running at this time.
-	Position uint64 `protobuf:"fixed64,5,opt,name=position,proto3" json:"position,omitempty"`
-	// It also says which stores were not, by the cluster's own tables.
-	Recorded bool `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// The store says whether its disk lacks any of these, which are of its own log.
 	Reached  []*Reached       `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
 	Receipts *ReceiptsRequest `protobuf:"bytes,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
-	// It says which other stores lacked any of these, by the cluster's own tables.
-	Absent        []*Reached `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
+	// All the positions of a proof that their stores do not confirm. The node judges them by the cluster's own tables.
+	Unconfirmed   []*Reached `protobuf:"bytes,9,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,20 +95,6 @@ func (x *IdleRequest) GetUntil() uint64 {
 	return 0
 }
 
-func (x *IdleRequest) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *IdleRequest) GetRecorded() bool {
-	if x != nil {
-		return x.Recorded
-	}
-	return false
-}
-
 func (x *IdleRequest) GetReached() []*Reached {
 	if x != nil {
 		return x.Reached
@@ -181,25 +109,26 @@ func (x *IdleRequest) GetReceipts() *ReceiptsRequest {
 	return nil
 }
 
-func (x *IdleRequest) GetAbsent() []*Reached {
+func (x *IdleRequest) GetUnconfirmed() []*Reached {
 	if x != nil {
-		return x.Absent
+		return x.Unconfirmed
 	}
 	return nil
 }
 
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Steps    []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
-	Outage   *Outage                `protobuf:"bytes,2,opt,name=outage,proto3" json:"outage,omitempty"`
-	Recorded []*Outage              `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
-	Lacks    bool                   `protobuf:"varint,4,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Steps []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Lacks bool                   `protobuf:"varint,4,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// No range has admitted this run of the store, so its disk counts for nothing.
-	Unadmitted bool `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
-	// A node of protocol version 3 leaves this out.
-	Receipts      *ReceiptsResponse `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
-	Lacked        []uint32          `protobuf:"varint,7,rep,packed,name=lacked,proto3" json:"lacked,omitempty"`
+	Unadmitted bool              `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	Receipts   *ReceiptsResponse `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// The stores that lacked one of the unconfirmed positions, and those among them whose lack cost nothing.
+	Lacked []uint32 `protobuf:"varint,7,rep,packed,name=lacked,proto3" json:"lacked,omitempty"`
+	Healed []uint32 `protobuf:"varint,8,rep,packed,name=healed,proto3" json:"healed,omitempty"`
+	// The run of the store that says whether it lacks a position.
+	Incarnation   uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,20 +170,6 @@ func (x *IdleResponse) GetSteps() []*IdleResponse_Step {
 	return nil
 }
 
-func (x *IdleResponse) GetOutage() *Outage {
-	if x != nil {
-		return x.Outage
-	}
-	return nil
-}
-
-func (x *IdleResponse) GetRecorded() []*Outage {
-	if x != nil {
-		return x.Recorded
-	}
-	return nil
-}
-
 func (x *IdleResponse) GetLacks() bool {
 	if x != nil {
 		return x.Lacks
@@ -283,11 +198,26 @@ func (x *IdleResponse) GetLacked() []uint32 {
 	return nil
 }
 
+func (x *IdleResponse) GetHealed() []uint32 {
+	if x != nil {
+		return x.Healed
+	}
+	return nil
+}
+
+func (x *IdleResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // RecordedLineage is a row of the cluster's own tables: a store's runs, up to the last that a range admitted.
 type RecordedLineage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Runs          []*LogPosition         `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Version       uint32                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Runs          []*LogPosition          `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	Peers         []*RecordedLineage_Peer `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +262,13 @@ func (x *RecordedLineage) GetVersion() uint32 {
 func (x *RecordedLineage) GetRuns() []*LogPosition {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *RecordedLineage) GetPeers() []*RecordedLineage_Peer {
+	if x != nil {
+		return x.Peers
 	}
 	return nil
 }
@@ -406,35 +343,41 @@ func (x *Reached) GetSole() bool {
 	return false
 }
 
-// Receipt is a row of the cluster's own tables. It stands for the positions from first to last that one feed gave without a pause.
-type Receipt struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// A hash of the feed's span.
-	Span uint64 `protobuf:"fixed64,2,opt,name=span,proto3" json:"span,omitempty"`
-	// A random number.
-	Feed          uint64     `protobuf:"fixed64,3,opt,name=feed,proto3" json:"feed,omitempty"`
-	First         uint64     `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64     `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
-	Reached       []*Reached `protobuf:"bytes,6,rep,name=reached,proto3" json:"reached,omitempty"`
+// Cursor is what a feed's cursor holds. Consumers store it, so every later release must read it.
+type Cursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hashes of the cluster's ID and of the feed's span.
+	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Span    uint64 `protobuf:"fixed64,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Both are zero in a scan's cursor, which any part may start from.
+	Part  uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	// As in cursor.Position.
+	Since    uint64 `protobuf:"fixed64,5,opt,name=since,proto3" json:"since,omitempty"`
+	Until    uint64 `protobuf:"fixed64,6,opt,name=until,proto3" json:"until,omitempty"`
+	Key      []byte `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	At       uint64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
+	PastLoss uint64 `protobuf:"fixed64,9,opt,name=past_loss,json=pastLoss,proto3" json:"past_loss,omitempty"`
+	// An encoded cursor.Proof.
+	Proof         []byte `protobuf:"bytes,10,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Receipt) Reset() {
-	*x = Receipt{}
+func (x *Cursor) Reset() {
+	*x = Cursor{}
 	mi := &file_api_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Receipt) String() string {
+func (x *Cursor) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Receipt) ProtoMessage() {}
+func (*Cursor) ProtoMessage() {}
 
-func (x *Receipt) ProtoReflect() protoreflect.Message {
+func (x *Cursor) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -446,60 +389,84 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Receipt) GetVersion() uint32 {
+func (x *Cursor) GetCluster() uint64 {
 	if x != nil {
-		return x.Version
+		return x.Cluster
 	}
 	return 0
 }
 
-func (x *Receipt) GetSpan() uint64 {
+func (x *Cursor) GetSpan() uint64 {
 	if x != nil {
 		return x.Span
 	}
 	return 0
 }
 
-func (x *Receipt) GetFeed() uint64 {
+func (x *Cursor) GetPart() uint32 {
 	if x != nil {
-		return x.Feed
+		return x.Part
 	}
 	return 0
 }
 
-func (x *Receipt) GetFirst() uint64 {
+func (x *Cursor) GetParts() uint32 {
 	if x != nil {
-		return x.First
+		return x.Parts
 	}
 	return 0
 }
 
-func (x *Receipt) GetLast() uint64 {
+func (x *Cursor) GetSince() uint64 {
 	if x != nil {
-		return x.Last
+		return x.Since
 	}
 	return 0
 }
 
-func (x *Receipt) GetReached() []*Reached {
+func (x *Cursor) GetUntil() uint64 {
 	if x != nil {
-		return x.Reached
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Cursor) GetKey() []byte {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
 
-// ReceiptsRequest writes or reads the record of the positions that feeds have given (F5). It may be empty, to ask only whether receipts are kept.
+func (x *Cursor) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Cursor) GetPastLoss() uint64 {
+	if x != nil {
+		return x.PastLoss
+	}
+	return 0
+}
+
+func (x *Cursor) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// ReceiptsRequest is how a feed of protocol version 4 has its positions recorded and looked up. It ends if it gets no answer.
 type ReceiptsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Write *Receipt               `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	// If not zero, the position whose receipts to give, of the span with that hash.
-	Position      uint64 `protobuf:"fixed64,2,opt,name=position,proto3" json:"position,omitempty"`
-	Span          uint64 `protobuf:"fixed64,3,opt,name=span,proto3" json:"span,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,35 +501,10 @@ func (*ReceiptsRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ReceiptsRequest) GetWrite() *Receipt {
-	if x != nil {
-		return x.Write
-	}
-	return nil
-}
-
-func (x *ReceiptsRequest) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *ReceiptsRequest) GetSpan() uint64 {
-	if x != nil {
-		return x.Span
-	}
-	return 0
-}
-
-// ReceiptsResponse answers a ReceiptsRequest.
+// ReceiptsResponse tells such a feed that its position needs no record.
 type ReceiptsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// To an empty request: all nodes can keep receipts.
-	Kept  bool       `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
-	Found []*Receipt `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
-	// The position is so old that its receipts may have been deleted.
-	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expired       bool                   `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,20 +539,6 @@ func (*ReceiptsResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReceiptsResponse) GetKept() bool {
-	if x != nil {
-		return x.Kept
-	}
-	return false
-}
-
-func (x *ReceiptsResponse) GetFound() []*Receipt {
-	if x != nil {
-		return x.Found
-	}
-	return nil
-}
-
 func (x *ReceiptsResponse) GetExpired() bool {
 	if x != nil {
 		return x.Expired
@@ -618,32 +546,29 @@ func (x *ReceiptsResponse) GetExpired() bool {
 	return false
 }
 
-// Outage is a period, without its ends, in which a store was not running.
-type Outage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	State Outage_State           `protobuf:"varint,1,opt,name=state,proto3,enum=waybill.wire.Outage_State" json:"state,omitempty"`
-	Start uint64                 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
-	End   uint64                 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Only in the cluster's own tables.
-	Store         uint32 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
+// ReceiptsExpired is the row that tells a node of protocol version 4 the same, of all positions up to a time.
+type ReceiptsExpired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Outage) Reset() {
-	*x = Outage{}
+func (x *ReceiptsExpired) Reset() {
+	*x = ReceiptsExpired{}
 	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Outage) String() string {
+func (x *ReceiptsExpired) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Outage) ProtoMessage() {}
+func (*ReceiptsExpired) ProtoMessage() {}
 
-func (x *Outage) ProtoReflect() protoreflect.Message {
+func (x *ReceiptsExpired) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -655,89 +580,21 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
-func (*Outage) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReceiptsExpired.ProtoReflect.Descriptor instead.
+func (*ReceiptsExpired) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Outage) GetState() Outage_State {
-	if x != nil {
-		return x.State
-	}
-	return Outage_UNSTATED
-}
-
-func (x *Outage) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Outage) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *Outage) GetStore() uint32 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-// Outages is the file in which a store keeps its latest, and the row that has a copy of those in which it was down or its node was yet to be made.
-type Outages struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	List  []*Outage              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
-	// Only in the row.
-	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outages) Reset() {
-	*x = Outages{}
-	mi := &file_api_wire_feed_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outages) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outages) ProtoMessage() {}
-
-func (x *Outages) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outages.ProtoReflect.Descriptor instead.
-func (*Outages) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Outages) GetList() []*Outage {
-	if x != nil {
-		return x.List
-	}
-	return nil
-}
-
-func (x *Outages) GetVersion() uint32 {
+func (x *ReceiptsExpired) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ReceiptsExpired) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -753,7 +610,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +622,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,70 +652,125 @@ func (x *IdleResponse_Step) GetAdd() int32 {
 	return 0
 }
 
+// Peer is a run of another store that was going on after all of this one's replicas had been vouched for.
+type RecordedLineage_Peer struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// This store's run at the time.
+	SeenIn        uint64 `protobuf:"fixed64,3,opt,name=seen_in,json=seenIn,proto3" json:"seen_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedLineage_Peer) Reset() {
+	*x = RecordedLineage_Peer{}
+	mi := &file_api_wire_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedLineage_Peer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedLineage_Peer) ProtoMessage() {}
+
+func (x *RecordedLineage_Peer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedLineage_Peer.ProtoReflect.Descriptor instead.
+func (*RecordedLineage_Peer) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *RecordedLineage_Peer) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *RecordedLineage_Peer) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RecordedLineage_Peer) GetSeenIn() uint64 {
+	if x != nil {
+		return x.SeenIn
+	}
+	return 0
+}
+
 var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\xb0\x02\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\x8e\x02\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x06R\x05until\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\x06R\bposition\x12\x1a\n" +
-	"\brecorded\x18\x06 \x01(\bR\brecorded\x12/\n" +
+	"\x05until\x18\x04 \x01(\x06R\x05until\x12/\n" +
 	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x129\n" +
-	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\x12-\n" +
-	"\x06absent\x18\t \x03(\v2\x15.waybill.wire.ReachedR\x06absent\"\xdb\x02\n" +
+	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\x127\n" +
+	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xc1\x02\n" +
 	"\fIdleResponse\x125\n" +
-	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12,\n" +
-	"\x06outage\x18\x02 \x01(\v2\x14.waybill.wire.OutageR\x06outage\x120\n" +
-	"\brecorded\x18\x03 \x03(\v2\x14.waybill.wire.OutageR\brecorded\x12\x14\n" +
+	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12\x14\n" +
 	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
 	"\n" +
 	"unadmitted\x18\x05 \x01(\bR\n" +
 	"unadmitted\x12:\n" +
 	"\breceipts\x18\x06 \x01(\v2\x1e.waybill.wire.ReceiptsResponseR\breceipts\x12\x16\n" +
-	"\x06lacked\x18\a \x03(\rR\x06lacked\x1a*\n" +
+	"\x06lacked\x18\a \x03(\rR\x06lacked\x12\x16\n" +
+	"\x06healed\x18\b \x03(\rR\x06healed\x12 \n" +
+	"\vincarnation\x18\t \x01(\x06R\vincarnation\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03add\"Z\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xed\x01\n" +
 	"\x0fRecordedLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
-	"\x04runs\x18\x02 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\"q\n" +
+	"\x04runs\x18\x02 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x128\n" +
+	"\x05peers\x18\x03 \x03(\v2\".waybill.wire.RecordedLineage.PeerR\x05peers\x1aW\n" +
+	"\x04Peer\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x17\n" +
+	"\aseen_in\x18\x03 \x01(\x06R\x06seenIn\"q\n" +
 	"\aReached\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04sole\x18\x04 \x01(\bR\x04sole\"\xa6\x01\n" +
-	"\aReceipt\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
+	"\x04sole\x18\x04 \x01(\bR\x04sole\"\xe1\x01\n" +
+	"\x06Cursor\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x06R\x04span\x12\x12\n" +
-	"\x04feed\x18\x03 \x01(\x06R\x04feed\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x06R\x04last\x12/\n" +
-	"\areached\x18\x06 \x03(\v2\x15.waybill.wire.ReachedR\areached\"n\n" +
-	"\x0fReceiptsRequest\x12+\n" +
-	"\x05write\x18\x01 \x01(\v2\x15.waybill.wire.ReceiptR\x05write\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04span\x18\x03 \x01(\x06R\x04span\"m\n" +
-	"\x10ReceiptsResponse\x12\x12\n" +
-	"\x04kept\x18\x01 \x01(\bR\x04kept\x12+\n" +
-	"\x05found\x18\x02 \x03(\v2\x15.waybill.wire.ReceiptR\x05found\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired\"\xaa\x01\n" +
-	"\x06Outage\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.waybill.wire.Outage.StateR\x05state\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x06R\x03end\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\rR\x05store\"0\n" +
-	"\x05State\x12\f\n" +
-	"\bUNSTATED\x10\x00\x12\x06\n" +
-	"\x02UP\x10\x01\x12\b\n" +
-	"\x04DOWN\x10\x02\x12\a\n" +
-	"\x03NEW\x10\x03\"M\n" +
-	"\aOutages\x12(\n" +
-	"\x04list\x18\x01 \x03(\v2\x14.waybill.wire.OutageR\x04list\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion2I\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x06R\x05since\x12\x14\n" +
+	"\x05until\x18\x06 \x01(\x06R\x05until\x12\x10\n" +
+	"\x03key\x18\a \x01(\fR\x03key\x12\x0e\n" +
+	"\x02at\x18\b \x01(\x06R\x02at\x12\x1b\n" +
+	"\tpast_loss\x18\t \x01(\x06R\bpastLoss\x12\x14\n" +
+	"\x05proof\x18\n" +
+	" \x01(\fR\x05proof\"\x11\n" +
+	"\x0fReceiptsRequest\",\n" +
+	"\x10ReceiptsResponse\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\"A\n" +
+	"\x0fReceiptsExpired\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x06R\x05until2I\n" +
 	"\x04Feed\x12A\n" +
 	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -874,43 +786,35 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 	return file_api_wire_feed_proto_rawDescData
 }
 
-var file_api_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_feed_proto_goTypes = []any{
-	(Outage_State)(0),         // 0: waybill.wire.Outage.State
-	(*IdleRequest)(nil),       // 1: waybill.wire.IdleRequest
-	(*IdleResponse)(nil),      // 2: waybill.wire.IdleResponse
-	(*RecordedLineage)(nil),   // 3: waybill.wire.RecordedLineage
-	(*Reached)(nil),           // 4: waybill.wire.Reached
-	(*Receipt)(nil),           // 5: waybill.wire.Receipt
-	(*ReceiptsRequest)(nil),   // 6: waybill.wire.ReceiptsRequest
-	(*ReceiptsResponse)(nil),  // 7: waybill.wire.ReceiptsResponse
-	(*Outage)(nil),            // 8: waybill.wire.Outage
-	(*Outages)(nil),           // 9: waybill.wire.Outages
-	(*IdleResponse_Step)(nil), // 10: waybill.wire.IdleResponse.Step
-	(*LogPosition)(nil),       // 11: waybill.wire.LogPosition
+	(*IdleRequest)(nil),          // 0: waybill.wire.IdleRequest
+	(*IdleResponse)(nil),         // 1: waybill.wire.IdleResponse
+	(*RecordedLineage)(nil),      // 2: waybill.wire.RecordedLineage
+	(*Reached)(nil),              // 3: waybill.wire.Reached
+	(*Cursor)(nil),               // 4: waybill.wire.Cursor
+	(*ReceiptsRequest)(nil),      // 5: waybill.wire.ReceiptsRequest
+	(*ReceiptsResponse)(nil),     // 6: waybill.wire.ReceiptsResponse
+	(*ReceiptsExpired)(nil),      // 7: waybill.wire.ReceiptsExpired
+	(*IdleResponse_Step)(nil),    // 8: waybill.wire.IdleResponse.Step
+	(*RecordedLineage_Peer)(nil), // 9: waybill.wire.RecordedLineage.Peer
+	(*LogPosition)(nil),          // 10: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	4,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	6,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
-	4,  // 2: waybill.wire.IdleRequest.absent:type_name -> waybill.wire.Reached
-	10, // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	8,  // 4: waybill.wire.IdleResponse.outage:type_name -> waybill.wire.Outage
-	8,  // 5: waybill.wire.IdleResponse.recorded:type_name -> waybill.wire.Outage
-	7,  // 6: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
-	11, // 7: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	4,  // 8: waybill.wire.Receipt.reached:type_name -> waybill.wire.Reached
-	5,  // 9: waybill.wire.ReceiptsRequest.write:type_name -> waybill.wire.Receipt
-	5,  // 10: waybill.wire.ReceiptsResponse.found:type_name -> waybill.wire.Receipt
-	0,  // 11: waybill.wire.Outage.state:type_name -> waybill.wire.Outage.State
-	8,  // 12: waybill.wire.Outages.list:type_name -> waybill.wire.Outage
-	1,  // 13: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	2,  // 14: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	5,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
+	3,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
+	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	6,  // 4: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
+	10, // 5: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	9,  // 6: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	0,  // 7: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	1,  // 8: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	8,  // [8:9] is the sub-list for method output_type
+	7,  // [7:8] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -924,14 +828,13 @@ func file_api_wire_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_feed_proto_goTypes,
 		DependencyIndexes: file_api_wire_feed_proto_depIdxs,
-		EnumInfos:         file_api_wire_feed_proto_enumTypes,
 		MessageInfos:      file_api_wire_feed_proto_msgTypes,
 	}.Build()
 	File_api_wire_feed_proto = out.File

@@ -18,7 +18,25 @@ func (c *client) follow(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, c.upTo(c.Timeout))
 	defer cancel()
 	db := c.DBs[c.IntN(len(c.DBs))]
-	_ = c.resumeFeed("follow", db.Follow(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved))) // the record has the error
+	_ = c.resumeFeed("follow", c.feedOfAll(ctx, db, true)) // the record has the error
+}
+
+// feedOfAll goes on with the one feed of all keys, and keeps the cursor of each resolved time.
+func (c *client) feedOfAll(ctx context.Context, db *waybill.DB, follow bool) iter.Seq2[waybill.Event, error] {
+	o := waybill.FeedOptions{Cursor: c.cursor, Follow: follow}
+	if c.cursor == "" {
+		o.Since = waybill.Timestamp(c.resolved)
+	}
+	return func(yield func(waybill.Event, error) bool) {
+		for event, err := range db.Feed(ctx, spanOf(c.keys.all()), o) {
+			if event.Resolved != 0 {
+				c.cursor = event.Cursor
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
 }
 
 // finishFeed takes the feed to the present, so that it is checked for the whole run.
@@ -28,10 +46,10 @@ func (c *client) finishFeed(ctx context.Context) error {
 			return nil
 		}
 		op := c.recorder.Begin(history.Now, "changes-end")
-		err := c.resumeFeed("changes", c.db.Changes(ctx, spanOf(c.keys.all()), waybill.Timestamp(c.resolved), 0))
+		err := c.resumeFeed("changes", c.feedOfAll(ctx, c.db, false))
 		c.end(op, waybill.Timestamp(c.resolved), err)
 		if c.resolved != 0 && c.FalseLoss != nil && c.FalseLoss(err) {
-			c.resolved-- // That time has no receipt. The record must still show that nothing was lost.
+			c.cursor = "" // A bare time is not checked. The record must still show that nothing was lost.
 		}
 		return err
 	})
@@ -65,7 +83,7 @@ func (c *client) readChanges(name string, s history.Span, since, until uint64, e
 func (c *client) resumeFeed(name string, events iter.Seq2[waybill.Event, error]) (err error) {
 	c.resolved, err = c.noteFeed(name, c.keys.all(), c.resolved, events)
 	if errors.Is(err, waybill.ErrNotCovered) && c.History != 0 {
-		c.resolved = 0 // It has fallen behind the history, and starts again at the present.
+		c.resolved, c.cursor = 0, "" // It has fallen behind the history, and starts again at the present.
 	}
 	return err
 }

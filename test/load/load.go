@@ -99,8 +99,9 @@ type Load struct {
 	shelved atomic.Uint64
 	// joined is set once a joined link has been seen.
 	joined atomic.Bool
-	// resolved is how far the change feed has come. One goroutine at a time uses it.
+	// resolved is how far the change feed has come, and cursor where it goes on. One goroutine at a time uses them.
 	resolved uint64
+	cursor   waybill.Cursor
 	// cancels is shared by the clients that cancel jobs.
 	cancels sync.RWMutex
 

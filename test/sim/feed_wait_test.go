@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,9 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
@@ -30,7 +34,7 @@ func (s stage) fromAfar() stage {
 	return s
 }
 
-// One store was down at the position, so only the others' word can settle it.
+// One store was down at the position.
 func TestFarFeedHearsTheStores(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.node(3).crash()
@@ -59,9 +63,10 @@ func TestFarFeedIsRefusedALostPosition(t *testing.T) {
 }
 
 // batchesBefore reads a feed at a node up to its first version or resolved time. It counts the empty batches, and times the longest silence.
-func (s stage) batchesBefore(since waybill.Timestamp) (empty int, silence time.Duration) {
-	last := time.Now()
-	for batch, err := range feed.Read(s.within(patience), s.node(1).process.node.KV(), feed.Options{Span: keys.UserSpan(nil, nil), Since: uint64(since)}) {
+func (s stage) batchesBefore(position any) (empty int, silence time.Duration) {
+	start, last := startAt(position), time.Now()
+	o := feed.Options{Span: keys.UserSpan(nil, nil), Since: uint64(start.Since), Cursor: string(start.Cursor)}
+	for batch, err := range feed.Read(s.within(patience), s.node(1).process.node.KV(), o) {
 		require.NoError(s.t, err)
 		if silence, last = max(silence, time.Since(last)), time.Now(); len(batch.Versions) > 0 || batch.Resolved != 0 {
 			break
@@ -118,21 +123,23 @@ func (s stage) farApart() {
 	s.network.distances = distances
 }
 
-// The receipt is made to name a hundred stores that are gone, as one of a large cluster may.
+// The cursor is made to name a hundred stores that are gone, as one of a large cluster may.
 func TestFeedShowsLifeWhileItAsksAboutManyAbsentStores(t *testing.T) {
 	onStillStage(t, 3, func(s stage) {
 		position, db := s.requireResumed(s.written("k")), s.node(1).process.node.KV()
-		for row, err := range db.Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
-			receipt, err := systable.Decode[wire.Receipt](row, err, 1)
-			require.NoError(t, err)
-			for store := range wire.StoreID(100) {
-				receipt.Reached = append(receipt.Reached, &wire.Reached{Store: 10 + store, Incarnation: 1 << 32, Position: 1})
-			}
-			_, err = db.Update(s.within(patience), func(tx *kv.Tx) error { return systable.Put(tx, row.Key, receipt) })
+		scope := cursor.NewScope(s.db.Cluster(), span.Set{keys.Users}, rows.Part{})
+		at, proof, err := scope.Decode(string(position))
+		require.NoError(t, err)
+		for store := range wire.StoreID(100) {
+			proof.Add(&wire.Reached{Store: 10 + store, Incarnation: 1 << 32, Position: 1})
+			_, err = db.Update(s.within(patience), func(tx *kv.Tx) error {
+				return systable.Put(tx, keys.System("node", binary.BigEndian.AppendUint32(nil, 10+store)), &wire.Registration{Version: 1, Store: 10 + store})
+			})
 			require.NoError(t, err)
 		}
+		position = waybill.Cursor(scope.Encode(at, proof))
 		s.farApart()
-		_, err := db.Router().Do(s.within(patience), &wire.Request{Key: keys.Table("lineages").Start, TransferLease: &wire.TransferLease{Store: 2}})
+		_, err = db.Router().Do(s.within(patience), &wire.Request{Key: keys.Table("lineages").Start, TransferLease: &wire.TransferLease{Store: 2}})
 		require.NoError(t, err)
 		_, silence := s.batchesBefore(position)
 		require.Less(t, silence, 3*time.Second)

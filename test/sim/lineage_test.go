@@ -16,7 +16,8 @@ import (
 )
 
 // loseTwoDisksInTurn has a range admit an old disk of the second node, which loses nothing. That is replaced, and later the third.
-func (s stage) loseTwoDisksInTurn() (position waybill.Timestamp) {
+// If the third dies early, it does so before the second has recorded that it was still there.
+func (s stage) loseTwoDisksInTurn(early bool) (position waybill.Cursor) {
 	putBack := s.copyRunning(2)
 	position = s.requireResumed(s.written("kept") - 1)
 	for _, m := range s.machines {
@@ -24,34 +25,46 @@ func (s stage) loseTwoDisksInTurn() (position waybill.Timestamp) {
 		require.NoError(s.t, m.forgetPositions())
 	}
 	putBack()
-	time.Sleep(10 * time.Second)
-	s.replaceDisks(2, 3)
+	if early {
+		s.written("served")
+		s.node(3).crash()
+		time.Sleep(10 * time.Second)
+		s.emptyDisks(3)
+	} else {
+		time.Sleep(10 * time.Second)
+		s.replaceDisks(2, 3)
+	}
 	_, err := s.db.Get(s.within(patience), []byte("kept"))
 	require.NoError(s.t, err)
 	return position
 }
 
 func TestPositionResumesAfterOneOldDiskAndALaterLostOne(t *testing.T) {
+	onStage(t, 3, func(s stage) { s.requireResumed(s.loseTwoDisksInTurn(false)) })
+}
+
+func TestPositionResumesAfterOneOldDiskAndAnotherLostMomentsLater(t *testing.T) {
 	if known.Issue(t, "A feed can be refused though nothing was lost") {
 		return
 	}
-	onStage(t, 3, func(s stage) { s.requireResumed(s.loseTwoDisksInTurn()) })
+	onStage(t, 3, func(s stage) { s.requireResumed(s.loseTwoDisksInTurn(true)) })
 }
 
 func TestLoadExcusesOnlyARefusalForDisksThatWereLost(t *testing.T) {
 	onStage(t, 3, func(s stage) {
-		position := s.loseTwoDisksInTurn()
+		since := s.written("first")
+		position := s.loseTwoDisksInTurn(true)
 		_, refusal := s.resume(waybill.Span{}, position)
 		s.node(2).mayRejoin = true
 		require.False(t, s.falseLoss(refusal))
 		s.node(3).mayRejoin = true
 		require.True(t, s.falseLoss(refusal), "%v", refusal)
-		s.requireResumed(position - 1)
+		s.requireResumed(since)
 
-		_, unrecorded := s.resume(waybill.Span{}, position+waybill.Timestamp(time.Millisecond))
-		require.ErrorIs(t, unrecorded, waybill.ErrNotCovered)
+		_, ahead := s.resume(waybill.Span{}, since+waybill.Timestamp(time.Hour))
+		require.ErrorIs(t, ahead, waybill.ErrNotCovered)
 		alone := api.Errorf(api.Code_NOT_COVERED, "the disks of the nodes [2] have been put back, and writes that the feed gave may be lost")
-		for _, other := range []error{nil, unrecorded, alone} {
+		for _, other := range []error{nil, ahead, alone} {
 			require.False(t, s.falseLoss(other), "%v", other)
 		}
 	})
@@ -59,7 +72,7 @@ func TestLoadExcusesOnlyARefusalForDisksThatWereLost(t *testing.T) {
 
 // loseUnrecorded puts back the disks of the users' range, which loses a write. They hand it on while the cluster's own tables are down,
 // and some die before those are back. If nodes are forgetful, all lose what gossip has told them meanwhile.
-func (s stage) loseUnrecorded(forgetful bool, dying ...int) (lost waybill.Timestamp) {
+func (s stage) loseUnrecorded(forgetful bool, dying ...int) (lost waybill.Cursor) {
 	s.setUsersApart()
 	putBack := s.copyRunning(4, 5, 6)
 	lost = s.requireResumed(s.written("lost") - 1)
@@ -125,13 +138,13 @@ func TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow(t *testing.T) {
 }
 
 func TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack(t *testing.T) {
-	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
+	if known.Issue(t, "A feed can miss a loss if the disks that went back are gone without a record") {
 		return
 	}
 	onStillStage(t, 8, func(s stage) { s.requireNotResumed(s.loseUnrecorded(true, 4, 5, 6)) })
 }
 
-// This leaves the same rows as loseTwoDisksInTurn: one store is lacking, and the others are only gone.
+// This leaves the same rows as loseTwoDisksInTurn with an early death: one store is lacking, and the others are only gone.
 func TestPositionIsRefusedThoughOnlyOneOfTheDisksThatWentBackLeftARow(t *testing.T) {
 	onStillStage(t, 8, func(s stage) {
 		lost := s.loseUnrecorded(true, 5, 6)

@@ -4,61 +4,71 @@ import { WaybillError } from "./error.js";
 import { type CallOptions, Deadline, NoAnswer, passes, type Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
-  /** The changes start after this time. With `follow` it may be left out, for the present. */
+  /** The changes go on exactly after this cursor, which must be of the same span and part. */
+  cursor?: string;
+  /** In place of `cursor`, they start after this time. With `follow` both may be left out, for the present. */
   since?: string;
   /** They end with this time, by default the present. */
   until?: string;
   follow?: boolean;
+  /** `"3/16"` gives the keys of the third of 16 consumers. */
+  part?: string;
 }
 
-/** A committed version, or word that all up to a time have been given. A deletion's row has an empty value. */
-export type Change = { row: Row; deleted: boolean; import?: string } | { resolved: Timestamp };
+/**
+ * A committed version, or word that all up to a time have been given. A deletion's row has an empty value.
+ * A cursor is where to go on after the change. At least every 100,000th version has one, and so has each resolved time unless
+ * its node is yet to be upgraded.
+ */
+export type Change = ({ row: Row; deleted: boolean; import?: string } | { resolved: Timestamp }) & { cursor?: string };
 
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
-export async function* changes(transport: Transport, bounds: Bounds, { since, until, follow, ...call }: ChangesOptions): AsyncGenerator<Change> {
-  // A period comes in key order. Of one that was cut short, all was given up to its last row. It is read again to the same end.
-  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash; end?: Json } | undefined;
+export async function* changes(transport: Transport, bounds: Bounds, options: ChangesOptions): AsyncGenerator<Change> {
+  let { cursor, since, until, follow, part, ...call } = options;
+  // A period comes in key order. If it is cut short, all was given up to its last row, and what came since the cursor is read again.
+  let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash; resolving?: Timestamp } | undefined;
   // Rows that are only skipped are no progress. Once it has begun, a follower waits out any outage.
   const renewed = () => (follow ? new Deadline(Infinity, call.signal) : transport.deadline(call));
   for (let deadline = transport.deadline(call); ; ) {
     const given = cut?.last;
-    // A cluster that keeps no record of positions names no end. The newest time that was given will do there.
-    const end = cut?.end;
-    const period: Json = cut ? { since, ...(end ?? { until: cut.newest }) } : { since, until, follow };
+    // A later end could add versions among those that were given. If the period's own is not known, their newest time will do.
+    const end = !cut || (until && !until.startsWith("-")) ? undefined : (cut.resolving ?? cut.newest);
+    const whole = !end || (end === cut?.resolving && !follow);
+    const period = !end ? { until, follow } : cursor || cut?.resolving ? { resolving: end } : { until: end };
+    const request = { ...bounds.json(), part, cursor, since, ...period };
     try {
       let [done, first] = [false, true];
+      let resolving: Timestamp | undefined;
       let skipped = cut && createHash("sha256");
-      const endSkipping = () => {
-        if (skipped && !skipped.digest().equals(cut!.sum.copy().digest())) throw lost(since);
-        skipped = undefined;
-      };
-      for await (const { line, headers } of transport.lines("/v1/changes", { ...bounds.json(), ...period }, deadline.leftMs, call.signal)) {
+      for await (const { line, headers } of withCursors(transport.lines("/v1/changes", request, deadline.leftMs, call.signal))) {
         // A time such as "-5m" would mean another one when it is sent again.
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
-        if (!given) until = headers.get("Waybill-Until") ?? until;
-        if ((done = line.done === true)) continue;
-        if (line.resolved) {
-          endSkipping();
-          [since, cut] = [line.resolved as Timestamp, undefined];
-          yield { resolved: since };
-          deadline = renewed();
+        if (!end) until = headers.get("Waybill-Until") ?? until;
+        done = line.done === true;
+        if (done) continue;
+        resolving = (line.resolving as Timestamp | undefined) ?? (line.resolved ? undefined : resolving);
+        const change = changeOf(line);
+        if (skipped && "row" in change && compare(change.row, given!) <= 0) {
+          skipped.update(version(change.row));
           continue;
         }
-        const row = rowOf({ value_base64: "", ...line });
-        if (given && (Buffer.compare(row.keyBytes, given.keyBytes) || Number(BigInt(row.timestamp!) - BigInt(given.timestamp!))) <= 0) {
-          skipped?.update(version(row));
-          continue;
+        if (skipped && !skipped.digest().equals(cut!.sum.copy().digest())) throw lost();
+        skipped = undefined;
+        if (change.cursor) {
+          [cursor, since, cut] = [change.cursor, undefined, undefined];
+        } else if ("resolved" in change) {
+          [cursor, since, cut] = [undefined, change.resolved, undefined];
+        } else {
+          const { keyBytes, timestamp } = change.row;
+          const newest = cut && BigInt(cut.newest) > BigInt(timestamp!) ? cut.newest : timestamp!;
+          const sum = (cut?.sum ?? createHash("sha256")).update(version(change.row));
+          cut = { last: { keyBytes: toBytes(keyBytes), timestamp }, newest, sum, resolving: cut ? cut.resolving : resolving };
         }
-        endSkipping();
-        const sum = (cut?.sum ?? createHash("sha256")).update(version(row));
-        const last = { keyBytes: toBytes(row.keyBytes), timestamp: row.timestamp };
-        const newest = cut && BigInt(cut.newest) > BigInt(row.timestamp!) ? cut.newest : row.timestamp!;
-        cut = { last, sum, newest, end: cut ? cut.end : endOf(line, until) };
-        yield { row, deleted: line.deleted === true, import: line.import as string | undefined };
+        yield change;
         deadline = renewed();
       }
       if (!done) throw new NoAnswer("the changes were cut short");
-      if (!given || (end && !follow)) return;
+      if (whole) return;
     } catch (error) {
       // If a proxy has dropped the header that says what "-5m" meant, going on would leave a gap.
       if (cut && since?.startsWith("-")) throw error;
@@ -67,16 +77,42 @@ export async function* changes(transport: Transport, bounds: Bounds, { since, un
   }
 }
 
-/** Returns the fields that ask again for the end of the period which a line begins, if that is known. */
-function endOf({ resolving }: Json, until: string | undefined): Json | undefined {
-  if (resolving) return { resolving };
-  return until && !until.startsWith("-") ? { until } : undefined;
+type Line = { line: Json; headers: Headers };
+
+/** Joins each line that has only a cursor to the version before it. Some line always follows a version, so none waits for long. */
+async function* withCursors(lines: AsyncIterable<Line>): AsyncGenerator<Line> {
+  let held: Line | undefined;
+  let failure: { error: unknown } | undefined;
+  try {
+    for await (const next of lines) {
+      const isVersion = next.line.timestamp !== undefined;
+      const onlyCursor = !isVersion && !next.line.resolved && !next.line.done;
+      if (held && onlyCursor) held.line.cursor = next.line.cursor;
+      if (held) yield held;
+      held = isVersion ? next : undefined;
+      if (!isVersion && !onlyCursor) yield next;
+    }
+  } catch (error) {
+    failure = { error };
+  }
+  if (held) yield held;
+  if (failure) throw failure.error;
+}
+
+function changeOf(line: Json): Change {
+  const cursor = line.cursor ? { cursor: line.cursor as string } : {};
+  if (line.resolved) return { resolved: line.resolved as Timestamp, ...cursor };
+  return { row: rowOf({ value_base64: "", ...line }), deleted: line.deleted === true, import: line.import as string | undefined, ...cursor };
+}
+
+function compare(a: Row, b: Pick<Row, "keyBytes" | "timestamp">): number {
+  return Buffer.compare(a.keyBytes, b.keyBytes) || Number(BigInt(a.timestamp!) - BigInt(b.timestamp!));
 }
 
 function version(row: Row): string {
   return `${Buffer.from(row.keyBytes).toString("hex")} ${row.timestamp}\n`;
 }
 
-function lost(since: string | undefined): WaybillError {
-  return new WaybillError({ code: "not_covered", windows: [], message: `the cluster has lost changes that were given after ${since}; build the consumer again from a scan` });
+function lost(): WaybillError {
+  return new WaybillError({ code: "not_covered", windows: [], message: "the cluster has lost changes that it gave; build the consumer again from a scan" });
 }

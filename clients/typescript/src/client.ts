@@ -67,9 +67,18 @@ export class Client {
     yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
   }
 
-  /** Streams every version of a span since a time, each key's oldest first, with the times to resume from. */
+  /** Returns a time, and the cursor from which a span's changes go on after it. Scan as of that time afterwards, and not before. */
+  async cursor(span: Span, options: ReadOptions = {}): Promise<{ asOf: Timestamp; cursor: string }> {
+    checkFields("the options", options, "asOf", "signal");
+    checkTimes(options.asOf);
+    const snapshot = new Snapshot(this.transport, options.asOf);
+    const cursor = await snapshot.cursor(Bounds.of(span), options);
+    return { asOf: snapshot.at!, cursor };
+  }
+
+  /** Streams every version of a span after a cursor or a time, each key's oldest first, with the cursors to resume from. */
   async *changes(span: Span, options: ChangesOptions): AsyncGenerator<Change> {
-    checkFields("the options", options, "since", "until", "follow", "signal");
+    checkFields("the options", options, "cursor", "since", "until", "follow", "part", "signal");
     checkTimes(options.since, options.until);
     yield* changes(this.transport, Bounds.of(span), options);
   }

@@ -42,6 +42,20 @@ export class Snapshot {
     }
   }
 
+  /** Fixes the timestamp, and returns the cursor that a scan of some keys ends with. */
+  async cursor(bounds: Bounds, call: CallOptions): Promise<string> {
+    const deadline = this.transport.deadline(call);
+    if (!/^\d+$/.test(this.at ?? "")) await this.fix(deadline);
+    for (const request = { ...bounds.json(), as_of: this.at, limit: 1, with_cursor: true }; ; ) {
+      try {
+        for await (const { line } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) if (line.cursor) return line.cursor as string;
+        throw new NoAnswer("the scan was cut short");
+      } catch (error) {
+        if (!passes(error) || !(await deadline.backOff())) throw error;
+      }
+    }
+  }
+
   /** Turns the present, or a time such as "-5m", into a timestamp. */
   private async fix(deadline: Deadline): Promise<void> {
     if (this.at) await this.get("\0", deadline);

@@ -203,6 +203,10 @@ function parse(text: string, response: Response): Json {
   if (!response.headers.has(clusterHeader) && !refusal) {
     throw new Error(`status ${response.status} without the header ${clusterHeader}: ${error?.message ?? "not from a node"}`);
   }
+  // During an upgrade, another node can serve it.
+  if (error?.code === "invalid" && /unknown field "(cursor|with_cursor|part)"/.test(error.message)) {
+    throw new WaybillError({ code: "unavailable", message: "the node knows no cursors or parts: it is yet to be upgraded" });
+  }
   // An absent key is an answer, with the timestamp of the read.
   if (error?.code === "not_found" && "read_timestamp" in line) return line;
   if (error && isCode(error.code)) throw new WaybillError(error);

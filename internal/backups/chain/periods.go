@@ -11,11 +11,12 @@ import (
 type Period struct {
 	Since hlc.Timestamp
 	*chainpb.Plan
+	// Link is the one that covers the period's end.
+	Link *chainpb.Manifest
 }
 
 // Periods returns, in order, what to read for every version of want in (since, until]. Either time may be
 // [Latest]. There is at least one period, and there are none unless the links cover all of the time.
-// Nor are there any if since may be a position of a history that the cluster has lost (F6).
 func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, error) {
 	last, err := c.Plan(until, want)
 	if err != nil {
@@ -29,10 +30,8 @@ func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, e
 	if since, until = first.AsOf, last.AsOf; since > until {
 		return nil, api.Errorf(api.Code_INVALID, "the changes' start, %d, lies after their end, %d", since, until)
 	} else if since == until {
-		return []Period{{since, &chainpb.Plan{AsOf: until}}}, nil
-	}
-	if err := c.checkPosition(since); err != nil {
-		return nil, err
+		chain, number, _ := c.covering(until, want) // It has a plan.
+		return []Period{{since, &chainpb.Plan{AsOf: until}, chain.link(number).Manifest}}, nil
 	}
 	var periods []Period
 	statusLists := map[uint32]Statuses{}
@@ -49,18 +48,19 @@ func (c Catalog) Periods(since, until hlc.Timestamp, want span.Set) ([]Period, e
 			AsOf: min(link.End, until), Spans: last.Spans, Ledger: statusLists[chain.Number],
 			Layers: []*chainpb.Layer{{Start: link.Start, Spans: last.Spans, Root: link.Root}},
 		}
-		periods, since = append(periods, Period{since, plan}), plan.AsOf
+		periods, since = append(periods, Period{since, plan, link.Manifest}), plan.AsOf
 	}
 	return periods, nil
 }
 
-// checkPosition asks all chains, since one that reaches back over a loss may not know of it.
-func (c Catalog) checkPosition(since hlc.Timestamp) error {
+// CheckPosition fails if a consumer may have versions that the cluster has lost (F6). It has all up to since, and some up to
+// until. The loss that ends at known is none of its concern. All chains are asked, since one that reaches back over a loss may not know of it.
+func (c Catalog) CheckPosition(since, until, known hlc.Timestamp) error {
 	for _, chain := range c {
 		for _, l := range chain.Links {
-			if l.LostFrom < since && since < l.LostUntil && hlc.IsPosition(since) {
+			if l.LostFrom < until && since < l.LostUntil && l.LostUntil != known {
 				return api.Errorf(api.Code_NOT_COVERED, "the cluster lost writes between %s and %s, so it may have given some that the backup lacks: "+
-					"build the consumer again from a scan. If you chose the start, round it to a millisecond", describeTime(l.LostFrom), describeTime(l.LostUntil))
+					"build the consumer again from a scan. To list the changes that were kept, start at %d", describeTime(l.LostFrom), describeTime(l.LostUntil), l.LostFrom)
 			}
 		}
 	}

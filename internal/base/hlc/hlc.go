@@ -32,9 +32,6 @@ func Time(t Timestamp) time.Time { return time.Unix(0, int64(t)).UTC() }
 // moment. A time cut any shorter would lie before the commit that it names.
 func Format(t Timestamp) string { return Time(min(t, Max)).Format("2006-01-02T15:04:05.000000000Z") }
 
-// IsPosition tells a timestamp that a cluster gave from a time that somebody chose, which is a whole millisecond.
-func IsPosition(t Timestamp) bool { return t%Timestamp(time.Millisecond) != 0 }
-
 // Clock is a wall clock that never reads below a timestamp it has observed. Reading it leaves no
 // trace, and it observes only what the cluster's clocks agree on, so it follows a wall clock that jumps ahead
 // and returns. It is safe for concurrent use.

@@ -9,3 +9,6 @@ func (f Feature) In(version uint32) bool { return version >= uint32(f) }
 
 // BusyReads has holders refuse reads of a restore's target. Earlier nodes scan there to split it, and would fail the restore.
 const BusyReads Feature = V5
+
+// Cursors says that every node finishes any feed's period, and that none reads the tables of receipts and outages, whose rows may go.
+const Cursors Feature = V5

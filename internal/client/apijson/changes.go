@@ -6,19 +6,36 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
-// ReadChanges reads {"prefix", "from", "to", "since", "until", "follow"}.
+// ReadChanges reads {"prefix", "from", "to", "since", "cursor", "until", "follow", "part"}.
 func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
 	var in struct {
 		spanFields
 		Since     *string `json:"since"`
 		Until     *string `json:"until"`
 		Follow    bool    `json:"follow"`
+		Cursor    *string `json:"cursor"`
+		Part      *string `json:"part"`
 		Resolving *string `json:"resolving"`
 	}
 	p := parser{decode(r, &in)}
 	req := &api.ChangesRequest{Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow, Resolving: p.time(in.Resolving)}
+	if in.Cursor != nil {
+		// A consumer that has lost its cursor must not follow from the present in silence.
+		if *in.Cursor == "" {
+			return nil, invalid("the cursor is empty; leave it out to start at a time")
+		}
+		req.Cursor = *in.Cursor
+	}
+	if in.Part != nil {
+		part, err := rows.ParsePart(*in.Part)
+		if err != nil {
+			return nil, invalid("%v", err)
+		}
+		req.Part, req.Parts = part.Index, part.Of
+	}
 	return req, p.err
 }
 
@@ -34,7 +51,12 @@ func Change(v *api.Version) Object {
 }
 
 // Resolved is the line that says that a change feed has given every version up to a time.
-func Resolved(t hlc.Timestamp) Object { return Object{}.Time("resolved", t) }
+func Resolved(t hlc.Timestamp, cursor string) Object {
+	return Object{}.Time("resolved", t).With("cursor", cursor)
+}
+
+// Cursor is the line that says only where a change feed goes on.
+func Cursor(cursor string) Object { return Object{}.With("cursor", cursor) }
 
 // Import adds the job that wrote a version, unless a transaction did.
 func (o Object) Import(job uint64) Object {

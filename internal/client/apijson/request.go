@@ -82,16 +82,17 @@ func ReadGet(r io.Reader) (*api.GetRequest, error) {
 	return req, p.err
 }
 
-// ReadScan reads {"prefix", "from", "to", "as_of", "limit", "reverse"}.
+// ReadScan reads {"prefix", "from", "to", "as_of", "limit", "reverse", "with_cursor"}.
 func ReadScan(r io.Reader) (*api.ScanRequest, error) {
 	var in struct {
 		spanFields
 		AsOf    *string `json:"as_of"`
 		Limit   uint32  `json:"limit"`
 		Reverse bool    `json:"reverse"`
+		Cursor  bool    `json:"with_cursor"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.ScanRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Limit: in.Limit, Reverse: in.Reverse}
+	req := &api.ScanRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Limit: in.Limit, Reverse: in.Reverse, WithCursor: in.Cursor}
 	return req, p.err
 }
 

@@ -24,14 +24,18 @@ const (
 
 var probeBusyKey = probe.New("feed_key_outgrew_page")
 
+// A page is what one export gave, or nothing if it shows only that the feed is getting on.
 type page struct {
-	block []byte
-	err   error
+	// block is unpacked into versions only when the page's turn comes.
+	block    []byte
+	versions []rows.Entry
+	reached  []*wire.Reached
+	err      error
 }
 
 // export yields the period's versions among some keys, in key order and each key's oldest first.
-func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Entry, error] {
-	return func(yield func([]rows.Entry, error) bool) {
+func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[page, error] {
+	return func(yield func(page, error) bool) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
@@ -47,7 +51,7 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 				}
 				workers.Go(func() {
 					defer close(pages)
-					if err := f.exportPiece(ctx, piece, func(block []byte) bool { return send(ctx, pages, page{block: block}) }); err != nil {
+					if err := f.exportPiece(ctx, piece, func(p page) bool { return send(ctx, pages, p) }); err != nil {
 						send(ctx, pages, page{err: err})
 					}
 				})
@@ -56,7 +60,10 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 		})
 		for pages := range ahead {
 			for p := range pages {
-				if versions, err := p.oldestFirst(); !yield(versions, err) || err != nil {
+				if p.err == nil {
+					p.versions, p.err = oldestFirst(p.block, f.Part)
+				}
+				if !yield(p, p.err) || p.err != nil {
 					return
 				}
 			}
@@ -64,14 +71,11 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[[]rows.Ent
 			if ctx.Err() != nil {
 				break
 			}
-			if !yield(nil, nil) { // Many ranges in a row may have no versions.
-				return
-			}
 		}
 		if ctx.Err() != nil {
-			yield(nil, api.AsError(ctx.Err()))
+			yield(page{}, api.AsError(ctx.Err()))
 		} else if failure != nil {
-			yield(nil, failure)
+			yield(page{}, failure)
 		}
 	}
 }
@@ -108,39 +112,48 @@ func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.S
 }
 
 // exportPiece follows resume keys through a span, however many ranges it has become.
-func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(block []byte) bool) error {
+func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(page) bool) error {
 	for first := true; !rest.Empty(); first = false {
-		resp, err := f.exportPage(ctx, rest, f.Since, f.Until)
+		resp, err := f.exportPage(ctx, rest, f.givenUpTo(rest.Start), f.at.Until)
 		switch {
 		case err != nil:
 			return err
 		case first && f.Ahead != 0 && len(resp.Block) > PageBytes+PageBytes/4:
 			// It is read again once the feed has come this far.
-			if !give(nil) {
+			if !give(page{}) {
 				return nil
 			}
 		case resp.ResumeBelow != 0:
-			if before, _ := cutKey(resp.Block, resp.Resume); len(before) > 0 && !give(before) {
+			if before, _ := cutKey(resp.Block, resp.Resume); !give(page{block: before, reached: resp.Reached}) {
 				return nil
 			}
 			if more, err := f.exportKey(ctx, resp.Resume, give); !more {
 				return err
 			}
 			rest.Start = span.Next(resp.Resume)
-		case len(resp.Block)+len(resp.Resume) > 0 && !give(resp.Block) || len(resp.Resume) == 0:
-			return nil
 		default:
+			if !give(page{block: resp.Block, reached: resp.Reached}) || len(resp.Resume) == 0 {
+				return nil
+			}
 			rest.Start = resp.Resume
 		}
 	}
 	return nil
 }
 
+// givenUpTo returns the time after which a key's versions are wanted. Only the key of the feed's cursor has its own, and is a piece by itself.
+func (f *reader) givenUpTo(key []byte) hlc.Timestamp {
+	if bytes.Equal(key, f.at.Key) {
+		return f.at.At
+	}
+	return f.at.Since
+}
+
 // exportKey gives the versions of a key that outgrow a page. An export starts with the newest, so it cuts the
 // period until each part fits, and reads those again from the oldest.
-func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []byte) bool) (more bool, err error) {
+func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool) (more bool, err error) {
 	probeBusyKey.Hit()
-	since, ends := f.Since, []hlc.Timestamp{f.Until}
+	since, ends := f.givenUpTo(key), []hlc.Timestamp{f.at.Until}
 	for len(ends) > 0 {
 		until := ends[len(ends)-1]
 		resp, err := f.exportPage(ctx, span.Key(key), since, until)
@@ -151,10 +164,10 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []by
 		case resp.ResumeBelow != 0 && oldest == 0:
 			return false, api.Errorf(api.Code_INTERNAL, "an export stopped among the versions of %q, and gave none", key)
 		case resp.ResumeBelow != 0 && oldest > since+1:
-			if ends = append(ends, oldest-1); !give(nil) {
+			if ends = append(ends, oldest-1); !give(page{}) {
 				return false, nil
 			}
-		case len(resp.Block) > 0 && !give(resp.Block):
+		case !give(page{block: resp.Block, reached: resp.Reached}):
 			return false, nil
 		default:
 			since, ends = until, ends[:len(ends)-1]
@@ -164,9 +177,7 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(block []by
 }
 
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
-	resp, err := f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
-	f.logs.note(resp.GetReached(), true)
-	return resp, err
+	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
 }
 
 // cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.
@@ -185,14 +196,16 @@ func cutKey(block, key []byte) (before []byte, oldest hlc.Timestamp) {
 	return before, oldest
 }
 
-// oldestFirst unpacks a page, and turns each key's versions round. An ingest that was sent again can leave an
+// oldestFirst unpacks a part's keys from a block, and turns each key's versions round. An ingest that was sent again can leave an
 // import's row twice.
-func (p page) oldestFirst() (versions []rows.Entry, err error) {
-	for e, err := range rows.All(p.block) {
+func oldestFirst(block []byte, part rows.Part) (versions []rows.Entry, err error) {
+	for e, err := range rows.All(block) {
 		if err != nil {
 			return nil, err
 		}
-		versions = append(versions, e)
+		if part.Has(e.Key) {
+			versions = append(versions, e)
+		}
 	}
 	for rest := versions; len(rest) > 0; {
 		n := 1
@@ -202,5 +215,5 @@ func (p page) oldestFirst() (versions []rows.Entry, err error) {
 		slices.Reverse(rest[:n])
 		rest = rest[n:]
 	}
-	return slices.CompactFunc(versions, func(a, b rows.Entry) bool { return a.Timestamp == b.Timestamp && bytes.Equal(a.Key, b.Key) }), p.err
+	return slices.CompactFunc(versions, func(a, b rows.Entry) bool { return a.Timestamp == b.Timestamp && bytes.Equal(a.Key, b.Key) }), nil
 }

@@ -4,6 +4,8 @@
 // export that backups use, which is a read at the period's end: no commit can appear in it afterwards (F1). So the
 // ranges keep nothing for a feed, and lease moves, splits and failovers are only requests that are sent again. A
 // consumer that is slow gets longer periods, and never a queue.
+//
+// A feed writes nothing to the cluster. All that it needs to go on, and to tell that history was lost, is in its cursors (F3, F5).
 package feed
 
 import (
@@ -21,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
@@ -36,7 +39,10 @@ type Options struct {
 	// A zero Until is the present. With Follow there is no end, and a zero Since is the present.
 	Since, Until hlc.Timestamp
 	Follow       bool
-	// Resolving, in place of Until and Follow, is that of a period that was cut short. It is read again, and gets its receipt.
+	// Cursor takes the place of Since.
+	Cursor string
+	Part   rows.Part
+	// Resolving, in place of Until and Follow, is the end of a period that is read again. One that the cursor names comes first.
 	Resolving hlc.Timestamp
 	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
 	Ahead int
@@ -47,8 +53,10 @@ type Options struct {
 type Batch struct {
 	Versions []rows.Entry
 	Resolved hlc.Timestamp
-	// Resolving comes with a period's first versions, and is its end if that is to get a receipt.
+	// Resolving comes with a period's first versions, and is its end.
 	Resolving hlc.Timestamp
+	// Cursor is where to go on after the batch. It comes with each resolved time, and now and then with versions.
+	Cursor string
 }
 
 // Read yields a feed. It ends after an error or, unless it follows, after its one resolved time.
@@ -56,7 +64,7 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		f := &reader{Options: o, router: db.Router(), round: db.Router().Round(), timeout: db.PageTimeout, mark: markOf(o.Span), resumed: o.Since}
+		f := newReader(ctx, db, o)
 		wanted := true
 		give := func(b Batch) bool {
 			if wanted = wanted && yield(b, nil); !wanted {
@@ -71,22 +79,47 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 	}
 }
 
-// reader is one feed. Since and Until are the period that it is at.
+// CursorAt returns a time, which is the present if at is zero, and the cursor from which a span's changes go on after it.
+// The rows must be read afterwards: were disks put back between a scan and its cursor, that would prove the wrong history.
+// Meanwhile it calls alive now and then with the time, and stops if that fails.
+func CursorAt(ctx context.Context, db *kv.DB, s span.Span, at hlc.Timestamp, alive func(hlc.Timestamp) error) (hlc.Timestamp, string, error) {
+	f := newReader(ctx, db, Options{Span: s})
+	err := f.Validate()
+	if err == nil && at == 0 {
+		at, err = f.now(ctx)
+		f.present = true
+	}
+	if err != nil {
+		return 0, "", err
+	}
+	f.at = cursor.Position{Since: at, Until: at}
+	for p, err := range f.export(ctx, span.Set{s}) {
+		if err == nil {
+			err = alive(at)
+		}
+		if err != nil {
+			return 0, "", err
+		}
+		f.logs.note(p.reached)
+	}
+	return at, f.scope.AnyPart().Encode(cursor.Position{Since: at}, f.logs.proof), nil
+}
+
+// reader is one feed.
 type reader struct {
 	Options
 	router *route.Router
 	// timeout, unless zero, bounds each request of a feed that does not follow.
 	timeout time.Duration
-	// present says that Until came from a holder, so a range that has not got there yet is only behind.
+	scope   cursor.Scope
+
+	// at is the period that is being read, and where in it the feed began.
+	at cursor.Position
+	// present says that its end came from a holder, so a range that has not got there yet is only behind.
 	present bool
 
-	mark mark
-	// resumed is the start that the caller gave, or zero.
-	resumed hlc.Timestamp
-	// receipted says that the cluster keeps receipts, and receipt is the one that the next position may extend.
-	receipted bool
-	receipt   *wire.Receipt
-	logs      logs
+	logs logs
+	idle *idleWatch
 	// round picks the node that askAny uses, and failures counts its calls since the last that succeeded.
 	round    *route.Round
 	failures int
@@ -96,35 +129,31 @@ type reader struct {
 	pulse func()
 }
 
+func newReader(ctx context.Context, db *kv.DB, o Options) *reader {
+	router := db.Router()
+	return &reader{
+		Options: o, router: router, timeout: db.PageTimeout, scope: cursor.NewScope(router.Cluster(), span.Set{o.Span}, o.Part),
+		logs: newLogs(nil), idle: newIdleWatch(ctx, router, o.Span), round: router.Round(), pulse: func() {},
+	}
+}
+
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
-	if err := f.start(ctx); err != nil {
+	if err := f.start(); err != nil {
 		return err
 	}
-	idle := newIdleWatch(ctx, f.router, f.Span)
-	for lastDone := (time.Time{}); ; {
-		began := time.Now()
-		changed := span.Set{f.Span}
-		if !f.needsAllLogs() {
-			changed = idle.changed(f.Since, f.Until)
-		}
-		resolving := f.due()
-		for versions, err := range f.export(ctx, changed) {
-			if err != nil {
-				return f.explain(ctx, err, lastDone.IsZero())
-			}
-			batch := Batch{Versions: versions}
-			if len(versions) > 0 {
-				batch.Resolving, resolving = resolving, 0
-			}
-			if !yield(batch) {
-				return nil
-			}
-		}
-		if err := f.prove(ctx, began, lastDone); err != nil {
+	// A period that the cursor lies within is finished first, since the keys before it were given up to that end.
+	if f.at.Until != 0 {
+		if err := f.readPeriod(ctx, yield); err != nil || f.at.Since == f.Until {
 			return err
 		}
-		if lastDone = time.Now(); !yield(Batch{Resolved: f.Until}) || !f.Follow {
-			return nil
+	}
+	if err := f.chooseEnd(ctx); err != nil {
+		return err
+	}
+	for {
+		began := time.Now()
+		if err := f.readPeriod(ctx, yield); err != nil || !f.Follow {
+			return err
 		}
 		if !pace.Sleep(ctx, period-time.Since(began)) {
 			return api.AsError(ctx.Err())
@@ -134,100 +163,144 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 		if err != nil {
 			return err
 		}
-		end, err := f.positionAt(ctx, now.Timestamp)
+		f.at.Until, f.present = max(f.at.Since, now.Timestamp), true
+	}
+}
+
+// Validate refuses options that contradict each other.
+func (o Options) Validate() error {
+	switch {
+	case o.Follow && o.Until != 0:
+		return api.Errorf(api.Code_INVALID, "changes that are followed have no end")
+	case o.Resolving != 0 && (o.Follow || o.Until != 0):
+		return api.Errorf(api.Code_INVALID, "resolving takes the place of until and follow")
+	case o.Cursor != "" && o.Since != 0:
+		return api.Errorf(api.Code_INVALID, "a cursor takes the place of since: give only one of them")
+	case !o.Part.Valid():
+		return api.Errorf(api.Code_INVALID, "there is no part %d of %d: they count from 1", o.Part.Index, o.Part.Of)
+	case o.Span.Empty():
+		return api.Errorf(api.Code_INVALID, "the span has no keys: its end is excluded, and must lie after its start")
+	}
+	return nil
+}
+
+// start checks the options, and settles where the feed begins.
+func (f *reader) start() error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	f.at.Since = f.Since
+	if f.Cursor != "" {
+		at, proof, err := f.scope.Decode(f.Cursor)
 		if err != nil {
 			return err
 		}
-		f.Since, f.Until, f.present = f.Until, max(f.Until, end), true
+		f.at, f.logs, f.present = at, newLogs(proof), true
 	}
+	if f.Resolving != 0 {
+		f.Until = cmp.Or(f.at.Until, f.Resolving)
+	}
+	switch reached := max(f.at.Since, f.at.Until); {
+	case !f.Follow && reached == 0:
+		return api.Errorf(api.Code_INVALID, "name the time since which to give changes, or a cursor")
+	case f.Until != 0 && reached > f.Until:
+		return api.Errorf(api.Code_INVALID, "the changes' start, %d, lies after their end, %d", reached, f.Until)
+	}
+	return nil
+}
+
+// chooseEnd settles the end of the first whole period.
+func (f *reader) chooseEnd(ctx context.Context) error {
+	if f.Until != 0 {
+		f.at.Until, f.present = f.Until, f.Resolving != 0
+		return nil
+	}
+	now, err := f.now(ctx)
+	f.at.Since = cmp.Or(f.at.Since, now)
+	f.at.Until, f.present = max(now, f.at.Since), f.present || now >= f.at.Since
+	return err
+}
+
+func (f *reader) now(ctx context.Context) (now hlc.Timestamp, err error) {
+	err = f.persist(ctx, func(ctx context.Context) (err error) {
+		now, err = f.router.Now(ctx)
+		return err
+	})
+	return now, err
+}
+
+// readPeriod gives the rest of the period and then its end, where it leaves the feed.
+func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
+	var spacer cursor.Spacer
+	resolving := f.at.Until
+	for p, err := range f.export(ctx, f.unread()) {
+		if err != nil {
+			return f.explain(ctx, err)
+		}
+		// Nobody resumes a feed of the cluster's own tables, so it needs no proof.
+		if keys.Users.Covers(f.Span) {
+			f.logs.note(p.reached)
+		}
+		batch := Batch{Versions: p.versions}
+		if len(p.versions) > 0 {
+			if err := f.check(ctx); err != nil {
+				return err
+			}
+			batch.Resolving, resolving = resolving, 0
+		}
+		for _, v := range p.versions {
+			spacer.Add(v)
+		}
+		if spacer.Due() {
+			last := p.versions[len(p.versions)-1]
+			within := cursor.Position{Since: f.at.Since, Until: f.at.Until, Key: last.Key, At: last.Timestamp}
+			batch.Cursor, spacer = f.scope.Encode(within, f.logs.proof), cursor.Spacer{}
+		}
+		if !yield(batch) {
+			return context.Canceled
+		}
+	}
+	if err := f.check(ctx); err != nil {
+		return err
+	}
+	return f.resolve(yield)
+}
+
+// resolve ends the period.
+func (f *reader) resolve(yield func(Batch) bool) error {
+	f.at = cursor.Position{Since: f.at.Until}
+	if !yield(Batch{Resolved: f.at.Since, Cursor: f.scope.Encode(f.at, f.logs.proof)}) {
+		return context.Canceled
+	}
+	return nil
+}
+
+// unread returns the keys that may have versions in the rest of the period.
+//
+// A feed's first period asks idle ranges too, since the consumer may have their rows from a scan, and the proof must name their
+// logs. A cursor within a period does not say whether that was the first.
+func (f *reader) unread() span.Set {
+	if f.at.Key != nil {
+		return span.Set{span.Key(f.at.Key), {Start: span.Next(f.at.Key), End: f.Span.End}}
+	}
+	if len(f.logs.proof) == 0 {
+		return span.Set{f.Span}
+	}
+	changed, newStream := f.idle.changed(f.at.Since, f.at.Until)
+	if newStream {
+		f.logs.suspect()
+	}
+	return changed
 }
 
 // explain puts lost history before age, since the consumer of a feed that is only behind will catch up from a backup (F6).
 // Only the error for that has windows.
-func (f *reader) explain(ctx context.Context, err error, first bool) error {
-	if e := api.AsError(err); e.Code != api.Code_NOT_COVERED || len(e.Windows) == 0 || f.Since >= e.Windows[0].Start || !keys.Users.Covers(f.Span) {
+func (f *reader) explain(ctx context.Context, err error) error {
+	if e := api.AsError(err); e.Code != api.Code_NOT_COVERED || len(e.Windows) == 0 || f.at.Since >= e.Windows[0].Start {
 		return err
 	}
-	if first {
-		if lost := f.readReceipts(ctx); lost != nil {
-			return lost
-		}
-	}
-	if lost := f.checkPosition(ctx, f.Since); lost != nil {
-		return lost
-	}
-	return cmp.Or(f.checkLogs(ctx), err)
-}
-
-// prove fails if what the feed has given may be from a history that the cluster has lost, and else leaves a receipt for the period.
-func (f *reader) prove(ctx context.Context, began, lastDone time.Time) error {
-	if !keys.Users.Covers(f.Span) {
-		return nil
-	}
-	if lastDone.IsZero() {
-		if err := f.readReceipts(ctx); err != nil {
-			return err
-		}
-	}
-	// Disks can have been put back only before the feed began, or while it was held up. An end that the caller chose is no position.
-	heldUp := func() bool { return time.Since(lastDone) > shortestOutage }
-	check := func() error {
-		f.receipt = nil
-		err := f.checkPosition(ctx, f.Since)
-		if err == nil && f.present && (f.Resolving != 0 || time.Since(began) > period) {
-			err = f.checkPosition(ctx, f.Until)
-		}
-		if err != nil {
-			return err
-		}
-		return f.checkLogs(ctx)
-	}
-	if heldUp() {
-		if err := check(); err != nil {
-			return err
-		}
-		lastDone = time.Now()
-	} else if f.logs.namesOthersThan(f.router.Stores()) {
-		if err := f.checkLogs(ctx); err != nil {
-			return err
-		}
-	}
-	if err := f.writeReceipt(ctx); err != nil || !heldUp() {
-		return err
-	}
-	return check()
-}
-
-// start checks the options, and settles the first period.
-func (f *reader) start(ctx context.Context) error {
-	if f.Resolving != 0 {
-		if f.Follow || f.Until != 0 || !f.mark.isOn(f.Resolving) {
-			return api.Errorf(api.Code_INVALID, "resolving takes the place of until and follow, and must be one that a feed of the same span gave")
-		}
-		f.Until, f.present, f.receipted = f.Resolving, true, true
-	}
-	switch {
-	case f.Follow && f.Until != 0:
-		return api.Errorf(api.Code_INVALID, "changes that are followed have no end")
-	case !f.Follow && f.Since == 0:
-		return api.Errorf(api.Code_INVALID, "name the time since which to give changes")
-	case f.Until != 0 && f.Since > f.Until:
-		return api.Errorf(api.Code_INVALID, "the changes' start, %d, lies after their end, %d", f.Since, f.Until)
-	case f.Span.Empty():
-		return api.Errorf(api.Code_INVALID, "the span has no keys: its end is excluded, and must lie after its start")
-	case f.Until != 0:
-		return nil
-	}
-	ctx, cancel := f.bounded(ctx)
-	defer cancel()
-	now, err := f.router.Now(ctx)
-	if err != nil {
-		return err
-	}
-	end, err := f.positionAt(ctx, now)
-	f.Since = cmp.Or(f.Since, end)
-	f.Until, f.present = max(end, f.Since), end >= f.Since
-	return err
+	f.logs.suspect()
+	return cmp.Or(f.check(ctx), err)
 }
 
 func (f *reader) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -254,7 +327,7 @@ func (f *reader) persist(ctx context.Context, try func(context.Context) error) e
 		case api.Code_UNAVAILABLE, api.Code_OVERLOADED:
 			return !f.router.Closed()
 		case api.Code_NOT_COVERED:
-			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.Since
+			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.at.Since
 		}
 		return false
 	}, func() error {
@@ -265,13 +338,4 @@ func (f *reader) persist(ctx context.Context, try func(context.Context) error) e
 		}
 		return err
 	})
-}
-
-// awaitStores pauses before a check asks silent stores again. The first tries count as getting on, since another
-// node would have to make them all too. After those, a caller does better to try one.
-func (f *reader) awaitStores(ctx context.Context, try int) bool {
-	if try < outageTries {
-		f.pulse()
-	}
-	return backoff.Wait(ctx, try)
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -208,22 +207,4 @@ func TestIdleRangesGetNoRequests(t *testing.T) {
 		require.Equal(t, []waybill.Row{written}, got)
 	}
 	require.Less(t, probe.Counts()["export_skipped_idle_range"]-before, uint64(ranges))
-}
-
-// F3 checks no time that is a whole millisecond, so a feed must give none, however coarse the clock.
-func TestResolvedTimeIsNeverAWholeMillisecond(t *testing.T) {
-	t.Parallel()
-	c := servertest.Start(t, 1, func(cfg *server.Config) {
-		cfg.Wall = func() time.Time { return time.Now().Truncate(time.Millisecond) }
-	})
-	db := must(waybill.Open(t.Context(), c.Endpoints()))
-	defer db.Close()
-	since := must(db.Now(t.Context()))
-	for range 100 {
-		time.Sleep(2 * time.Millisecond)
-		for event, err := range db.Changes(t.Context(), waybill.Span{}, since, 0) {
-			require.NoError(t, err)
-			require.NotZero(t, event.Resolved%waybill.Timestamp(time.Millisecond))
-		}
-	}
 }

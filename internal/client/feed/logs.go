@@ -1,164 +1,93 @@
 package feed
 
 import (
-	"cmp"
-	"context"
-	"fmt"
-	"maps"
 	"slices"
-	"sync"
+	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/cursor"
 )
 
-// logs is how far the stores' logs must go to hold all that a feed has given, since before it last resumed too (F5).
+// checkEvery is how often a feed checks its proof though nothing calls for it. Its ranges may have left the stores
+// that went back, and a store that was silent may have returned.
+const checkEvery = 10 * time.Second
+
+// logs keeps a feed's proof, and says when the stores must be asked about it (F5). It does no I/O.
+//
+// A disk can go back only between two runs of its store. So once a proof has passed a check, it needs no other while
+// exports name the same runs. A run leaves the proof only on its store's word that a later one holds all of it.
 type logs struct {
-	mu   sync.Mutex
-	runs map[run]*wire.Reached
-	// silent are the stores that the last check went without. The next does not wait for them again.
-	silent []wire.StoreID
-	// voting are those that an export has named since then. They are not gone, whatever the list of nodes says.
+	proof cursor.Proof
+	// checked is when the proof last passed, or zero if it must be checked before the feed gives more.
+	checked time.Time
+	// answered has the run in which each store answered that check, and silent the stores that it went without.
+	answered map[wire.StoreID]uint64
+	silent   []wire.StoreID
+	// voting are the stores that an export has named since then. They are not gone, whatever the list of nodes says.
 	voting map[wire.StoreID]bool
 }
 
-type run struct {
-	store       wire.StoreID
-	incarnation uint64
+func newLogs(proof cursor.Proof) logs {
+	l := logs{proof: proof, voting: map[wire.StoreID]bool{}}
+	if len(proof) == 0 {
+		l.checked = time.Now()
+	}
+	return l
 }
 
-// note takes what an export named or, unless voting, a receipt.
-func (l *logs) note(reached []*wire.Reached, voting bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.runs == nil {
-		l.runs, l.voting = map[run]*wire.Reached{}, map[wire.StoreID]bool{}
-	}
+func (l *logs) due() bool { return l.checked.IsZero() || time.Since(l.checked) > checkEvery }
+
+// suspect calls for a check.
+func (l *logs) suspect() { l.checked = time.Time{} }
+
+// note adds what an export named.
+func (l *logs) note(reached []*wire.Reached) {
 	for _, r := range reached {
-		of := run{r.Store, r.Incarnation}
-		old := l.runs[of]
-		l.voting[r.Store] = l.voting[r.Store] || voting
-		l.runs[of] = &wire.Reached{Store: r.Store, Incarnation: r.Incarnation, Position: max(r.Position, old.GetPosition()), Sole: r.Sole || old.GetSole()}
+		known, answered := l.proof.Find(r), l.answered[r.Store]
+		switch {
+		case known != nil:
+			// A page that was read ahead may go further in a run than the store was asked about.
+			if answered != 0 && answered != r.Incarnation && r.Position > known.Position {
+				l.suspect()
+			}
+		case answered == r.Incarnation && !l.checked.IsZero():
+			l.proof = slices.DeleteFunc(l.proof, func(earlier *wire.Reached) bool { return earlier.Store == r.Store })
+		case answered != 0 || len(l.silent) > 0 || l.namesNode(wire.NodeOf(r.Store)):
+			l.suspect()
+			l.silent = without(l.silent, r.Store)
+		}
+		l.voting[r.Store] = true
+		l.proof.Add(r)
 	}
 }
 
-// list is in the order of nodes, and then of their lives and runs.
-func (l *logs) list() []*wire.Reached {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.SortedFunc(maps.Values(l.runs), func(a, b *wire.Reached) int {
-		return cmp.Or(cmp.Compare(wire.NodeOf(a.Store), wire.NodeOf(b.Store)), cmp.Compare(wire.LifeOf(a.Store), wire.LifeOf(b.Store)),
-			cmp.Compare(a.Incarnation, b.Incarnation))
-	})
+func (l *logs) namesNode(node uint32) bool {
+	return slices.ContainsFunc(l.proof, func(r *wire.Reached) bool { return wire.NodeOf(r.Store) == node })
 }
 
-func (l *logs) namesOthersThan(members []wire.StoreID) bool {
-	return slices.ContainsFunc(l.list(), func(r *wire.Reached) bool { return !slices.Contains(members, r.Store) })
-}
-
-// passed keeps only each node's last run, whose log holds the others', and nothing that is known to be lost or gone without harm.
+// passed takes a verdict that found no loss, and drops the runs that can show none later.
 func (l *logs) passed(v verdict) {
-	list := l.list()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.silent = v.silent
-	for i, r := range list {
-		left := slices.Contains(v.gone, r.Store) && !l.voting[r.Store]
-		if left || slices.Contains(v.lacking, r.Store) || i+1 < len(list) && wire.NodeOf(list[i+1].Store) == wire.NodeOf(r.Store) {
-			delete(l.runs, run{r.Store, r.Incarnation})
+	var kept cursor.Proof
+	for i, r := range l.proof {
+		keep := true
+		switch {
+		case slices.Contains(v.silent, r.Store):
+		case slices.Contains(v.gone, r.Store):
+			keep = l.voting[r.Store]
+		case slices.Contains(v.lacking, r.Store) || slices.Contains(v.healed, r.Store):
+			keep = r.Incarnation == v.answered[r.Store]
+		default:
+			keep = i+1 == len(l.proof) || l.proof[i+1].Store != r.Store
+		}
+		if keep {
+			kept = append(kept, r)
 		}
 	}
+	l.proof, l.checked, l.answered, l.silent = kept, time.Now(), v.answered, v.silent
 	clear(l.voting)
 }
 
-// A verdict lists the stores that do not confirm their logs.
-type verdict struct {
-	lacking, gone, silent []wire.StoreID
-	// sole says that one which is lacking was some range's only voter.
-	sole bool
-}
-
-func (v *verdict) noteLacking(store wire.StoreID, sole bool) {
-	same := func(id wire.StoreID) bool { return id == store }
-	v.gone, v.silent = slices.DeleteFunc(v.gone, same), slices.DeleteFunc(v.silent, same)
-	v.lacking, v.sole = append(slices.DeleteFunc(v.lacking, same), store), v.sole || sole
-}
-
-// lost reports whether a version may be on no disk. It was on two unless its range had one voter, and a range
-// that goes on without it has admitted one of those. Stores that are gone prove nothing by that alone: their ranges were copied first.
-func (v verdict) lost() bool { return v.sole || len(v.lacking) > 0 && len(v.lacking)+len(v.gone) > 1 }
-
-// String names the disks that make a loss.
-func (v verdict) String() string {
-	text := fmt.Sprintf("the disks of the nodes %v have been put back", nodesOf(v.lacking))
-	if len(v.gone) > 0 {
-		text += fmt.Sprintf(", those of the nodes %v are gone", nodesOf(v.gone))
-	}
-	return text
-}
-
-// checkLogs fails if stores that ranges have admitted have lost what the feed has given.
-func (f *reader) checkLogs(ctx context.Context) error {
-	for try := 1; ; try++ {
-		v := f.askLogs(ctx, try)
-		if err := f.askLineages(ctx, &v); err != nil {
-			return err
-		}
-		if v.lost() {
-			return api.Errorf(api.Code_NOT_COVERED, "%v, and writes that the feed gave up to %s may be lost: build the consumer again from a scan",
-				v, hlc.Format(f.Until))
-		}
-		doubt := len(v.lacking) > 0 && len(v.silent) > 0
-		awaited := slices.ContainsFunc(v.silent, func(id wire.StoreID) bool { return !slices.Contains(f.logs.silent, id) }) &&
-			(len(v.silent) > 1 || slices.ContainsFunc(f.logs.list(), func(r *wire.Reached) bool { return r.Sole && r.Store == v.silent[0] }))
-		switch {
-		case !doubt && (!awaited || try >= outageTries):
-			f.logs.passed(v)
-			return nil
-		case try >= outageTries && !f.Follow:
-			return api.Errorf(api.Code_UNAVAILABLE, "the disks of the nodes %v have been put back. Only the nodes %v can tell whether that lost "+
-				"writes which the feed gave, and they do not answer: start or replace them", nodesOf(v.lacking), nodesOf(v.silent))
-		case !f.awaitStores(ctx, try):
-			return api.AsError(ctx.Err())
-		}
-	}
-}
-
-func (f *reader) askLogs(ctx context.Context, try int) (v verdict) {
-	of := map[wire.StoreID][]*wire.Reached{}
-	for _, r := range f.logs.list() {
-		of[r.Store] = append(of[r.Store], r)
-	}
-	members := f.router.Stores()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for id, reached := range of {
-		if !slices.Contains(members, id) {
-			mu.Lock()
-			v.gone = append(v.gone, id)
-			mu.Unlock()
-			continue
-		}
-		asking.Go(func() {
-			resp := f.askOnce(ctx, id, &wire.IdleRequest{Reached: reached}, try)
-			mu.Lock()
-			defer mu.Unlock()
-			if resp == nil || resp.Lacks && resp.Unadmitted {
-				v.silent = append(v.silent, id)
-			} else if resp.Lacks {
-				v.noteLacking(id, slices.ContainsFunc(reached, (*wire.Reached).GetSole))
-			}
-		})
-	}
-	asking.Wait()
-	return v
-}
-
-func nodesOf(stores []wire.StoreID) (nodes []uint32) {
-	for _, id := range stores {
-		nodes = append(nodes, wire.NodeOf(id))
-	}
-	slices.Sort(nodes)
-	return nodes
+// without leaves its argument as it is.
+func without(stores []wire.StoreID, store wire.StoreID) []wire.StoreID {
+	return slices.DeleteFunc(slices.Clone(stores), func(id wire.StoreID) bool { return id == store })
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	feedcursor "github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -51,6 +52,8 @@ type run struct {
 	racingSince hlc.Timestamp
 	// recovered is the latest recovery of any range that has witnessed the draft.
 	recovered hlc.Timestamp
+	// reached is how far the logs of those ranges had come (F3).
+	reached feedcursor.Proof
 }
 
 func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {

@@ -50,15 +50,13 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 		return err
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
-	if !hlc.IsPosition(end) {
-		end++ // A feed may resume from it (F3).
-	}
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
-	r.recovered = 0
+	r.recovered, r.reached = 0, nil
 	lacking, err := r.prove(ctx, end, proofs(catalog, draft, proof{draft.Chain, parentEnd, scope, parentScope}))
 	if err != nil {
 		return err
 	}
+	draft.CursorProof = r.reached.Encode()
 	diverged := lacking != 0
 	if diverged {
 		if err := r.whyDiverged(ctx, catalog); draft.Link > 0 || !errors.Is(err, errDiverged) {
@@ -206,6 +204,7 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
 		}, func(_ span.Span, resp *wire.Response) error {
 			r.recovered = max(r.recovered, resp.Recovered)
+			r.reached.Add(resp.Reached...)
 			diverged = diverged || resp.Diverged && !chain.Overlaps(added, s)
 			return nil
 		})

@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,13 +11,9 @@ import (
 )
 
 // catchUp reads a chain's changes to its end.
-func (s served) catchUp(since waybill.Timestamp) error {
-	for _, err := range s.open().Changes(s.t.Context(), since, waybill.Latest, nil) {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+func (s served) catchUp(position any) error {
+	_, err := lastCursor(s.open().Feed(s.t.Context(), nil, startAt(position)))
+	return err
 }
 
 // F6. The consumer is ahead of the last link, which may have lost writes too.
@@ -37,14 +32,17 @@ func TestCatchUpFromAChainDoesNotPassOverARecovery(t *testing.T) {
 			c.write(state{"k": "lost"})
 			lost, err := c.resume(before.End)
 			require.NoError(t, err)
+			lostAt := c.now("").at
 			lose()
 
 			after := c.link(waybill.BackupOptions{})
 			require.Equal(t, linkHasLostWrites, after.Chain != before.Chain)
-			rebuilt := c.now("").at | 1
+			rebuilt := c.now("").at
+			rescanned := c.scanned()
 			c.link(waybill.BackupOptions{})
 			require.ErrorIs(t, c.catchUp(lost), waybill.ErrNotCovered)
-			for _, since := range []waybill.Timestamp{after.Start, after.End, rebuilt} {
+			require.ErrorIs(t, c.catchUp(lostAt), waybill.ErrNotCovered)
+			for _, since := range []any{after.Start, after.End, rebuilt, rescanned} {
 				require.NoError(t, c.catchUp(since))
 			}
 		})
@@ -61,16 +59,35 @@ func TestAgeOfAPositionDoesNotHideThatItIsLost(t *testing.T) {
 	c.write(state{"k": "lost"})
 	position, err := c.resume(kept)
 	require.NoError(t, err)
-	time.Sleep(time.Second) // The outage begins at the copy's bound.
-	scanned := c.now("").at | 1
+	scanned := c.scanned()
+	last := c.now("").at
 	c.putBack(saved)
 	_, err = c.db.SetSetting(t.Context(), "history", "2s")
 	require.NoError(t, err)
-	c.collectedPast("k", scanned)
+	c.collectedPast("k", last)
 
-	for since, mayCatchUp := range map[waybill.Timestamp]bool{kept: true, position: false, scanned: false} {
+	for since, mayCatchUp := range map[waybill.Cursor]bool{kept: true, position: false, scanned: false} {
 		_, err := c.resume(since)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		require.Equal(t, mayCatchUp, len(api.AsError(err).Windows) > 0, "%v", err)
+	}
+}
+
+// F6. No link held the lost write, so the chain goes on and knows nothing.
+func TestCatchUpFromAChainKeepsTheProofOfALostCursor(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty, withServer).served()
+	first := c.link(waybill.BackupOptions{})
+	kept := c.scanned()
+	saved := c.coldCopy()
+	c.write(state{"k": "lost"})
+	lost := c.scanned()
+	c.putBack(saved)
+	require.Equal(t, first.Chain, c.link(waybill.BackupOptions{}).Chain)
+	for cursor, want := range map[waybill.Cursor]error{kept: nil, lost: waybill.ErrNotCovered} {
+		caughtUp, err := lastCursor(c.open().Feed(t.Context(), nil, startAt(cursor)))
+		require.NoError(t, err)
+		_, err = c.resume(caughtUp)
+		require.ErrorIs(t, err, want)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-// F3.
+// F5.
 func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3, blobtest.NewMemory().Faulty)
@@ -42,20 +42,21 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	lost, err := c.resume(kept)
 	require.NoError(t, err)
 
+	chosen := c.now("").at
 	c.putBack(saved)
 	require.ErrorIs(t, <-ended, waybill.ErrNotCovered)
 	for range 2 {
-		_, err = c.resume(lost | 1)
+		_, err = c.resume(lost)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		c.coldCopy()
 	}
-	for _, since := range []waybill.Timestamp{kept, lost - lost%waybill.Timestamp(time.Millisecond), c.now("").at} {
+	for _, since := range []waybill.Timestamp{kept, chosen, c.now("").at} {
 		_, err = c.resume(since)
 		require.NoError(t, err)
 	}
 }
 
-// F3 and T3.
+// F5 and T3.
 func TestClockThatIsAheadAtAStartRefusesNoFeed(t *testing.T) {
 	t.Parallel()
 	var ahead *atomic.Int64
@@ -73,11 +74,30 @@ func TestClockThatIsAheadAtAStartRefusesNoFeed(t *testing.T) {
 		ahead.Store(0)
 		c.AwaitReady(i)
 	}
-	time.Sleep(3 * time.Second) // An outage begins at the bound, which lies ahead of the stop.
-	position := c.now("").at | 1
+	position := c.scanned()
 	for range 2 {
 		_, err := c.resume(position)
 		require.NoError(t, err)
 		c.coldCopy()
 	}
+}
+
+// F5.
+func TestFeedIsToldOfAWriteThatWasLostMomentsAfterTheCopy(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewMemory().Faulty)
+	var saved copies
+	var lost waybill.Cursor
+	for quick := false; !quick; {
+		kept, began := c.now("").at, time.Now()
+		saved = c.copyDisks(0)
+		c.write(state{"m": began.String()})
+		var err error
+		lost, err = c.resume(kept)
+		require.NoError(t, err)
+		quick = time.Since(began) < time.Second
+	}
+	c.putBack(saved)
+	_, err := c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/network/rpc"
-	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // dial connects to one node, which runs the jobs that it is asked for.
@@ -227,15 +226,5 @@ func TestBackupThatIsRefusedAfterItSentItsManifestHasAnUnknownOutcome(t *testing
 			require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 			require.ErrorContains(t, err, "the credentials have ended")
 		})
-	}
-}
-
-// F3 checks no time that is a whole millisecond, and `backup changes` gives links' ends as positions.
-func TestLinkNeverEndsOnAWholeMillisecond(t *testing.T) {
-	c := seeded(t, 1, func(cfg *server.Config) {
-		cfg.Wall = func() time.Time { return time.Now().Truncate(time.Millisecond) }
-	})
-	for range 50 {
-		require.NotZero(t, c.backUp().End%waybill.Timestamp(time.Millisecond))
 	}
 }

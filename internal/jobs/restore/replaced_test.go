@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,15 +9,14 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 )
 
-// F3: the stores' word outlasts them all.
+// F5: the stores' word outlasts them all.
 func TestFeedIsToldThatAllDisksWerePutBackThoughAllWereWipedSince(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3, blobtest.NewMemory().Faulty)
-	kept := c.now("").at | 1
+	kept := c.scanned()
 	saved := c.coldCopy()
 	c.write(state{"m": "lost"})
-	time.Sleep(time.Second) // The outage begins at the copies' bound.
-	lost := c.now("").at | 1
+	lost := c.scanned()
 	c.putBack(saved)
 	for i := range 3 {
 		c.eventually("health", func() bool {

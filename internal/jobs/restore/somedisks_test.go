@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -17,14 +18,30 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
+// startAt takes a cursor or a timestamp.
+func startAt(position any) (o waybill.FeedOptions) {
+	o.Cursor, _ = position.(waybill.Cursor)
+	o.Since, _ = position.(waybill.Timestamp)
+	return o
+}
+
 // resume reads a feed up to the present, and returns its new position.
-func (c *cluster) resume(since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
-	for event, err := range c.db.Changes(c.patience(), waybill.Span{}, since, 0) {
-		if resolved = event.Resolved; err != nil {
-			return 0, err
-		}
+func (c *cluster) resume(position any) (waybill.Cursor, error) {
+	return lastCursor(c.db.Feed(c.patience(), waybill.Span{}, startAt(position)))
+}
+
+func lastCursor(events iter.Seq2[waybill.Event, error]) (last waybill.Cursor, err error) {
+	for event, failure := range events {
+		last, err = event.Cursor, failure
 	}
-	return resolved, nil
+	return last, err
+}
+
+// scanned returns the cursor of a scan of all keys.
+func (c *cluster) scanned() waybill.Cursor {
+	_, cursor, err := c.db.AsOf(0).WithCursor(c.patience(), waybill.Span{})
+	require.NoError(c.t, err)
+	return cursor
 }
 
 // gossip gives the first node some records, and returns its table.

@@ -10,7 +10,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
 )
@@ -39,7 +42,7 @@ func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send fun
 func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow,
-		Resolving: req.Resolving, Ahead: feedAhead,
+		Resolving: req.Resolving, Cursor: req.Cursor, Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead,
 	}
 	pulse := newPulse()
 	for batch, err := range feed.Read(ctx, s.db, options) {
@@ -49,7 +52,10 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 		if !pulse.sends(len(batch.Versions) == 0 && batch.Resolved == 0) {
 			continue
 		}
-		resp := &api.ChangesResponse{Resolved: batch.Resolved, Resolving: batch.Resolving}
+		resp := &api.ChangesResponse{Resolved: batch.Resolved, Cursor: batch.Cursor}
+		if req.Until == 0 && s.db.Router().Has(protocol.Cursors) { // A node of protocol version 4 refuses any but its own.
+			resp.Resolving = batch.Resolving
+		}
 		for _, v := range batch.Versions {
 			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
 		}
@@ -81,19 +87,7 @@ func (h *holding) httpChanges(w http.ResponseWriter, r *http.Request) error {
 				w.Header().Set("Waybill-Until", strconv.FormatUint(req.Until, 10))
 			}
 		}
-		// The writer keeps its first error for Flush.
-		for i, v := range resp.Versions {
-			line := apijson.Change(v)
-			if i == 0 && resp.Resolving != 0 {
-				line = line.Time("resolving", resp.Resolving)
-			}
-			_ = apijson.Write(out, line)
-		}
-		if resp.Resolved != 0 {
-			_ = apijson.Write(out, apijson.Resolved(resp.Resolved))
-		} else if len(resp.Versions) == 0 {
-			writePulse(out)
-		}
+		writeChanges(out, resp, req.Cursor != "" || req.Parts != 0)
 		if err := out.Flush(); err != nil {
 			return err
 		}
@@ -104,4 +98,54 @@ func (h *holding) httpChanges(w http.ResponseWriter, r *http.Request) error {
 	}
 	endStream(w, err)
 	return nil
+}
+
+// writeChanges leaves any error for Flush. A caller that has not shown that it knows of cursors would take a line
+// with only a cursor for a version, so it gets that on the line of the version before.
+func writeChanges(out *bufio.Writer, resp *api.ChangesResponse, knowsCursors bool) {
+	for i, v := range resp.Versions {
+		line := apijson.Change(v)
+		if i == 0 && resp.Resolving != 0 {
+			line = line.Time("resolving", resp.Resolving)
+		}
+		if i == len(resp.Versions)-1 && resp.Cursor != "" && !knowsCursors {
+			line = line.With("cursor", resp.Cursor)
+		}
+		_ = apijson.Write(out, line)
+	}
+	switch {
+	case resp.Resolved != 0:
+		_ = apijson.Write(out, apijson.Resolved(resp.Resolved, resp.Cursor))
+	case resp.Cursor != "" && knowsCursors:
+		_ = apijson.Write(out, apijson.Cursor(resp.Cursor))
+	case len(resp.Versions) == 0:
+		writePulse(out)
+	}
+}
+
+// scanWithCursor takes the cursor before the rows, and sends it after them.
+func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
+	sendSmall := func(resp *api.ScanResponse) error {
+		return s.await(ctx, startSending(resp.SizeVT(), func() error { return send(resp) }), abort)
+	}
+	pulse, last := newPulse(), &api.ScanResponse{}
+	alive := func(at hlc.Timestamp) error {
+		if !pulse.sends(true) {
+			return nil
+		}
+		return sendSmall(&api.ScanResponse{ReadTimestamp: at})
+	}
+	err := s.admit(func() (err error) {
+		last.ReadTimestamp, last.Cursor, err = feed.CursorAt(ctx, s.db, keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), req.AsOf, alive)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	plain := req.CloneVT()
+	plain.AsOf, plain.WithCursor = last.ReadTimestamp, false
+	if err := s.scan(ctx, plain, send, abort); err != nil {
+		return err
+	}
+	return sendSmall(last)
 }

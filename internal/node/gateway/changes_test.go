@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,11 +25,29 @@ func TestChangesOverHTTP(t *testing.T) {
 	first := commit(`{"put":{"key":"a/1","value_base64":"/w=="}},{"put":{"key":"b","value":"outside"}}`)
 	second := commit(`{"delete":{"key":"a/1"}}`)
 	commit(`{"put":{"key":"a/1","value":"later"}}`)
+	lines := h.post("/v1/changes", fmt.Sprintf(`{"prefix":"a/","since":%q,"until":%q}`, since, second), http.StatusOK).Body.String()
+	cursorIn := regexp.MustCompile(`"cursor":"[\w-]+"`).FindString
 	require.Equal(t, fmt.Sprintf(`{"key":"a/1","value_base64":"/w==","timestamp":%q}
 {"key":"a/1","deleted":true,"timestamp":%[2]q}
-{"resolved":%[2]q}
+{"resolved":%[2]q,%[3]s}
 {"done":true}
-`, first, second), h.post("/v1/changes", fmt.Sprintf(`{"prefix":"a/","since":%q,"until":%q}`, since, second), http.StatusOK).Body.String())
+`, first, second, cursorIn(lines)), lines)
+
+	scan := h.post("/v1/scan", fmt.Sprintf(`{"prefix":"a/","as_of":%q,"with_cursor":true}`, since), http.StatusOK).Body.String()
+	require.Equal(t, []string{`{"key":"a/1","value":"old"}`, "{" + cursorIn(scan) + "}", `{"done":true}`}, strings.Fields(scan))
+	for cursor, versions := range map[string]int{cursorIn(scan): 3, cursorIn(lines): 1} {
+		require.Equal(t, versions, strings.Count(h.post("/v1/changes", `{"prefix":"a/",`+cursor+`}`, http.StatusOK).Body.String(), `"key"`))
+	}
+	for fields, cause := range map[string]string{
+		`"prefix":"b",` + cursorIn(lines):                "another span",
+		`"prefix":"a/","part":"1/2",` + cursorIn(lines):  "of part 1/1",
+		`"prefix":"a/","since":"-1s",` + cursorIn(lines): "only one of them",
+		`"follow":true,"cursor":""`:                      "is empty",
+		`"follow":true,"part":"0/2"`:                     "from 1 to N",
+		`"cursor":"` + since + `"`:                       "no cursor",
+	} {
+		require.Contains(t, h.post("/v1/changes", "{"+fields+"}", http.StatusBadRequest).Body.String(), cause)
+	}
 	require.Contains(t, h.post("/v1/changes", `{"since":"-1h"}`, http.StatusBadRequest).Body.String(), "not_covered")
 	require.Contains(t, h.post("/v1/changes", `{}`, http.StatusBadRequest).Body.String(), "invalid")
 }

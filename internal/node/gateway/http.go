@@ -145,12 +145,15 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
-		} else if len(resp.Rows) == 0 {
+		} else if len(resp.Rows) == 0 && resp.Cursor == "" {
 			writePulse(w)
 		}
 		var lines bytes.Buffer
 		for _, row := range resp.Rows {
 			_ = apijson.Write(&lines, apijson.Row(row.Key, row.Value)) // a buffer takes all
+		}
+		if resp.Cursor != "" {
+			_ = apijson.Write(&lines, apijson.Cursor(resp.Cursor))
 		}
 		if _, err := lines.WriteTo(w); err != nil {
 			return err

@@ -45,6 +45,9 @@ type scan struct {
 
 // scan calls send at least once, unless it fails first. abort is as for await.
 func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
+	if req.WithCursor {
+		return s.scanWithCursor(ctx, req, send, abort)
+	}
 	sc := &scan{
 		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true},

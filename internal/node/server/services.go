@@ -2,13 +2,11 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -19,19 +17,12 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
-	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
 	gateway.Register(inc.server, inc.db, inc.admission)
-	down := openOutages(inc.cfg.FS, n.dir.Store().Outages, inc.liveness.BoundAtStart(), n.clock.Trusted, inc.log)
-	inc.background(down.keep, inc.recordLineage, func(ctx context.Context) { inc.recordOutages(ctx, down) })
-	wire.RegisterFeedServer(inc.server, &feed.Server{
-		Find: inc.store.Idle, Outage: down.at, DB: inc.db, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks, KeepsReceipts: inc.allUpgraded,
-		Forked: liveness.Forked, Runs: inc.members.Runs,
-		History: func() time.Duration { return inc.cfg.Limits.settings().With(inc.members.Policy()).History },
-	})
+	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission))
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs})

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
@@ -73,7 +74,7 @@ func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
 	}
 }
 
-// allUpgraded does not wait for the version's next raise: a new cluster's first chain would go unsigned, and its first feed without receipts.
+// allUpgraded does not wait for the version's next raise: a new cluster's first chain would go unsigned.
 func (inc *incarnation) allUpgraded(ctx context.Context) (all bool, err error) {
 	if inc.members.ClusterVersion() < protocol.V4 && enrol.CommonVersion(inc.members, 0) >= protocol.V4 {
 		err = enrol.RaiseVersion(ctx, inc.db, inc.members)
@@ -81,12 +82,15 @@ func (inc *incarnation) allUpgraded(ctx context.Context) (all bool, err error) {
 	return inc.members.ClusterVersion() >= protocol.V4, err
 }
 
-// clearVacantRange deletes the rows of the first release's directory, if this store has a replica of their range.
-func (inc *incarnation) clearVacantRange(ctx context.Context) {
-	for inc.store.Lookup(keys.Vacant.Start, false) != nil {
+// clearVacantRange deletes the rows of the first release's directory.
+func (inc *incarnation) clearVacantRange(ctx context.Context) { inc.clearRows(ctx, keys.Vacant) }
+
+// clearRows deletes rows that an earlier release left, if this store has a replica of their range.
+func (inc *incarnation) clearRows(ctx context.Context, dead span.Span) {
+	for inc.store.Lookup(dead.Start, false) != nil {
 		found := false
 		_, err := inc.db.Update(ctx, func(tx *kv.Tx) error {
-			for row, err := range tx.Scan(keys.Vacant, kv.ScanOptions{Limit: 1000}) {
+			for row, err := range tx.Scan(dead, kv.ScanOptions{Limit: 1000}) {
 				if found = true; err == nil {
 					err = tx.Delete(row.Key)
 				}

@@ -69,15 +69,22 @@ func archiveScanCommand(a *app) *cobra.Command {
 	}
 	keys, asOf := addOptionalSpanFlags(cmd), addArchiveTimeFlag(cmd, "as-of", archiveAsOfUsage)
 	limit := cmd.Flags().Uint64("limit", 0, "stop after `N` rows (default: no limit)")
-	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-		return a.printRows(func(yield func(waybill.Row, error) bool) {
+	withCursor := addWithCursorFlag(cmd)
+	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) (err error) {
+		var cursor waybill.Cursor
+		if *withCursor {
+			if cursor, err = archive.Cursor(asOf(), keys()); err != nil {
+				return err
+			}
+		}
+		return a.printScan(func(yield func(waybill.Row, error) bool) {
 			var count uint64
 			for row, err := range archive.Scan(ctx, asOf(), keys()) {
 				if count++; !yield(row, err) || count == *limit {
 					return
 				}
 			}
-		})
+		}, cursor)
 	})
 	return cmd
 }

@@ -2,38 +2,60 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
 const resolvedHelp = `Each key's versions come oldest first. A resolved line says that all up to its time has been
-printed: give that time as --since to go on with no gap and no repeat.`
+printed. It has a cursor, and a long period has more between its versions: give the last one
+as --cursor to go on with no gap and no repeat.`
+
+// addFeedFlags adds those that a cluster's feed and a backup's share, and returns the options that they fill in.
+func addFeedFlags(cmd *cobra.Command) *waybill.FeedOptions {
+	o := &waybill.FeedOptions{}
+	cmd.Flags().Func("cursor", "go on exactly after the cursor `C`, in place of --since", func(text string) error {
+		// A script that has lost its cursor must not follow from the present in silence.
+		if text == "" {
+			return errors.New("the cursor is empty")
+		}
+		o.Cursor = waybill.Cursor(text)
+		return nil
+	})
+	cmd.Flags().Func("part", "give only the keys of consumer `I/N`, such as 3/16", func(text string) error {
+		part, err := rows.ParsePart(text)
+		o.Part = waybill.Part(part)
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive("since", "cursor")
+	return o
+}
 
 func changesCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "changes --since T",
+		Use:   "changes --since T|--cursor C",
 		Short: "Stream every version of a span since a time, and follow new ones",
 		Long:  "Print every version committed after --since, deletions included, up to --until or the present.\n" + resolvedHelp,
 		Example: `  waybill changes --prefix shipment/ --since -1h
-  waybill changes --prefix shipment/ --follow --json`,
+  waybill changes --prefix shipment/ --part 3/16 --follow --json`,
 		Args: cobra.NoArgs,
 	}
 	keys := addSpanFlags(cmd)
 	since, until := addTimeFlag(cmd, "since", "start after this time"), addTimeFlag(cmd, "until", "end with this time")
-	follow := cmd.Flags().Bool("follow", false, "go on until interrupted; without --since, start at the present")
-	cmd.MarkFlagsOneRequired("since", "follow")
+	o := addFeedFlags(cmd)
+	cmd.Flags().BoolVar(&o.Follow, "follow", false, "go on until interrupted; without --since or --cursor, start at the present")
+	cmd.MarkFlagsOneRequired("since", "cursor", "follow")
 	cmd.MarkFlagsMutuallyExclusive("until", "follow")
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
-		if !*follow {
-			return a.printChanges(db.Changes(ctx, keys.span(), since.at, until.at))
-		}
-		err := a.printChanges(db.Follow(ctx, keys.span(), since.at))
-		if ctx.Err() != nil && api.HasCode(err, api.Code_UNAVAILABLE) {
+		o.Since, o.Until = since.at, until.at
+		err := a.printChanges(db.Feed(ctx, keys.span(), *o))
+		if o.Follow && ctx.Err() != nil && api.HasCode(err, api.Code_UNAVAILABLE) {
 			return nil // An interrupt, or --timeout, is how following ends.
 		}
 		return err
@@ -43,41 +65,102 @@ func changesCommand(a *app) *cobra.Command {
 
 func archiveChangesCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "changes URL --since T",
+		Use:     "changes URL --since T|--cursor C",
 		Short:   "Stream every version of a span between two times in a backup",
 		Long:    "Print every version committed after --since, deletions included, up to --until or the backup's end.\n" + resolvedHelp,
 		Example: "  waybill backup changes s3://backups/ledger --prefix shipment/1/ --since 2027-01-05T14:05:00Z",
 		Args:    cobra.ExactArgs(1),
 	}
 	keys := addOptionalSpanFlags(cmd)
-	since, until := addArchiveTimeFlag(cmd, "since", "start after this time"), addArchiveTimeFlag(cmd, "until", "end with this time, by default latest")
-	_ = cmd.MarkFlagRequired("since")
+	since, until := addTimeFlag(cmd, "since", "start after this time").orLatest(), addArchiveTimeFlag(cmd, "until", "end with this time, by default latest")
+	o := addFeedFlags(cmd)
+	cmd.MarkFlagsOneRequired("since", "cursor")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-		return a.printChanges(archive.Changes(ctx, since(), until(), keys()))
+		o.Since, o.Until = since.at, until()
+		return a.printChanges(archive.Feed(ctx, keys(), *o))
 	})
 	return cmd
 }
 
 func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 	return listing[waybill.Event]{
-		columns: []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved"},
+		columns: []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor"},
 		object: func(e waybill.Event) apijson.Object {
-			if e.Resolved != 0 {
-				return apijson.Resolved(uint64(e.Resolved))
+			switch {
+			case e.Resolved != 0:
+				return apijson.Resolved(uint64(e.Resolved), string(e.Cursor))
+			case e.Cursor != "":
+				return apijson.Cursor(string(e.Cursor))
 			}
 			return apijson.Change(&api.Version{Key: e.Key, Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted, Import: uint64(e.Import)})
 		},
 		line: func(e waybill.Event) string {
 			switch {
 			case e.Resolved != 0:
-				return showTime(e.Resolved) + "\tresolved"
+				return showTime(e.Resolved) + "\tresolved\t" + string(e.Cursor)
+			case e.Cursor != "":
+				return showCursor(e.Cursor)
 			case e.Deleted:
 				return showTime(e.Timestamp) + "\tdelete\t" + showBytes(e.Key)
 			}
 			return showTime(e.Timestamp) + "\tput\t" + showBytes(e.Key) + "\t" + showBytes(e.Value) + showImport(e.Import)
 		},
-		flushAfter: func(e waybill.Event) bool { return e.Resolved != 0 },
-	}.print(a, events)
+		flushAfter: func(e waybill.Event) bool { return e.Cursor != "" },
+	}.print(a, cursorsApart(events))
+}
+
+// cursorsApart makes a version's cursor an event of its own, since it gets a line of its own.
+func cursorsApart(events iter.Seq2[waybill.Event, error]) iter.Seq2[waybill.Event, error] {
+	return func(yield func(waybill.Event, error) bool) {
+		for e, err := range events {
+			if e.Resolved == 0 && e.Cursor != "" {
+				if !yield(waybill.Event{Row: e.Row}, nil) {
+					return
+				}
+				e = waybill.Event{Cursor: e.Cursor}
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+// showCursor leaves the first column empty, which no key or time does.
+func showCursor(cursor waybill.Cursor) string { return "\tcursor\t" + string(cursor) }
+
+func addWithCursorFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("with-cursor", false, "end with the cursor from which the span's changes go on")
+}
+
+// printScan prints a scan's rows and then, unless it is empty or the scan fails, its cursor.
+func (a *app) printScan(scan iter.Seq2[waybill.Row, error], cursor waybill.Cursor) error {
+	if cursor == "" {
+		return a.printRows(scan)
+	}
+	// The cursor's line is the row without a key.
+	return listing[waybill.Row]{
+		columns: []string{"key", "value", "cursor"},
+		object: func(row waybill.Row) apijson.Object {
+			if row.Key == nil {
+				return apijson.Cursor(string(cursor))
+			}
+			return apijson.Row(row.Key, row.Value)
+		},
+		line: func(row waybill.Row) string {
+			if row.Key == nil {
+				return showCursor(cursor)
+			}
+			return showBytes(row.Key) + "\t" + showBytes(row.Value)
+		},
+	}.print(a, func(yield func(waybill.Row, error) bool) {
+		for row, err := range scan {
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		yield(waybill.Row{}, nil)
+	})
 }
 
 // showImport ends the line of a version that an import or a restore wrote.

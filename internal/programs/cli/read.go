@@ -51,12 +51,19 @@ Without --timeout, a scan may take any time as long as each page comes within 30
 	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
 	limit := cmd.Flags().Uint32("limit", 0, "stop after `N` rows (default: no limit)")
 	reverse := cmd.Flags().Bool("reverse", false, "start at the span's end")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	withCursor := addWithCursorFlag(cmd)
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) (err error) {
 		opts := []waybill.ScanOption{waybill.Limit(int(*limit))}
 		if *reverse {
 			opts = append(opts, waybill.Reverse())
 		}
-		return a.printRows(db.AsOf(asOf.at).Scan(ctx, keys.span(), opts...))
+		snapshot, cursor := db.AsOf(asOf.at), waybill.Cursor("")
+		if *withCursor {
+			if snapshot, cursor, err = snapshot.WithCursor(ctx, keys.span()); err != nil {
+				return err
+			}
+		}
+		return a.printScan(snapshot.Scan(ctx, keys.span(), opts...), cursor)
 	})
 	return cmd
 }

@@ -61,7 +61,8 @@ func (h *reader) export(c *Call) Wait {
 	onlyWrites := !r.state.LearntSince(export.Start)
 	var page mvcc.ExportPage
 	var err error
-	if !introduce && onlyWrites && newest <= export.Start {
+	idle := export.Start == export.End || onlyWrites && newest <= export.Start
+	if idle && !introduce {
 		exportIdle.Hit()
 	} else {
 		page, err = h.env.Engine.Export(piece, mvcc.ExportOptions{
@@ -71,7 +72,7 @@ func (h *reader) export(c *Call) Wait {
 			MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),
 		})
 	}
-	// A majority had synced each version before it could be read, and said so with their positions (F5).
+	// A majority had synced each version before it could be read, and said so with their positions (F3).
 	var reached []*wire.Reached
 	if export.ChangesOnly && h.env.Reached != nil {
 		reached = h.env.Reached(r.state.Range)
@@ -86,5 +87,5 @@ func (h *reader) export(c *Call) Wait {
 // It names no window, so that nobody takes it for a feed that is only behind (F6).
 func errRecovered(at hlc.Timestamp) error {
 	return api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
-		"build the consumer again from a scan, and follow from its time", showTime(at))
+		"build the consumer again from a scan, and follow from its cursor", showTime(at))
 }

@@ -25,6 +25,9 @@ func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 	}
 	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}
 	response.Recovered = h.state.Recovered()
+	if h.env.Reached != nil {
+		response.Reached = h.env.Reached(h.state.Range)
+	}
 	cmd := &command.Command{Timestamp: link.End, State: h.state.WithWitnessed(link, r.span)}
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)

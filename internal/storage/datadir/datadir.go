@@ -42,7 +42,7 @@ type Dir struct {
 }
 
 // Paths names the parts of one store.
-type Paths struct{ Root, Identity, Members, Outages, Loss, Engine, Log string }
+type Paths struct{ Root, Identity, Members, Loss, Engine, Log string }
 
 // Open creates the directory if need be and locks it against other processes.
 func Open(disk vfs.FS, root string) (*Dir, error) {
@@ -72,7 +72,7 @@ func (d *Dir) Store() Paths { return d.paths("data") }
 func (d *Dir) paths(name string) Paths {
 	root := d.fs.PathJoin(d.root, name)
 	in := func(name string) string { return d.fs.PathJoin(root, name) }
-	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Outages: in("outages"), Loss: in("loss"), Engine: in("engine"), Log: in("log")}
+	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Loss: in("loss"), Engine: in("engine"), Log: in("log")}
 }
 
 // Exists reports false only if the path is surely absent.

@@ -14,32 +14,48 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/feed"
-	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// resume reads a feed of some keys up to the present, and returns its new position.
-func (s stage) resume(of waybill.Span, since waybill.Timestamp) (resolved waybill.Timestamp, _ error) {
-	for event, err := range s.db.Changes(s.within(patience), of, since, 0) {
-		if resolved = event.Resolved; err != nil {
-			return 0, err
-		}
+// startAt takes a cursor or a timestamp.
+func startAt(position any) waybill.FeedOptions {
+	if cursor, is := position.(waybill.Cursor); is {
+		return waybill.FeedOptions{Cursor: cursor}
 	}
-	return resolved, nil
+	return waybill.FeedOptions{Since: position.(waybill.Timestamp)}
 }
 
-func (s stage) requireResumed(since waybill.Timestamp) waybill.Timestamp {
+// resume reads a feed of some keys up to the present, and returns its new position.
+func (s stage) resume(of waybill.Span, position any) (last waybill.Cursor, _ error) {
+	for event, err := range s.db.Feed(s.within(patience), of, startAt(position)) {
+		if err != nil {
+			return "", err
+		}
+		last = event.Cursor
+	}
+	return last, nil
+}
+
+func (s stage) requireResumed(position any) waybill.Cursor {
 	s.t.Helper()
-	resolved, err := s.resume(waybill.Span{}, since)
+	last, err := s.resume(waybill.Span{}, position)
 	require.NoError(s.t, err)
-	return resolved
+	return last
 }
 
-func (s stage) requireNotResumed(since waybill.Timestamp) {
+// requireNotResumed requires a refusal before any version.
+func (s stage) requireNotResumed(position any) {
 	s.t.Helper()
-	_, err := s.resume(waybill.Span{}, since)
-	require.ErrorIs(s.t, err, waybill.ErrNotCovered)
+	for _, err := range s.db.Feed(s.within(patience), waybill.Span{}, startAt(position)) {
+		require.ErrorIs(s.t, err, waybill.ErrNotCovered)
+		require.Empty(s.t, api.AsError(err).Windows)
+	}
+}
+
+// scanned returns the cursor of a scan of all keys.
+func (s stage) scanned() waybill.Cursor {
+	_, cursor, err := s.db.AsOf(0).WithCursor(s.within(patience), waybill.Span{})
+	require.NoError(s.t, err)
+	return cursor
 }
 
 // written writes a key, and returns the commit's timestamp.
@@ -69,10 +85,10 @@ func (s stage) copyRunning(nodes ...int) (putBack func()) {
 }
 
 // nextResolved reads a follower up to a resolved time at or after another.
-func nextResolved(next func() (waybill.Event, error, bool), at waybill.Timestamp) (waybill.Timestamp, error) {
+func nextResolved(next func() (waybill.Event, error, bool), at waybill.Timestamp) (waybill.Event, error) {
 	for {
 		if event, err, _ := next(); err != nil || event.Resolved >= at {
-			return event.Resolved, err
+			return event, err
 		}
 	}
 }
@@ -81,21 +97,21 @@ func nextResolved(next func() (waybill.Event, error, bool), at waybill.Timestamp
 func TestPositionFromMomentsAfterACopyOfAllDisksIsRefused(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		kept := s.requireResumed(s.written("kept"))
-		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, kept))
+		next, stop := iter.Pull2(s.db.Feed(s.within(time.Hour), waybill.Span{}, waybill.FeedOptions{Cursor: kept, Follow: true}))
 		defer stop()
-		followed, err := nextResolved(next, kept)
+		followed, err := nextResolved(next, 1)
 		require.NoError(t, err)
 
 		putBack := s.copyRunning(1, 2, 3)
 		lost, err := nextResolved(next, s.written("lost"))
 		require.NoError(t, err)
 		putBack()
-		_, err = nextResolved(next, lost+1)
+		_, err = nextResolved(next, lost.Resolved+1)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		for range 2 {
 			s.requireResumed(kept)
-			s.requireResumed(followed)
-			s.requireNotResumed(lost)
+			s.requireResumed(followed.Cursor)
+			s.requireNotResumed(lost.Cursor)
 			s.powerCut()
 		}
 	})
@@ -114,45 +130,43 @@ func TestSlowFollowerDoesNotVouchForAnothersLostPosition(t *testing.T) {
 		lost := s.requireResumed(s.written("lost") - 1)
 		putBack()
 		s.requireNotResumed(lost)
-		_, err = nextResolved(next, lost)
+		_, err = nextResolved(next, s.written("later"))
 		require.NoError(t, err)
 		s.requireNotResumed(lost)
 	})
 }
 
-// The first reading ends before it has written a receipt, as when its node dies.
-func TestPeriodThatIsReadAgainGetsItsReceipt(t *testing.T) {
+// The first reading is cut short, as when its node dies. A third reads the same period once the disks have gone back.
+func TestCursorsOfOneTimeAnswerEachForItsOwnHistory(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		read := func(o feed.Options) iter.Seq2[feed.Batch, error] {
 			o.Span = keys.UserSpan(nil, nil)
 			return feed.Read(s.within(patience), s.node(1).process.node.KV(), o)
 		}
-		since := s.requireResumed(s.written("kept"))
+		again := feed.Options{Cursor: string(s.requireResumed(s.written("kept")))}
 		putBack := s.copyRunning(1, 2, 3)
 		s.written("lost")
-		again := feed.Options{Since: uint64(since)}
 		for batch, err := range read(again) {
 			require.NoError(t, err)
 			if again.Resolving = batch.Resolving; len(batch.Versions) > 0 {
 				break
 			}
 		}
-		end := waybill.Timestamp(again.Resolving)
-		s.requireNotResumed(end)
-		var last feed.Batch
-		for batch, err := range read(again) {
-			require.NoError(t, err)
-			last = batch
+		readAgain := func() waybill.Cursor {
+			var last feed.Batch
+			for batch, err := range read(again) {
+				require.NoError(t, err)
+				last = batch
+			}
+			require.Equal(t, again.Resolving, last.Resolved)
+			return waybill.Cursor(last.Cursor)
 		}
-		require.EqualValues(t, end, last.Resolved)
-		s.requireResumed(end)
+		lost := readAgain()
+		s.requireResumed(lost)
 		putBack()
-		s.requireNotResumed(end)
-
-		again.Resolving++
-		for _, err := range read(again) {
-			require.ErrorIs(t, err, waybill.ErrInvalid)
-		}
+		s.requireNotResumed(lost)
+		s.requireResumed(readAgain())
+		s.requireNotResumed(lost)
 	})
 }
 
@@ -162,13 +176,17 @@ func TestFeedIsToldOfDisksThatWentBackWithinAPeriod(t *testing.T) {
 		since := s.requireResumed(s.written("kept"))
 		putBack := s.copyRunning(1, 2, 3)
 		s.written("lost")
-		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, since))
+		next, stop := iter.Pull2(s.db.Feed(s.within(time.Hour), waybill.Span{}, waybill.FeedOptions{Cursor: since, Follow: true}))
 		defer stop()
 		event, err, _ := next()
 		require.NoError(t, err)
 		require.Equal(t, "lost", string(event.Key))
 		putBack()
-		_, err, _ = next()
+		// The rest of the period may have been read already.
+		if event, err, _ = next(); err == nil {
+			s.requireNotResumed(event.Cursor)
+			_, err, _ = next()
+		}
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 	})
 }
@@ -177,16 +195,17 @@ func TestFeedIsToldOfDisksThatWentBackWithinAPeriod(t *testing.T) {
 func TestPositionFromMomentsAfterACopyOfItsRangesDisksIsRefused(t *testing.T) {
 	onStillStage(t, 6, func(s stage) {
 		s.setUsersApart()
-		kept := s.requireResumed(s.written("kept"))
+		s.requireResumed(s.written("kept"))
+		copied := time.Now()
 		putBack := s.copyRunning(4, 5, 6)
 		lost := s.requireResumed(s.written("lost") - 1)
 		later := s.requireResumed(lost)
+		require.Less(t, time.Since(copied), time.Second)
 		putBack()
 		_, err := s.db.Get(s.within(patience), []byte("lost"))
 		require.ErrorIs(t, err, waybill.ErrNotFound)
 		s.requireNotResumed(lost)
 		s.requireNotResumed(later)
-		require.Less(t, time.Duration(later-kept), time.Second)
 		s.requireResumed(s.requireResumed(s.written("new")))
 	})
 }
@@ -268,9 +287,12 @@ func TestPowerCutMomentsAfterAPositionRefusesNothing(t *testing.T) {
 			commit := s.written("k")
 			followed, err := nextResolved(next, commit)
 			require.NoError(t, err)
-			resolved := s.requireResumed(commit)
+			resolved, scanned := s.requireResumed(commit), s.scanned()
 			s.powerCut()
-			for _, since := range []waybill.Timestamp{commit, followed, resolved} {
+			for _, cursor := range []waybill.Cursor{followed.Cursor, resolved, scanned} {
+				s.requireResumed(cursor)
+			}
+			for _, since := range []waybill.Timestamp{commit, followed.Resolved} {
 				s.requireResumed(since)
 				_, err := s.resume(waybill.Span{From: []byte("j")}, since)
 				require.NoError(t, err)
@@ -279,7 +301,7 @@ func TestPowerCutMomentsAfterAPositionRefusesNothing(t *testing.T) {
 	})
 }
 
-// Clients still reach the node, and some ask it for their receipts.
+// Clients still reach the node.
 func TestFeedsGoOnWhileANodeIsCutOffFromItsPeers(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		for _, m := range s.machines {
@@ -290,14 +312,16 @@ func TestFeedsGoOnWhileANodeIsCutOffFromItsPeers(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			defer time.AfterFunc(time.Minute, open).Stop()
 			began := time.Now()
-			position = s.requireResumed(position)
-			_, err = nextResolved(next, position)
+			s.requireResumed(position.Cursor)
+			now, err := s.db.Now(s.within(patience))
+			require.NoError(t, err)
+			position, err = nextResolved(next, now)
 			require.NoError(t, err)
 			require.Less(t, time.Since(began), 15*time.Second)
 
 			began = time.Now()
 			for range 10 {
-				position, err = nextResolved(next, position+1)
+				position, err = nextResolved(next, position.Resolved+1)
 				require.NoError(t, err)
 			}
 			require.Less(t, time.Since(began), 6*time.Second, "it keeps to the node that answered")
@@ -321,12 +345,12 @@ func TestOneOldDiskAfterADecommissionEndsNoFeed(t *testing.T) {
 			_, err = nextResolved(next, 1)
 			require.NoError(t, err)
 		}
-		position, err := nextResolved(next, s.written("k"))
+		followed, err := nextResolved(next, s.written("k"))
 		require.NoError(t, err)
 
 		copied := s.node(1).copyDisk(s.dice)
 		s.written("k")
-		position = s.requireResumed(position)
+		position := s.requireResumed(followed.Cursor)
 		for _, m := range s.machines[:3] {
 			m.crash()
 		}
@@ -342,35 +366,7 @@ func TestOneOldDiskAfterADecommissionEndsNoFeed(t *testing.T) {
 	})
 }
 
-func TestReceiptsLastAsLongAsTheHistory(t *testing.T) {
-	onStage(t, 1, func(s stage) {
-		count := func() (n int) {
-			for _, err := range s.node(1).process.node.KV().Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
-				require.NoError(t, err)
-				n++
-			}
-			return n
-		}
-		first := s.requireResumed(s.written("k"))
-		time.Sleep(130 * time.Minute)
-		s.requireResumed(s.requireResumed(first))
-		require.Equal(t, 3, count())
-
-		s.setHistory("1m")
-		time.Sleep(time.Minute)
-		s.requireResumed(s.written("k"))
-		require.Equal(t, 3, count(), "the first is gone")
-
-		// That is no sign of a loss, whether or not the history still has the position, and whatever the setting is now.
-		s.setHistory("25h")
-		time.Sleep(time.Minute)
-		if _, err := s.resume(waybill.Span{}, first); err != nil {
-			require.NotEmpty(t, api.AsError(err).Windows, "%v", err)
-		}
-	})
-}
-
-// B8 keeps the position readable for longer than its receipt.
+// B8 keeps the position readable for longer than the history.
 func TestPositionThatABackupChainKeepsReadableResumes(t *testing.T) {
 	onStage(t, 1, func(s stage) {
 		s.setHistory("1m")
@@ -383,71 +379,85 @@ func TestPositionThatABackupChainKeepsReadableResumes(t *testing.T) {
 	})
 }
 
-// The same disks and the same timestamp are left by a power cut with no write, after which the feed must start.
-func TestCommitTimestampFromMomentsAfterACopyIsRefused(t *testing.T) {
-	if known.Issue(t, "A feed from a scan's time can miss writes that were lost within seconds of a copy") {
-		return
-	}
+func TestScansCursorFromMomentsAfterACopyIsRefused(t *testing.T) {
 	onStage(t, 3, func(s stage) {
+		kept := s.scanned()
 		putBack := s.copyRunning(1, 2, 3)
-		lost := s.written("lost") | 1
+		s.written("lost")
+		lost := s.scanned()
 		putBack()
 		s.requireNotResumed(lost)
-	})
-}
-
-// Both feeds chose the same end, and the second reads its period only after the disks have gone back.
-func TestFeedDoesNotVouchForAnothersLostPositionOfTheSameMillisecond(t *testing.T) {
-	if known.Issue(t, "Feeds of one span share their record of positions") {
-		return
-	}
-	onStage(t, 3, func(s stage) {
-		since := s.requireResumed(s.written("kept"))
-		putBack := s.copyRunning(1, 2, 3)
-		lost := s.requireResumed(s.written("lost") - 1)
-		putBack()
-		s.requireNotResumed(lost)
-		second := feed.Options{Span: keys.UserSpan(nil, nil), Since: uint64(since), Resolving: uint64(lost)}
-		for _, err := range feed.Read(s.within(patience), s.node(1).process.node.KV(), second) {
-			require.NoError(t, err)
-		}
-		s.requireNotResumed(lost)
-	})
-}
-
-// The call is one that the read role may make.
-func TestFalseReceiptEndsNoOtherFeed(t *testing.T) {
-	if known.Issue(t, "Feeds of one span share their record of positions") {
-		return
-	}
-	onStage(t, 3, func(s stage) {
-		kept, db := s.requireResumed(s.written("kept")), s.node(1).process.node.KV()
-		receipt := &wire.Receipt{}
-		for row, err := range db.Scan(s.within(patience), keys.Table("receipts"), kv.ScanOptions{}) {
-			receipt, err = systable.Decode[wire.Receipt](row, err, 1)
-			require.NoError(t, err)
-		}
-		receipt.Feed++
-		for _, r := range receipt.Reached {
-			r.Position += 1 << 40
-		}
-		conn, err := db.Router().AnyConn(s.within(patience))
-		require.NoError(t, err)
-		stream, err := wire.NewFeedClient(conn).Idle(s.within(patience))
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(&wire.IdleRequest{Receipts: &wire.ReceiptsRequest{Write: receipt}}))
-		_, _ = stream.Recv() // A refusal would do.
 		s.requireResumed(kept)
 	})
 }
 
-// F3: a node that was added since did not serve, whatever has become of it.
+// F3. So no feed costs another anything, and none can have another refused.
+func TestFeedsWriteNothingAndNeedNoTables(t *testing.T) {
+	onStillStage(t, 6, func(s stage) {
+		s.setUsersApart()
+		since := s.written("k")
+		position := s.requireResumed(s.requireResumed(s.scanned()))
+		tables := feed.Options{Span: keys.Systems, Since: uint64(since)}
+		for batch, err := range feed.Read(s.within(patience), s.node(1).process.node.KV(), tables) {
+			require.NoError(t, err)
+			require.Empty(t, batch.Versions)
+		}
+		s.node(1).crash()
+		s.node(2).crash()
+		time.Sleep(5 * time.Second)
+		s.requireResumed(s.requireResumed(position))
+	})
+}
+
+// The cursor names only stores that the copies have never heard of.
+func TestCursorOfNodesThatWereAddedInTheLostHistoryIsRefused(t *testing.T) {
+	onStillStage(t, 3, func(s stage) {
+		copies := []*crashfs.FS{s.node(1).copyDisk(s.dice), s.node(2).copyDisk(s.dice), s.node(3).copyDisk(s.dice)}
+		for range 3 {
+			s.addMachine().start(0)
+			time.Sleep(15 * time.Second)
+		}
+		s.setUsersApart()
+		lost := s.requireResumed(s.written("lost") - 1)
+		for _, m := range s.machines {
+			m.crash()
+		}
+		for i, copied := range copies {
+			s.machines[i].disk = copied
+			s.machines[i].start(0)
+		}
+		time.Sleep(30 * time.Second)
+		var err error
+		s.db, err = waybill.Open(s.within(patience), s.endpoints()[:3], waybill.WithDialer(s.network.open("later").dial))
+		require.NoError(t, err)
+		defer s.db.Close()
+		s.requireNotResumed(lost)
+	})
+}
+
+// No export tells this follower that the stores have restarted.
+func TestFollowerOfIdleRangesIsToldOfDisksThatWentBack(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		require.NoError(t, s.db.Split(s.within(patience), []byte("a"), []byte("b")))
+		putBack := s.copyRunning(1)
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, 0))
+		defer stop()
+		last, err := nextResolved(next, s.written("lost")+waybill.Timestamp(3*time.Second))
+		require.NoError(t, err)
+		putBack()
+		_, err = s.db.Get(s.within(patience), []byte("lost"))
+		require.ErrorIs(t, err, waybill.ErrNotFound)
+		_, err = nextResolved(next, last.Resolved+1)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+	})
+}
+
 func TestClusterOfOneThatWasPutBackRemembersItThoughItGrewAndLostADisk(t *testing.T) {
 	onStage(t, 1, func(s stage) {
-		kept := s.written("kept") | 1
+		kept := s.requireResumed(s.written("kept"))
 		putBack := s.copyRunning(1)
 		time.Sleep(5 * time.Second)
-		lost := s.written("lost") | 1
+		lost := s.requireResumed(s.written("lost"))
 		putBack()
 		for range 2 {
 			s.addMachine().start(0)

@@ -1,0 +1,101 @@
+package cursor
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+const (
+	// spareRuns is how many runs an encoded proof has beyond one for each node. A feed has such runs only while it cannot
+	// ask their stores, and two that are lacking show a loss. A run takes 14 bytes at most, so 120 nodes fit in 4 KB.
+	spareRuns = 16
+	// MostRuns bounds the work that a cursor can ask for.
+	MostRuns = 4096
+)
+
+// Proof has, for each run of a store that voted in a range which was read, how far its log had come. It is in the order
+// of nodes, and then of their lives and runs.
+//
+// A version can be read only once a majority has synced it, and has said so with its positions. So a majority of
+// that range's voters are named here with positions that lie behind the version.
+type Proof []*wire.Reached
+
+func compareRuns(a, b *wire.Reached) int {
+	return cmp.Or(cmp.Compare(wire.NodeOf(a.Store), wire.NodeOf(b.Store)), cmp.Compare(wire.LifeOf(a.Store), wire.LifeOf(b.Store)),
+		cmp.Compare(a.Incarnation, b.Incarnation))
+}
+
+// Find returns the proof's entry for the same run, or nil.
+func (p Proof) Find(r *wire.Reached) *wire.Reached {
+	if i, found := slices.BinarySearchFunc(p, r, compareRuns); found {
+		return p[i]
+	}
+	return nil
+}
+
+// Add extends the proof to some positions.
+func (p *Proof) Add(reached ...*wire.Reached) {
+	for _, r := range reached {
+		i, found := slices.BinarySearchFunc(*p, r, compareRuns)
+		if !found {
+			*p = slices.Insert(*p, i, r.CloneVT())
+		}
+		run := (*p)[i]
+		run.Position, run.Sole = max(run.Position, r.Position), run.Sole || r.Sole
+	}
+}
+
+// Encode packs the proof. A run is four varints and four bytes: twice the step from the last node's number, plus one for an only
+// voter; the life; the incarnation's count of starts; the position; and the incarnation's random half.
+func (p Proof) Encode() []byte {
+	data := make([]byte, 0, 14*len(p))
+	var last uint32
+	spare := 0
+	for i, r := range p {
+		node := wire.NodeOf(r.Store)
+		if i+1 < len(p) && wire.NodeOf(p[i+1].Store) == node {
+			spare++
+			if spare > spareRuns {
+				continue
+			}
+		}
+		step := 2 * uint64(node-last)
+		if r.Sole {
+			step++
+		}
+		for _, n := range [...]uint64{step, uint64(wire.LifeOf(r.Store)), r.Incarnation >> 32, r.Position} {
+			data = binary.AppendUvarint(data, n)
+		}
+		data, last = binary.BigEndian.AppendUint32(data, uint32(r.Incarnation)), node
+	}
+	return data
+}
+
+// DecodeProof reads what Encode gave.
+func DecodeProof(data []byte) (p Proof, whole bool) {
+	var node uint64
+	for runs := 1; len(data) > 0; runs++ {
+		var step, life, starts, position uint64
+		for _, field := range [...]*uint64{&step, &life, &starts, &position} {
+			value, size := binary.Uvarint(data)
+			if size <= 0 {
+				return nil, false
+			}
+			*field, data = value, data[size:]
+		}
+		node += step / 2
+		if len(data) < 4 || max(node, life) > math.MaxUint16 || runs > MostRuns {
+			return nil, false
+		}
+		p.Add(&wire.Reached{
+			Store: wire.NewStoreID(uint32(node), uint32(life)), Sole: step%2 == 1,
+			Incarnation: starts<<32 | uint64(binary.BigEndian.Uint32(data)), Position: position,
+		})
+		data = data[4:]
+	}
+	return p, true
+}

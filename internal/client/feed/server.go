@@ -1,0 +1,80 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/cursor"
+)
+
+// Server implements wire.FeedServer.
+type Server struct {
+	wire.UnimplementedFeedServer
+	// Find returns the keys of a span that the store serves, that have no version in (since, until], and
+	// that now count as read at until.
+	Find func(ctx context.Context, s span.Span, since, until hlc.Timestamp) span.Set
+	// Incarnation names this run of the store. Admitted reports whether some range counts on it, and Lacks whether its disk has lost a position.
+	Incarnation func() uint64
+	Admitted    func() bool
+	Lacks       func([]*wire.LogPosition) bool
+	// Recorded answers for other stores, from the cluster's own tables.
+	Recorded func(context.Context, []*wire.Reached) (lacked, healed []wire.StoreID, _ error)
+	// WaiveReceipts returns once no node refuses a position for want of a receipt.
+	WaiveReceipts func(context.Context) error
+}
+
+// Idle implements wire.FeedServer.
+func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.IdleResponse]) error {
+	for last := (steps{}); ; {
+		req, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		resp, err := s.answerCheck(stream.Context(), req)
+		if err != nil {
+			return err
+		}
+		now := make(steps, len(last))
+		for _, idle := range s.Find(stream.Context(), span.Span{Start: req.Key, End: req.End}, req.Since, req.Until) {
+			now.add(string(idle.Start), 1)
+			now.add(string(idle.End), -1)
+		}
+		last.subtract(now)
+		for key, n := range last {
+			resp.Steps = append(resp.Steps, &wire.IdleResponse_Step{Key: []byte(key), Add: -n})
+		}
+		if err := stream.Send(resp); err != nil {
+			return err
+		}
+		last = now
+	}
+}
+
+// answerCheck answers what a request asks about lost history.
+func (s *Server) answerCheck(ctx context.Context, req *wire.IdleRequest) (resp *wire.IdleResponse, err error) {
+	resp = &wire.IdleResponse{}
+	switch {
+	case len(req.Reached)+len(req.Unconfirmed) > cursor.MostRuns:
+		err = api.Errorf(api.Code_INVALID, "ask about %d logs at most", cursor.MostRuns)
+	case len(req.Reached) > 0:
+		resp.Incarnation, resp.Unadmitted = s.Incarnation(), !s.Admitted()
+		resp.Lacks = slices.ContainsFunc(req.Reached, func(r *wire.Reached) bool {
+			return s.Lacks([]*wire.LogPosition{{Incarnation: r.Incarnation, Position: r.Position}})
+		})
+	case len(req.Unconfirmed) > 0:
+		resp.Lacked, resp.Healed, err = s.Recorded(ctx, req.Unconfirmed)
+	case req.Receipts != nil:
+		resp.Receipts, err = &wire.ReceiptsResponse{Expired: true}, s.WaiveReceipts(ctx)
+	}
+	return resp, err
+}
