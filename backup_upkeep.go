@@ -161,7 +161,7 @@ type ExpireOptions struct {
 // Expired is the result of an expiry.
 type Expired struct {
 	// Chains are those that go whole. InUse would go, whole or in part, but for a running restore, backup
-	// or compaction, or an upgrade that has not ended.
+	// or compaction.
 	Chains, InUse []uint32
 	// Base, if not nil, replaces the links of a chain that end by Before. A preview does not know its size.
 	Base *Link

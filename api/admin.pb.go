@@ -215,11 +215,9 @@ type Node struct {
 	// The earlier stores that it has set aside, if they take more of its disk than is left.
 	AsidesInTheWay []string `protobuf:"bytes,61,rep,name=asides_in_the_way,json=asidesInTheWay,proto3" json:"asides_in_the_way,omitempty"`
 	// Its join list names no other node.
-	Unlisted bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
-	// The nodes that it has found, since it started, to have run an old disk under a release that may lose writes to one.
-	OldDisksInUpgrade []uint32 `protobuf:"varint,71,rep,packed,name=old_disks_in_upgrade,json=oldDisksInUpgrade,proto3" json:"old_disks_in_upgrade,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Unlisted      bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -467,13 +465,6 @@ func (x *Node) GetUnlisted() bool {
 		return x.Unlisted
 	}
 	return false
-}
-
-func (x *Node) GetOldDisksInUpgrade() []uint32 {
-	if x != nil {
-		return x.OldDisksInUpgrade
-	}
-	return nil
 }
 
 type ListNodesRequest struct {
@@ -1647,7 +1638,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x8d\t\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xe2\b\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1682,12 +1673,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +
 	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
 	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12\x1a\n" +
-	"\bunlisted\x18F \x01(\bR\bunlisted\x12/\n" +
-	"\x14old_disks_in_upgrade\x18G \x03(\rR\x11oldDisksInUpgrade\x1aW\n" +
+	"\bunlisted\x18F \x01(\bR\bunlisted\x1aW\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\x12\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgentJ\x04\bG\x10H\"\x12\n" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +

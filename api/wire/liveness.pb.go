@@ -247,7 +247,7 @@ type SupportRequest struct {
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The nanoseconds that the requester's last write took.
 	WriteTime int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
-	// The requester knows RangeMessage.doubtful.
+	// Always set. Without it, a node of protocol 4 would vouch for its own replicas by an unsafe rule.
 	WeighsDoubt bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
 	// A majority of clocks has confirmed the requester's, as far as the monotonic clock has run since (T3).
 	ClockConfirmed bool `protobuf:"varint,11,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`

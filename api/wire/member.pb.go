@@ -747,7 +747,7 @@ type IdentifyResponse struct {
 	Objection string `protobuf:"bytes,6,opt,name=objection,proto3" json:"objection,omitempty"`
 	// The node has only just started, so a cluster that it belonged to may not have found it yet.
 	Listening bool `protobuf:"varint,7,opt,name=listening,proto3" json:"listening,omitempty"`
-	// The node's wall clock. A node of protocol 3 gives none.
+	// The node's wall clock.
 	Wall          uint64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

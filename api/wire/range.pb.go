@@ -295,7 +295,7 @@ type Route struct {
 	// The Raft term in which it does; the higher term is the newer news.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Only in the answer to Describe: the stores whose replicas are vouched for, in touch with the holder and caught up,
-	// its own among them. A holder of protocol 3 names none.
+	// its own among them.
 	Current       []uint32 `protobuf:"varint,15,rep,packed,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

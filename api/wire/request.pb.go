@@ -92,9 +92,9 @@ const (
 	// Physically removes the rows that will never show: all of a fenced import's, or a committed one's
 	// dormant rows.
 	ImportStep_CLEAR ImportStep_Step = 5
-	// Counts the rows that CLEAR would remove or, from protocol 4, all those of an undecided import.
+	// Counts the rows that CLEAR would remove or all those of an undecided import.
 	ImportStep_COUNT ImportStep_Step = 7
-	// From protocol 4, and at any time: gives the import's Stage in Response.stage. With a timestamp, any answer but
+	// At any time: gives the import's Stage in Response.stage. With a timestamp, any answer but
 	// SHOWN is confirmed through the log.
 	ImportStep_INQUIRE ImportStep_Step = 8
 )
@@ -2568,7 +2568,7 @@ type ImportStep struct {
 	Block []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
-	// For COMMIT and INQUIRE. From protocol 4, for a restore's BEGIN among own IDs: the time that it goes back to.
+	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.
@@ -3025,7 +3025,7 @@ func (x *MergeStep) GetSummary() uint64 {
 type Collect struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Oldest uint64                 `protobuf:"fixed64,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	// The cluster has reached protocol version 4, so a step may take a part of one key.
+	// Always set. Without it, a holder of protocol 4 refuses a step that takes a part of one key.
 	WithinKeys bool `protobuf:"varint,2,opt,name=within_keys,json=withinKeys,proto3" json:"within_keys,omitempty"`
 	// Response.resume_below of the last step, or zero.
 	Below         uint64 `protobuf:"fixed64,3,opt,name=below,proto3" json:"below,omitempty"`

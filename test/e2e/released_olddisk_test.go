@@ -11,15 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// P9: a write rests on the upgraded node and on a disk that is then put back. The third node was paused, and vouches for that disk.
+// P9: a write rests on the upgraded node and on a disk that is then put back. The third node was paused, and must not vouch for that disk.
 func TestOldDiskBesideTwoReleasedNodesLosesNoWrite(t *testing.T) {
-	if known.Issue(t, "Until its last node is upgraded, a range can lose writes to one old disk") {
-		return
-	}
 	const oldDisk, upgraded, paused = 0, 1, 2
 	released, dir, addresses := buildReleased(t, lastRelease), t.TempDir(), lowAddresses(t, 3)
 	store := func(i int) string { return filepath.Join(dir, addresses[i]) }

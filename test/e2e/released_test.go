@@ -16,10 +16,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // The commits of the releases.
-const firstRelease, lastRelease = "e96c8f4", "6de72b7"
+const firstRelease, secondRelease, lastRelease = "e96c8f4", "6de72b7", protocol.LastRelease
 
 func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
@@ -53,49 +55,118 @@ func lowAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
-// The steps are those of CHANGELOG.md, with each mistake that can be made on the way.
-func TestUpgradeFromReleasedProgram(t *testing.T) {
-	current, old, dir := binary, buildReleased(t, firstRelease), t.TempDir()
-	addresses := lowAddresses(t, 4)
-	list := strings.Join(addresses[:3], ",")
-	store := func(i int) string { return filepath.Join(dir, fmt.Sprint(i)) }
-	run := func(program string, args ...string) *process {
-		return startProgram(t, program, append(args, "--endpoints", list)...)
-	}
-	node := func(program string, i int) *process {
-		return run(program, "start", "--store", store(i), "--listen", addresses[i], "--join", list)
-	}
-	namesBoth := func(p *process) {
-		t.Helper()
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			require.Contains(t, p.stderr.String(), "version 2")
-			require.Contains(t, p.stderr.String(), "versions 3 to 4")
-		}, time.Minute, 20*time.Millisecond)
-	}
-	nodes := []*process{node(old, 0), node(old, 1), node(old, 2)}
-	run(old, "init").requireExit(0)
-	run(old, "put", "k", "old").requireExit(0)
+// mixedCluster is three nodes, and room for a fourth, that each run any program.
+type mixedCluster struct {
+	t         *testing.T
+	dir       string
+	addresses []string
+}
 
-	namesBoth(run(current, "get", "k").requireExit(1))
-	joiner := node(current, 3)
-	namesBoth(joiner)
-	joiner.interrupt().requireExit(0)
-	nodes[0].interrupt().requireExit(0)
-	before := contents(t, store(0))
-	namesBoth(node(current, 0).requireExit(1))
-	require.Equal(t, before, contents(t, store(0)), "a rolling upgrade must leave the way back open")
+func newMixedCluster(t *testing.T) mixedCluster {
+	return mixedCluster{t, t.TempDir(), lowAddresses(t, 4)}
+}
 
-	nodes[1].interrupt().requireExit(0)
-	nodes[2].interrupt().requireExit(0)
-	nodes = []*process{node(current, 0), node(current, 1), node(current, 2)}
-	run(current, "put", "new", "v").requireExit(0)
-	require.Equal(t, "old\n", run(current, "get", "k").requireExit(0).stdout.String())
+func (c mixedCluster) list() string       { return strings.Join(c.addresses[:3], ",") }
+func (c mixedCluster) store(i int) string { return filepath.Join(c.dir, fmt.Sprint(i)) }
 
-	namesBoth(run(old, "get", "k").requireExit(1))
-	namesBoth(node(old, 3))
-	nodes[0].interrupt().requireExit(0)
-	before = contents(t, store(0))
-	require.Contains(t, node(old, 0).requireExit(1).stderr.String(), "has format version 3")
-	run(old, "recover", "survey", "--store", store(0)).requireExit(1)
-	require.Equal(t, before, contents(t, store(0)))
+func (c mixedCluster) run(program string, args ...string) *process {
+	return startProgram(c.t, program, append(args, "--endpoints", c.list())...)
+}
+
+func (c mixedCluster) output(program string, args ...string) string {
+	c.t.Helper()
+	return strings.TrimSpace(c.run(program, args...).requireExit(0).stdout.String())
+}
+
+func (c mixedCluster) node(program string, i int) *process {
+	return c.run(program, "start", "--store", c.store(i), "--listen", c.addresses[i], "--join", c.list())
+}
+
+func (c mixedCluster) nodes(program string) []*process {
+	return []*process{c.node(program, 0), c.node(program, 1), c.node(program, 2)}
+}
+
+// refusal returns why a program does not start on a store, which it must leave as it was.
+func (c mixedCluster) refusal(program string, i int) string {
+	c.t.Helper()
+	before := contents(c.t, c.store(i))
+	reason := c.node(program, i).requireExit(1).stderr.String()
+	require.Equal(c.t, before, contents(c.t, c.store(i)))
+	return reason
+}
+
+func stopAll(nodes []*process) {
+	for _, node := range nodes {
+		node.interrupt()
+	}
+	for _, node := range nodes {
+		node.requireExit(0)
+	}
+}
+
+// requireBothVersions waits for a process to name an older program's protocol version, and this one's.
+func requireBothVersions(t *testing.T, p *process, older int) {
+	t.Helper()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.Contains(t, p.stderr.String(), fmt.Sprint("version ", older))
+		require.Regexp(t, fmt.Sprint(`versions \d to `, protocol.Newest), p.stderr.String())
+	}, time.Minute, 20*time.Millisecond)
+}
+
+// The steps are those of docs/install.md, with each mistake that can be made on the way.
+func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
+	for _, from := range []struct {
+		release   string
+		protocol  int
+		noWayBack string
+	}{{firstRelease, protocol.V2, "has format version"}, {secondRelease, protocol.V3, "has format version|run a newer release"}} {
+		t.Run(from.release, func(t *testing.T) {
+			c, current, old := newMixedCluster(t), binary, buildReleased(t, from.release)
+			nodes := c.nodes(old)
+			c.output(old, "init")
+			c.output(old, "put", "k", "old")
+
+			requireBothVersions(t, c.run(current, "get", "k").requireExit(1), from.protocol)
+			joiner := c.node(current, 3)
+			requireBothVersions(t, joiner, from.protocol)
+			stopAll([]*process{joiner, nodes[0]})
+			reason := c.refusal(current, 0)
+			require.Contains(t, reason, fmt.Sprintf("%v, and the node protocol version %d", protocol.Versions{}.OrOwn(), from.protocol))
+			require.Contains(t, reason, "Stop every node")
+
+			stopAll(nodes[1:])
+			nodes = c.nodes(current)
+			c.output(current, "put", "new", "v")
+			require.Equal(t, "old", c.output(current, "get", "k"))
+
+			if from.protocol < protocol.OldestClient {
+				requireBothVersions(t, c.run(old, "get", "k").requireExit(1), from.protocol)
+			} else {
+				c.output(old, "put", "k", "from an old client")
+				require.Equal(t, "k\tfrom an old client\nnew\tv", c.output(old, "scan"))
+			}
+			requireBothVersions(t, c.node(old, 3), from.protocol)
+			stopAll(nodes[:1])
+			require.Regexp(t, from.noWayBack, c.refusal(old, 0))
+			if from.release == firstRelease {
+				before := contents(t, c.store(0))
+				c.run(old, "recover", "survey", "--store", c.store(0)).requireExit(1)
+				require.Equal(t, before, contents(t, c.store(0)))
+			}
+		})
+	}
+}
+
+// U3: the third node is off, and may come back with the older program, which the second would still work beside.
+func TestUnfinishedUpgradeToTheLastReleasedProgramTakesAWholeStop(t *testing.T) {
+	c, older, last := newMixedCluster(t), buildReleased(t, secondRelease), buildReleased(t, lastRelease)
+	nodes := []*process{c.node(last, 0), c.node(last, 1), c.node(older, 2)}
+	startProgram(t, older, "init", "--endpoints", c.addresses[2]).requireExit(0)
+	c.output(last, "put", "k", "old")
+	stopAll([]*process{nodes[0], nodes[2]})
+	require.Contains(t, c.refusal(binary, 0), "has not reached protocol version 4. Stop every node")
+
+	stopAll(nodes[1:2])
+	c.nodes(binary)
+	require.Equal(t, "old", c.output(binary, "get", "k"))
 }

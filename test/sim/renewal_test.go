@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -55,34 +54,6 @@ func TestLongUpdateGetsThroughWhileItsLeaseMoves(t *testing.T) {
 		move := &wire.Request{Key: keys.User([]byte("z")), TransferLease: &wire.TransferLease{Store: wire.StoreID(1 + n%3)}}
 		_, err := s.node(1).process.node.KV().Router().Do(ctx, move)
 		return err
-	})
-}
-
-// U2: a node of the last release would stop at a command that has locks.
-func TestHandoffCarriesNoLocksDuringAnUpgrade(t *testing.T) {
-	old := func(s stage) { s.node(3).speaks = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3} }
-	onPreparedStage(t, 3, old, func(s stage) {
-		s.spread("z")
-		key, writer := []byte("z"), s.handles(1)[0]
-		put := func() error {
-			_, err := writer.Put(s.within(time.Second), key, number())
-			return err
-		}
-		require.NoError(s.t, put())
-		moved := errors.New("the lease has moved")
-		_, err := s.db.Update(s.within(time.Minute), func(tx *waybill.Tx) error {
-			if _, err := tx.GetForUpdate(key); err != nil {
-				return err
-			}
-			// A run keeps writers out once earlier ones have lost.
-			if time.Sleep(4 * time.Second); put() == nil {
-				return tx.Put(key, number())
-			}
-			require.NoError(s.t, s.db.TransferLease(s.within(time.Second), key, 2))
-			require.NoError(s.t, put(), "the lock stayed behind")
-			return moved
-		})
-		require.ErrorIs(s.t, err, moved)
 	})
 }
 

@@ -23,8 +23,6 @@ type Expiry struct {
 	Apply bool
 	// Known is how far the cluster knows the chains to have come.
 	Known []*chainpb.Tip
-	// Upgrading spares whole chains: a backup of an earlier release adds to its chain without a look for heirs.
-	Upgrading bool
 	// Held may be nil.
 	Held Held
 	// GivingUp, unless nil, is called before a chain is marked.
@@ -58,7 +56,7 @@ func (x Expiry) check(c chain.Chain) error {
 // Expired is what an Expiry did, or would do.
 type Expired struct {
 	Swept
-	// Chains go whole. InUse would go, whole or in part, but for a running job or an upgrade.
+	// Chains go whole. InUse would go, whole or in part, but for a running job.
 	Chains, InUse []uint32
 	// Base replaces a chain's early links. Its manifest is nil if there is none.
 	Base chain.Link
@@ -158,9 +156,6 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 // giveUp gives up the chains that are old enough and not in use. From then on no reader sees them.
 func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
 	old := catalog.Expirable(x.Before)
-	if x.Upgrading {
-		return nil, old, nil
-	}
 	for _, number := range old {
 		grown := false
 		if !inUse.holdsAny(number) {

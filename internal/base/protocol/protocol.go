@@ -6,6 +6,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallowmere/waybill/api"
@@ -15,7 +16,7 @@ import (
 const (
 	// V2 is spoken by release e96c8f4, whose gRPC calls name no version.
 	V2 = 2
-	// V3, of release 6de72b7, adds stated versions. It is that of a cluster that has never raised its own.
+	// V3, of release 6de72b7, adds stated versions.
 	V3 = 3
 	// V4, of release 72cf4eef, adds vouching by holders, signed chains and inquiries about imports.
 	V4 = 4
@@ -23,21 +24,30 @@ const (
 	V5 = 5
 )
 
-// The versions that this program speaks.
+// The versions that this program speaks. Nodes work beside those of the last release only. Clients are built into
+// their users' programs, and so are served for longer.
 const (
-	Oldest = V3
-	Newest = V5
+	OldestClient = V3
+	Oldest       = V4
+	Newest       = V5
 )
 
+// LastRelease is the only one from which a cluster is upgraded a node at a time.
+const LastRelease = "72cf4eef"
+
 // Versions is a range of versions, with both its ends.
-type Versions struct{ Oldest, Newest uint32 }
+type Versions struct {
+	Oldest, Newest uint32
+	// oldestClient, unless zero, stands for Oldest where a node answers a client.
+	oldestClient uint32
+}
 
 // OrOwn returns this program's versions in place of the zero value.
-func (v Versions) OrOwn() Versions {
-	if v == (Versions{}) {
-		return Versions{Oldest, Newest}
-	}
-	return v
+func (v Versions) OrOwn() Versions { return cmp.Or(v, Versions{Oldest, Newest, OldestClient}) }
+
+// ForClients returns the versions in which a node that speaks v answers clients.
+func (v Versions) ForClients() Versions {
+	return Versions{Oldest: cmp.Or(v.oldestClient, v.Oldest), Newest: v.Newest}
 }
 
 func (v Versions) String() string {

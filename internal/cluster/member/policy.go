@@ -43,8 +43,8 @@ func Newer(a, b *wire.Policy) *wire.Policy {
 	return a
 }
 
-// WithVersion returns a policy that has at least a cluster version, for a store that is stopped. A program of protocol 3
-// heeds only a policy with a revision, so none becomes the first. That has no format, and so yields to a stored first one.
+// WithVersion returns a policy that has at least a cluster version, for a store that is not running. Only a policy with a
+// revision is heeded, so none becomes the first. That has no format, and so yields to a stored first one.
 func WithVersion(p *wire.Policy, version uint32) *wire.Policy {
 	return Newer(p, &wire.Policy{Revision: 1, ClusterVersion: version})
 }
@@ -66,12 +66,11 @@ func Draining(p *wire.Policy, m *wire.Member) bool {
 	return m.State == wire.Member_DRAINING || p.OrderFor(wire.NodeOf(m.Store)) != nil
 }
 
-// ClusterVersion returns a protocol version that every member speaks, now and from now on. A node may
-// send or replicate what a version adds only once this has reached it (U3).
+// ClusterVersion returns a protocol version that every member speaks, now and from now on (U3). To gate a feature, use Has.
 func (t *Table) ClusterVersion() uint32 { return ClusterVersion(t.Policy()) }
 
 // Has reports whether every member understands a feature, now and from now on.
 func (t *Table) Has(f protocol.Feature) bool { return f.In(t.ClusterVersion()) }
 
-// ClusterVersion returns the one that a policy records.
-func ClusterVersion(p *wire.Policy) uint32 { return max(p.GetClusterVersion(), protocol.V3) }
+// ClusterVersion returns the one that a policy records. A store of an older cluster runs only once it has been raised to this program's oldest.
+func ClusterVersion(p *wire.Policy) uint32 { return max(p.GetClusterVersion(), protocol.Oldest) }

@@ -68,12 +68,8 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	upgraded, err := e.AllSign(ctx)
-	if err != nil {
-		return nil, err
-	}
 	x, err := archive.Expiry{
-		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply, Upgrading: !upgraded,
+		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
 		GivingUp: func() error { return m.save(ctx, func(saved *wire.CompactCheckpoint) { saved.TookEffect = true }) },
 		Sealed:   func(c chain.Catalog) ([]uint32, error) { return e.sealedChains(ctx, c) },

@@ -91,8 +91,6 @@ type Config struct {
 	Logger *slog.Logger
 	// InTurn is told of an operator's call as it arrives. It returns what runs the call's change, unless a later one has overtaken that.
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
-	// AllSign reports whether every node's release signs manifests. Those also look for heirs (B9).
-	AllSign func(context.Context) (bool, error)
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.

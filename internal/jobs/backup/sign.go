@@ -36,11 +36,8 @@ func decodeSigner(row *wire.Row, err error) (chain.Signer, error) {
 	return chain.Signer(ed25519.NewKeyFromSeed(stored.Seed)), nil
 }
 
-// beginSigned gives a full link the cluster's key, once every node would sign what it adds to the chain.
+// beginSigned gives a full link the cluster's key.
 func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog chain.Catalog) error {
-	if all, err := r.AllSign(ctx); !all {
-		return err
-	}
 	var signer chain.Signer
 	_, err := r.DB.Update(ctx, func(tx *kv.Tx) (err error) {
 		key := keys.System(signingTable, nil)

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -18,11 +17,6 @@ import (
 
 // A recovery, or disks that are put back, can leave the status table and each range at a different point of an import.
 // The steps here find that out, and change nothing in a cluster that has lost no history (I8).
-
-// canInquire reports whether all holders answer the steps that find lost history.
-func (p *Protocol) canInquire() bool {
-	return p.ClusterVersion == nil || p.ClusterVersion() >= protocol.V4
-}
 
 // findings is what ranges know of an import.
 type findings struct {
@@ -41,7 +35,7 @@ type findings struct {
 
 // inquire gives what it has found even if it fails. The timestamp is zero, or that of a commit which is decided.
 func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.Timestamp) (f findings, err error) {
-	if s.Empty() || !p.canInquire() {
+	if s.Empty() {
 		return f, nil
 	}
 	type stranger struct {
@@ -142,11 +136,7 @@ func (p *Protocol) checkRows(ctx context.Context, entry *wire.ImportEntry) error
 	if entry.Rows == nil {
 		return nil
 	}
-	mixed := !p.canInquire()
 	sum, err := p.gradually(ctx, spanOf(entry).Intersect(keys.Users), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})
-	if mixed && api.HasCode(err, api.Code_REFUSED) {
-		return nil // A holder of protocol 3 counts only a decided import's rows.
-	}
 	if err == nil && sum.skipped < *entry.Rows {
 		return api.Errorf(api.Code_ABORTED, "job %d staged %d rows, and the ranges have only %d of them, as after a recovery: run it again",
 			entry.Id, *entry.Rows, sum.skipped)

@@ -59,9 +59,6 @@ func (m *Mender) Run(ctx context.Context) {
 }
 
 func (m *Mender) round(ctx context.Context) error {
-	if !m.Protocol.canInquire() {
-		return nil
-	}
 	// suspects says of each import whether it is in doubt even if its job is held.
 	suspects := map[uint64]bool{}
 	var recovered []*command.State

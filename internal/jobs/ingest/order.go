@@ -77,9 +77,6 @@ func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
 
 // LostUntil returns when some of the cluster's own rows last lost history, or zero.
 func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (lost hlc.Timestamp, err error) {
-	if !p.canInquire() {
-		return 0, nil
-	}
 	anyImport := &wire.ImportStep{Import: 1, Step: wire.ImportStep_INQUIRE}
 	err = p.router.Each(ctx, s, 1, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: anyImport}
@@ -184,12 +181,8 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, word Te
 		return entry, nil
 	}
 	id := entry.Id
-	if !p.canInquire() && word.Aborted != 0 {
-		return nil, blockedError{api.Errorf(api.Code_UNAVAILABLE,
-			"job %d was decided to commit, but a backup lists it as aborted: finish the upgrade, so that the ranges can be asked", id)}
-	}
 	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
-	if lost = max(lost, word.Aborted); err != nil || !p.canInquire() || lost == 0 && word.Unread == "" {
+	if lost = max(lost, word.Aborted); err != nil || lost == 0 && word.Unread == "" {
 		return entry, err
 	}
 	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)

@@ -41,9 +41,6 @@ var (
 // rivalPoll is how often a commit looks whether its rival has been decided.
 const rivalPoll = 100 * time.Millisecond
 
-// raiseWithin is how soon the cluster version rises once all nodes are upgraded.
-const raiseWithin = 3 * time.Second
-
 // Limits bounds a node's ingestion. A zero field means its default.
 type Limits struct {
 	// BlockBytes is the size at which a block of rows is sent.
@@ -66,8 +63,6 @@ type Protocol struct {
 	Scatter func(ctx context.Context, starts [][]byte, bytes uint64)
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
-	// ClusterVersion, if it is set before use, keeps the steps to those that all nodes know.
-	ClusterVersion func() uint32
 	// AskBackups may be replaced before use. It is given an import, and when its job began.
 	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
 
@@ -105,37 +100,7 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 
 // Reserve is Begin for a restore, which takes the outcomes under own IDs, if it has those, back to a time (X6).
 func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf hlc.Timestamp) error {
-	if !p.canInquire() && s.Overlaps(keys.Txns) {
-		if err := p.checkNoRecords(ctx); err != nil {
-			return err
-		}
-	}
-	if !p.canInquire() {
-		asOf = 0
-	}
 	return p.begin(ctx, id, s, wire.ImportStep_RESERVE, asOf)
-}
-
-// checkNoRecords fails if a range has outcomes as the first release kept them, unless the upgrade is just ending. Only then can a
-// restore end those. Such a range says that a backup would have all its outcomes only from now on.
-func (p *Protocol) checkNoRecords(ctx context.Context) error {
-	now, err := p.router.Now(ctx)
-	if err != nil {
-		return err
-	}
-	var found bool
-	err = p.router.Each(ctx, keys.Txns, 1, func(span.Span) *wire.Request { return &wire.Request{OwnIds: &wire.OwnIDs{}} },
-		func(_ span.Span, resp *wire.Response) error {
-			found = found || resp.Timestamp >= hlc.Add(now, -2*hlc.MaxOffset)
-			return nil
-		})
-	for began := time.Now(); found && err == nil && !p.canInquire(); {
-		if time.Since(began) > raiseWithin || !pace.Sleep(ctx, rivalPoll) {
-			return api.Errorf(api.Code_REFUSED, "the cluster has outcomes under own IDs from the first release, which a restore of all keys can take back "+
-				"only once every node is upgraded: finish the upgrade, or use --into-prefix")
-		}
-	}
-	return err
 }
 
 func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -145,7 +144,6 @@ func TestProtocol(t *testing.T) {
 		"a read between promise and commit waits":                readWaitsForOutcome,
 		"a commit whose promises take too long gives up":         slowPromise,
 		"a commit that finds a row missing gives up":             missingRow,
-		"it does so before the cluster version has risen too":    missingRowDuringUpgrade,
 		"a commit that has shown outlasts its lost decision":     lostDecision,
 		"existing keys fail or are skipped":                      existingKeys,
 		"a restore's span admits no write and no rival":          rivalImport,
@@ -273,11 +271,6 @@ func missingRow(s *scene) {
 	require.ErrorContains(s, err, "have only 100")
 	require.NoError(s, s.first.Abort(s.ctx, s.id))
 	s.requireAborted()
-}
-
-func missingRowDuringUpgrade(s *scene) {
-	s.first.ClusterVersion = func() uint32 { return protocol.V3 }
-	missingRow(s)
 }
 
 // I8: one range has had the commit, the other only waits for it, and the status table knows nothing of it.

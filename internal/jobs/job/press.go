@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
@@ -32,8 +31,7 @@ var (
 )
 
 // Press has the manager adopt the jobs that a channel names as soon as their owners are gone, since requests wait for them.
-// It needs a cluster version at which all nodes answer RunsJob.
-func (m *Manager) Press(awaited <-chan uint64, clusterVersion func() uint32) {
+func (m *Manager) Press(awaited <-chan uint64) {
 	var pressing sync.Map
 	m.tasks.Go(func() {
 		for {
@@ -41,9 +39,6 @@ func (m *Manager) Press(awaited <-chan uint64, clusterVersion func() uint32) {
 			case <-m.ctx.Done():
 				return
 			case id := <-awaited:
-				if clusterVersion() < protocol.V4 {
-					continue
-				}
 				if _, already := pressing.LoadOrStore(id, true); !already {
 					m.tasks.Go(func() {
 						defer pressing.Delete(id)

@@ -130,24 +130,6 @@ func TestBackupAddsNothingToAChainWhoseHeirIsAway(t *testing.T) {
 	c.requireLatest()
 }
 
-// B9, U3: a backup of the last release does not look for heirs, so it may add to any chain at any time.
-func TestExpirySparesWholeChainsUntilTheUpgradeHasEnded(t *testing.T) {
-	t.Parallel()
-	var old atomic.Bool
-	c := start(t, 1, blobtest.NewMemory().Faulty, lastRelease(&old))
-	c.write(state{"k": "v"})
-	c.backUp()
-	c.backUpInFull()
-	expired := c.expire(c.now("").at, true)
-	require.Empty(t, expired.Chains)
-	require.Equal(t, []uint32{1}, expired.InUse)
-
-	old.Store(false)
-	c.Stop(0)
-	c.Restart(0)
-	require.Equal(t, []uint32{1}, c.expire(c.now("").at, true).Chains)
-}
-
 // B8: the hold on history has moved on with chain 1 by the time that a cancelled full backup's manifest arrives.
 func TestBackupsGoOnAfterAFullLinkThatArrivedLate(t *testing.T) {
 	c := seeded(t, 1)

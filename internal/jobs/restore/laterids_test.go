@@ -64,7 +64,7 @@ func (c *cluster) recordOutcomes() (early, late waybill.Timestamp) {
 	return early, late
 }
 
-// X6, U3. Until the upgrade has ended, a range cannot note the time that a restore goes back to.
+// X6, U3. A range notes the time that a restore goes back to, also before the cluster version has risen.
 func TestRestoreDuringAnUpgradeLeavesNoLaterOutcomeOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	var old atomic.Bool
@@ -72,12 +72,6 @@ func TestRestoreDuringAnUpgradeLeavesNoLaterOutcomeOfTheFirstRelease(t *testing.
 	early, _ := c.recordOutcomes()
 	c.backUp()
 	c.write(state{"paid": ""})
-	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: early})
-	require.ErrorIs(t, err, waybill.ErrRefused)
-
-	old.Store(false)
-	c.Stop(0)
-	c.Restart(0)
 	c.restore(waybill.RestoreOptions{AsOf: early})
 	c.exec(pay("late"))
 	require.Equal(t, state{"paid": "200"}, c.scan(""))

@@ -21,7 +21,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/rescue"
@@ -238,26 +237,6 @@ func TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort(t *testing.T) {
 	_, err := c.db.Backup(c.patience(), chainURL, waybill.BackupOptions{Full: true, Span: new(waybill.Prefix([]byte("k")))})
 	require.NoError(t, err)
 	c.requireAborted(id)
-}
-
-// Holders of the last release cannot say whether they show an import.
-func TestDecisionThatABackupContradictsWaitsForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	var w lastWords
-	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
-	_, saved := c.abortPastDecision(&w)
-	aborted := uint64(c.now("").at)
-	defer c.gate(1, func(blobtest.Call) bool { return true }).open()
-	c.putBack(saved)
-	p := ingest.New(c.KV(0), ingest.Limits{})
-	p.ClusterVersion = func() uint32 { return protocol.V4 - 1 }
-	p.AskBackups = func(context.Context, uint64, uint64) (ingest.Testimony, error) {
-		return ingest.Testimony{Aborted: aborted}, nil
-	}
-	c.eventually("a refusal", func() bool {
-		_, _, err := p.Outcomes(c.patience(), 0)
-		return err != nil && strings.Contains(err.Error(), "finish the upgrade")
-	})
 }
 
 func TestRevivedDecisionWaitsForABackupThatCannotBeRead(t *testing.T) {

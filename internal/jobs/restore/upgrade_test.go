@@ -11,12 +11,12 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-// lastRelease makes the nodes that start while old is set speak only the first protocol version.
+// lastRelease makes the nodes that start while old is set speak the last release's protocol versions.
 func lastRelease(old *atomic.Bool) func(*server.Config) {
 	old.Store(true)
 	return func(cfg *server.Config) {
 		if old.Load() {
-			cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3}
+			cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V4}
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {
 	service, known := s.services[kind]
 	denied := auth.RoleOf(stream.ctx).Require(kind.role())
 	if denied == nil {
-		denied = s.checkPreface(stream, newest)
+		denied = s.checkPreface(stream, newest, kind)
 	}
 	switch {
 	case denied != nil:

@@ -58,11 +58,19 @@ func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, con
 	return open(o.introduce(ctx), desc, conn, method, options...)
 }
 
+// versionsOf returns those in which the server answers a method.
+func (s *Server) versionsOf(method string) protocol.Versions {
+	if s.forClients != nil && s.forClients(method) {
+		return s.versions.ForClients()
+	}
+	return s.versions
+}
+
 func (s *Server) checkCaller(ctx context.Context, method string) error {
 	if !versioned(method) || slices.Contains(introductions, method) {
 		return nil
 	}
-	return protocol.Check(statedVersions(metadata.ValueFromIncomingContext(ctx, versionsHeader)), s.versions)
+	return protocol.Check(statedVersions(metadata.ValueFromIncomingContext(ctx, versionsHeader)), s.versionsOf(method))
 }
 
 func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -70,7 +78,7 @@ func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerI
 		return nil, err
 	}
 	if versioned(info.FullMethod) {
-		if err := grpc.SetHeader(ctx, metadata.Pairs(versionsHeader, stateVersions(s.versions))); err != nil {
+		if err := grpc.SetHeader(ctx, metadata.Pairs(versionsHeader, stateVersions(s.versionsOf(info.FullMethod)))); err != nil {
 			return nil, err
 		}
 	}
@@ -85,9 +93,13 @@ func (s *Server) checkStream(server any, stream grpc.ServerStream, info *grpc.St
 }
 
 // checkPreface reads the rest of a stream's preface, unless the opener's newest version is already too old.
-func (s *Server) checkPreface(stream *Stream, newest byte) error {
+func (s *Server) checkPreface(stream *Stream, newest byte, kind Kind) error {
+	own := s.versions
+	if kind == ClientRequests {
+		own = own.ForClients()
+	}
 	opener := protocol.Versions{Oldest: uint32(newest), Newest: uint32(newest)}
-	if opener.Newest >= s.versions.Oldest {
+	if opener.Newest >= own.Oldest {
 		defer time.AfterFunc(prefacePatience, stream.Close).Stop()
 		oldest, err := stream.in.ReadByte()
 		if err != nil {
@@ -95,5 +107,5 @@ func (s *Server) checkPreface(stream *Stream, newest byte) error {
 		}
 		opener.Oldest = uint32(oldest)
 	}
-	return protocol.Check(opener, s.versions)
+	return protocol.Check(opener, own)
 }

@@ -36,9 +36,9 @@ func rosterOf(nodes []*api.Node) roster {
 	return all
 }
 
-// holderCounts reports whether a range's holder takes a store's replica for current, or is too old to say.
+// holderCounts reports whether a range's holder takes a store's replica for current.
 func holderCounts(r *wire.Route, store wire.StoreID) bool {
-	return len(r.Current) == 0 || slices.Contains(r.Current, store)
+	return slices.Contains(r.Current, store)
 }
 
 // current returns the voters of a served range that are live and current. A holder takes a moment to notice a

@@ -139,15 +139,10 @@ func (f findings) judgeNodes(r report) {
 
 // judgeUnguarded names the cases that P9 and U5 cannot cover.
 func (f findings) judgeUnguarded(r report) {
-	var old []uint32
 	for _, n := range f.nodes {
-		if old = append(old, n.OldDisksInUpgrade...); n.Unlisted && len(f.nodes) > 1 {
+		if n.Unlisted && len(f.nodes) > 1 {
 			r.note("Node %d has no --join list that names another node. Restart it with one: with an empty or old disk, it could take itself for a cluster of its own.", n.Id)
 		}
-	}
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(old))) {
-		r.note("Node %d ran from an old disk before it was upgraded. If the nodes that could tell were away meanwhile, acknowledged writes may be lost: "+
-			"check those since that disk was copied, and build feeds' consumers again.", node)
 	}
 }
 

@@ -13,11 +13,11 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-// U3: the older program would commit an import without counting its rows.
+// U3
 func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, 3, func(cfg *server.Config) {
-		cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3}
+		cfg.Protocol = protocol.Versions{Oldest: protocol.V3, Newest: protocol.V4}
 	})
 	for i := range 3 {
 		c.Stop(i)
@@ -31,7 +31,7 @@ func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
 	defer store.Close()
 	saved := must(member.Load(c.Disk(0), store.Members)).Policy
-	require.NotZero(t, saved.Revision, "a program of protocol 3 passes over a policy that has none")
+	require.NotZero(t, saved.Revision, "a node passes over a policy that has none")
 	members := member.NewTable(1, &wire.Member{Store: 1})
 	members.SetPolicy(saved)
 	for revision := range uint64(2) {

@@ -67,7 +67,7 @@ func (inc *incarnation) heedSuccessor(n *Node) {
 	var asking sync.WaitGroup
 	for _, address := range n.others(slices.Concat(sample(n.others(known)), sample(n.others(n.cfg.Join)))) {
 		asking.Go(func() {
-			table, _ := inc.askTable(ctx, address) // R4 does not rest on an answer.
+			table, _ := n.cfg.askTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
 			for _, m := range table.GetMembers() {
 				if m.Store == inc.identity.Store && m.Address != n.cfg.Advertise && inc.liveness.Lacks(m.Runs) &&
 					n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(n.ctx, []string{m.Address})[0], inc.identity, inc.nonce) != nil {

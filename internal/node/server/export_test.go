@@ -16,3 +16,6 @@ func (n *Node) ReadAllRows() error {
 	_, err := n.current().storage.engine.Export(keys.Users, mvcc.ExportOptions{End: math.MaxInt64, MaxBytes: 1 << 20, MaxScanned: 1 << 20})
 	return err
 }
+
+// ClusterVersion returns the one that the running store goes by.
+func (n *Node) ClusterVersion() uint32 { return n.current().members.ClusterVersion() }

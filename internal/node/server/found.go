@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 )
@@ -97,7 +98,9 @@ func (n *Node) found(call initRequest) (err error) {
 	n.update(func(s *standing) { s.founding = true })
 	listed, refusal := n.mayFound(call)
 	if refusal == nil {
-		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, &wire.Gossip{})
+		// The founder is the only member, so its newest version is one that all speak (U3).
+		table := &wire.Gossip{Policy: member.WithVersion(nil, n.cfg.Protocol.Newest)}
+		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, table)
 	}
 	n.update(func(s *standing) { s.founding = false })
 	call.reply <- initReply{incarnation: n.current(), replicas: min(listed, balance.Replicas), err: errors.Join(refusal, err)}

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -72,8 +71,6 @@ type incarnation struct {
 	fullStores atomic.Pointer[[]wire.StoreID]
 	// unavailable counts the replicas whose ranges have been unserved for some seconds.
 	unavailable atomic.Int64
-	// suspects has the stores of protocol 3 that were told that their disk is old.
-	suspects sync.Map
 	// stops undo the steps that started the incarnation, and run in reverse.
 	stops []func()
 }
@@ -136,7 +133,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.network = network
 	inc.onClose(network.Close)
 	inc.liveness, err = liveness.Start(liveness.Config{
-		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: inc.sendHeartbeat, Stale: markStale, Logger: inc.log,
+		Self: self, Clock: n.clock, Disk: notes{inc.storage.raft, inc}, Send: network.SendHeartbeat, Stale: markStale, Logger: inc.log,
 		Inquiring: !n.diskCurrent,
 	})
 	if err != nil {
@@ -156,7 +153,6 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached,
-		Upgraded:  func() bool { return inc.members.ClusterVersion() >= protocol.V4 },
 		Has:       inc.members.Has,
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})

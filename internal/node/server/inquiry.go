@@ -122,7 +122,7 @@ func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
 func (q *inquiry) learnMembers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	table, err := q.inc.askTable(ctx, address)
+	table, err := q.inc.cfg.askTable(ctx, q.inc.identity.Cluster, address)
 	if err == nil {
 		q.inc.members.Merge(table)
 	}
@@ -130,13 +130,13 @@ func (q *inquiry) learnMembers(ctx context.Context, address string) error {
 }
 
 // askTable returns another node's member table, and tells it nothing.
-func (inc *incarnation) askTable(ctx context.Context, address string) (*wire.Gossip, error) {
-	conn, err := inc.cfg.dial(address)
+func (cfg *Config) askTable(ctx context.Context, cluster uint64, address string) (*wire.Gossip, error) {
+	conn, err := cfg.dial(address)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	return wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: inc.identity.Cluster})
+	return wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: cluster})
 }
 
 func (q *inquiry) unanswered() *unanswered {

@@ -51,7 +51,6 @@ func (inc *incarnation) describe(node *api.Node) {
 		}
 	}
 	node.Unlisted = !slices.ContainsFunc(inc.cfg.Join, func(address string) bool { return address != inc.cfg.Advertise })
-	node.OldDisksInUpgrade = inc.confirmedSuspects()
 	node.Unvouched, node.WaitsForTime = inc.store.Unvouched(), inc.liveness.FutureBound()
 	for _, store := range inc.liveness.Disagreeing() {
 		node.DisagreeingNodes = append(node.DisagreeingNodes, wire.NodeOf(store))

@@ -30,7 +30,6 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterJobOwnersServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
-	protocol.ClusterVersion = inc.members.ClusterVersion
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
@@ -44,8 +43,7 @@ func (inc *incarnation) startServices(n *Node) {
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
-		Rate:    func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		AllSign: inc.allUpgraded,
+		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 			return inc.admin.InTurn(next)
 		},
@@ -79,7 +77,7 @@ func (inc *incarnation) startServices(n *Node) {
 	protocol.Scatter = inc.admin.Scatter
 	jobs.Start()
 	inc.onClose(jobs.Close)
-	jobs.Press(inc.store.AwaitedImports(), inc.members.ClusterVersion)
+	jobs.Press(inc.store.AwaitedImports())
 	inc.background(backups.RunSchedules)
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
@@ -30,18 +31,48 @@ var migrations = []migration{{format: 3, run: func(n *Node, store datadir.Paths)
 	return mvcc.Migrate(mvcc.Options{FS: n.cfg.FS, Dir: store.Engine, MemTableBytes: n.cfg.Limits.MemTableBytes, Logger: n.cfg.Logger})
 }}}
 
-// upgrade migrates the store if it needs that. There is no way back, so it first makes sure that the node
-// would not be left alone among nodes that it cannot work with.
+// upgrade brings a store that an earlier release wrote to this one's format, and its cluster to this one's oldest version.
+// There is no way back, so it first makes sure that no node runs that this one cannot work beside.
 func (n *Node) upgrade(identity *wire.Identity) error {
-	if identity.MigratingFrom == 0 {
+	saved, err := member.Load(n.cfg.FS, n.dir.Store().Members)
+	if err != nil {
+		return err
+	}
+	version := saved.Policy.GetClusterVersion()
+	if identity.MigratingFrom == 0 && version >= protocol.Oldest {
 		return nil
 	}
 	for _, s := range enrol.Dial(n.cfg.dial).Identify(n.ctx, n.contacts()) {
-		if s.Incompatible() {
-			return api.Errorf(api.Code_REFUSED, "%v. Stop every node before starting this release on any; the store is unchanged", s.Refusal())
+		if err := n.checkBeside(s, identity.Cluster, version); err != nil {
+			return api.Errorf(api.Code_REFUSED, "%v. Stop every node before starting this release on any, or first bring them all to "+
+				"release %s; the store is unchanged", err, protocol.LastRelease)
+		}
+	}
+	if version < protocol.Oldest {
+		// This program uses all of its oldest version unasked, so older ones must be shut out before it runs (U3).
+		saved.Policy = member.WithVersion(saved.Policy, protocol.Oldest)
+		if err := member.Save(n.cfg.FS, n.dir.Store().Members, saved); err != nil {
+			return err
 		}
 	}
 	return n.migrate(identity)
+}
+
+// checkBeside fails if a node runs that shares no version with this one, or that may itself be working beside such a node.
+// known is the cluster version that this node's disk has heard of.
+func (n *Node) checkBeside(s enrol.Sighting, cluster uint64, known uint32) error {
+	if s.Incompatible() {
+		return s.Refusal()
+	}
+	if known >= protocol.Oldest || s.GetCluster() != cluster {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, tableTimeout)
+	defer cancel()
+	if table, err := n.cfg.askTable(ctx, cluster, s.Address); err == nil && table.Policy.GetClusterVersion() < protocol.Oldest {
+		return fmt.Errorf("the node at %s is running, and its cluster has not reached protocol version %d", s.Address, protocol.Oldest)
+	}
+	return nil
 }
 
 func (n *Node) migrate(identity *wire.Identity) error {
@@ -72,14 +103,6 @@ func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
 			inc.log.Info("every node has been upgraded", "cluster_version", raised)
 		}
 	}
-}
-
-// allUpgraded does not wait for the version's next raise: a new cluster's first chain would go unsigned.
-func (inc *incarnation) allUpgraded(ctx context.Context) (all bool, err error) {
-	if inc.members.ClusterVersion() < protocol.V4 && enrol.CommonVersion(inc.members, 0) >= protocol.V4 {
-		err = enrol.RaiseVersion(ctx, inc.db, inc.members)
-	}
-	return inc.members.ClusterVersion() >= protocol.V4, err
 }
 
 // clearVacantRange deletes the rows of the first release's directory.

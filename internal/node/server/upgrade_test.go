@@ -14,9 +14,12 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
+
+const membersFile = servertest.Dir + "/data/members"
 
 var (
 	nextRelease    = protocol.Versions{Oldest: protocol.Newest, Newest: protocol.Newest + 1}
@@ -31,9 +34,48 @@ func releases(t *testing.T, n int, versions map[int]protocol.Versions) cluster {
 	}))
 }
 
-func (c cluster) version() uint32 {
-	p, _ := policy.Read(c.ctx, c.KV(0), &member.Table{})
-	return member.ClusterVersion(p)
+func (c cluster) version() uint32 { return c.Node(0).ClusterVersion() }
+
+// U3
+func TestNewClusterHasTheNewestVersionFromItsStart(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1)
+	require.EqualValues(t, protocol.Newest, c.Node(0).ClusterVersion())
+}
+
+// forgetVersion makes a stopped node's table that of a cluster which has never raised its version.
+func (c cluster) forgetVersion(i int) {
+	saved, err := member.Load(c.Disk(i), membersFile)
+	require.NoError(c.t, err)
+	saved.Policy = nil
+	require.NoError(c.t, member.Save(c.Disk(i), membersFile, saved))
+}
+
+// U3: a node that crashed as the version rose has not saved it.
+func TestNodeThatMissedTheLastRiseStartsBesideTheOthers(t *testing.T) {
+	c := releases(t, 3, nil)
+	c.put("kept")
+	c.Stop(2)
+	c.forgetVersion(2)
+	c.Restart(2)
+	c.requireServedBy(2, "kept")
+}
+
+// U1
+func TestOlderClientsAreServedThanNodes(t *testing.T) {
+	c := releases(t, 1, nil)
+	old := rpc.Options{Protocol: protocol.Versions{Oldest: protocol.V3, Newest: protocol.V3}}
+	conn, err := rpc.Dial(c.Endpoints()[0], old)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = wire.NewRoutingClient(conn).Nodes(c.ctx, &wire.NodesRequest{})
+	require.NoError(t, err)
+	_, err = wire.NewMembersClient(conn).Exchange(c.ctx, &wire.Gossip{})
+	require.ErrorContains(t, err, "the caller speaks protocol version 3")
+	stream, err := rpc.OpenStream(c.ctx, c.Endpoints()[0], rpc.PeerMessages, old)
+	require.NoError(t, err)
+	defer stream.Close()
+	require.ErrorContains(t, stream.Recv(&wire.PeerBatch{}), "the caller speaks protocol version 3")
 }
 
 // U3

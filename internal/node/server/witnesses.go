@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
@@ -36,11 +35,9 @@ func (s clockServer) Read(_ context.Context, req *wire.ReadClockRequest) (*wire.
 // chooseWitnesses offers liveness every member that can tell the time. A record that its node never wrote has no process behind it.
 func (inc *incarnation) chooseWitnesses() []wire.StoreID {
 	var members []wire.StoreID
-	if inc.members.ClusterVersion() >= protocol.V4 {
-		for _, m := range inc.members.Members() {
-			if m.Version != 0 {
-				members = append(members, m.Store)
-			}
+	for _, m := range inc.members.Members() {
+		if m.Version != 0 {
+			members = append(members, m.Store)
 		}
 	}
 	return inc.liveness.ChooseWitnesses(members)

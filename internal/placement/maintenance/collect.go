@@ -10,8 +10,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
-	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 const (
@@ -106,7 +104,7 @@ func (c *collector) confirm(ctx context.Context, limit *cutoff) error {
 func (c *collector) collect(ctx context.Context, d *wire.Descriptor, oldest hlc.Timestamp) error {
 	var below hlc.Timestamp
 	for key := d.Start; len(key) > 0; {
-		step := &wire.Collect{Oldest: oldest, WithinKeys: member.ClusterVersion(c.Members.Policy()) >= protocol.V4, Below: below}
+		step := &wire.Collect{Oldest: oldest, WithinKeys: true, Below: below}
 		began := time.Now()
 		resp, err := c.ask(ctx, stepTimeout, &wire.Request{Key: key, End: d.End, Collect: step})
 		if err != nil {

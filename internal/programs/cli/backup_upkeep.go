@@ -209,7 +209,7 @@ func (a *app) printExpired(x waybill.Expired, applied bool) error {
 			either(applied, "merged", "would merge"), l.Chain, l.Link, either(applied, fmt.Sprintf(" (%d bytes)", l.Bytes), "")))
 	}
 	if len(x.InUse) > 0 {
-		lines = append(lines, fmt.Sprintf("chains kept for running jobs, or until an upgrade has ended: %v", x.InUse))
+		lines = append(lines, fmt.Sprintf("chains kept for running jobs: %v", x.InUse))
 	}
 	windows := []apijson.Object{}
 	for _, w := range x.Windows {

@@ -689,7 +689,7 @@ type Command struct {
 	Acquire *Acquire `protobuf:"bytes,10,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// Ends the lease in favour of this store.
 	ReleaseTo uint32 `protobuf:"varint,11,opt,name=release_to,json=releaseTo,proto3" json:"release_to,omitempty"`
-	// With release_to, the locks that the next holder begins with. From protocol version 4 on.
+	// With release_to, the locks that the next holder begins with.
 	Locks *Locks `protobuf:"bytes,50,opt,name=locks,proto3" json:"locks,omitempty"`
 	// Takes over the keys of the frozen range with this ID.
 	Absorb uint64 `protobuf:"varint,12,opt,name=absorb,proto3" json:"absorb,omitempty"`
@@ -697,7 +697,7 @@ type Command struct {
 	Flush bool `protobuf:"varint,13,opt,name=flush,proto3" json:"flush,omitempty"`
 	// Removes the versions in this span that no read at or after the range's oldest timestamp can see.
 	Collect *wire.Span `protobuf:"bytes,14,opt,name=collect,proto3" json:"collect,omitempty"`
-	// From protocol version 4 on, a collection of one key may leave alone the versions before collect_down_to and,
+	// A collection of one key may leave alone the versions before collect_down_to and,
 	// unless that is zero, those from collect_below on.
 	CollectBelow  uint64 `protobuf:"fixed64,40,opt,name=collect_below,json=collectBelow,proto3" json:"collect_below,omitempty"`
 	CollectDownTo uint64 `protobuf:"fixed64,41,opt,name=collect_down_to,json=collectDownTo,proto3" json:"collect_down_to,omitempty"`

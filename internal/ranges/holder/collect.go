@@ -72,12 +72,6 @@ func (h *collector) collect(c *Call) Wait {
 		Threshold: r.state.Oldest, Outcomes: r.state.Committed, Below: req.Collect.Below,
 		MaxBytes: pagesPerStep * h.env.PageBytes, MaxScanned: h.env.PageScanned,
 	})
-	if err == nil && !req.Collect.WithinKeys {
-		// A node of protocol version 3 would take the whole key in one batch, and stop if that is too large.
-		if step.DownTo = 0; step.Below != 0 {
-			err = api.Errorf(api.Code_REFUSED, "a key of range %d has a long history, which stays until all nodes are upgraded", r.state.Range.Id)
-		}
-	}
 	if err != nil {
 		return h.finish(c, r, nil, err)
 	}

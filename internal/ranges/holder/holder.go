@@ -42,8 +42,6 @@ type Env struct {
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
-	// Upgraded, if set, reports whether all nodes know the commands of protocol version 4. Others would stop at one (U2).
-	Upgraded func() bool
 	// Has, if set, reports whether all nodes have a feature.
 	Has func(protocol.Feature) bool
 	// Reached, if set, returns how far the logs of a range's voters are known to have come.

@@ -107,10 +107,7 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
-	var locks *command.Locks
-	if h.env.Upgraded != nil && h.env.Upgraded() {
-		locks = h.txns.Carried(h.env.Mono())
-	}
+	locks := h.txns.Carried(h.env.Mono())
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to, Locks: locks}})
 	return waitFor(again)

@@ -31,18 +31,15 @@ type view struct {
 	seen     *seenPosition
 	admitted bool
 	lost     bool
-	old      bool
 
 	wentBack, lostKnowing hlc.Timestamp
 	unheard               []wire.StoreID
 }
 
 func (p *Peer) publish(from *peer) {
-	request := from.session.request
 	p.view.Store(&view{
 		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(),
-		lost: from.lost, old: request != nil && !request.WeighsDoubt,
-		wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard,
+		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard,
 	})
 }
 
@@ -66,6 +63,3 @@ func (p *Peer) Checked() bool { return p.checked.Load() }
 
 // Lost reports whether the peer's store has been replaced or abandoned.
 func (p *Peer) Lost() bool { return p.view.Load().lost }
-
-// OldRelease reports whether the peer runs a release that would take a vote in doubt for a sure one.
-func (p *Peer) OldRelease() bool { return p.view.Load().old }

@@ -103,7 +103,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		}
 		return false
 	}
-	return !consensus.AsksForVote(m) || r.mayVote() && (r.sure() || !r.env.Liveness.Peer(sender.Holder).OldRelease())
+	return !consensus.AsksForVote(m) || r.mayVote()
 }
 
 // joinHandoff takes part in an election that the last holder ordered. That holder has stopped, so no

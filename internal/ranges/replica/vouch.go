@@ -72,16 +72,10 @@ func (r *Replica) sure() bool {
 	if r.Vouched() {
 		return true
 	}
-	if live := r.env.Liveness; r.trust.inherited && live.Resumed() || live.Voucher() == 0 && r.checkedBesideOldRelease() {
+	if r.trust.inherited && r.env.Liveness.Resumed() {
 		r.vouch(0)
 	}
 	return r.Vouched()
-}
-
-// checkedBesideOldRelease is the rule for a range with a replica that cannot weigh doubt: all the others have checked this disk.
-func (r *Replica) checkedBesideOldRelease() bool {
-	old := slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return r.env.Liveness.Peer(other.Store).OldRelease() })
-	return old && !r.replaying() && !slices.ContainsFunc(r.desc().Replicas, r.unchecked)
 }
 
 func (r *Replica) replaying() bool { return r.machine.Progress.Index < r.trust.replayTo }

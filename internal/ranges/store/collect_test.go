@@ -59,10 +59,7 @@ func TestLongHistoryIsCollectedInSteps(t *testing.T) {
 		}
 
 		req := &wire.Request{Key: Key("m"), End: keys.Users.End, Collect: &wire.Collect{Oldest: deleted}}
-		requireCode(c, api.Code_REFUSED, req)
-		require.Equal(t, versions+2, stored(1), "a node of protocol version 3 would take the key at once")
-
-		req.Collect.WithinKeys = true
+		require.Equal(t, versions+2, stored(1))
 		for steps := wire.StoreID(0); len(req.Key) > 0; steps++ {
 			before := stored(c.Route("m").Holder)
 			r := c.Must(req)

@@ -54,8 +54,6 @@ type Config struct {
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
-	// Upgraded, if set, reports whether all nodes know the commands of protocol version 4. Others would stop at one (U2).
-	Upgraded func() bool
 	// Has, if set, reports whether all nodes have a feature.
 	Has func(protocol.Feature) bool
 	// Directory, if set, returns the latest route that the node has heard of for a key, or nil.
@@ -121,7 +119,7 @@ func Open(cfg Config) (*Store, error) {
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
-		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Upgraded: cfg.Upgraded, Has: cfg.Has,
+		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
