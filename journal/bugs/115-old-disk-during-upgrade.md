@@ -5,15 +5,13 @@ Found by an independent tester of the core.
 
 **Cause.** The two old programs are a majority, and vouch for each other by their own rule while the upgraded node is off.
 
-**No fix is possible** in an upgrade that takes a node at a time. The new program is not running when they overwrite the entry, so it could only act before or after.
+**No fix is possible** in an upgrade from that release that takes a node at a time. The new program is not running when they overwrite the entry, so it could only act before or after.
 
 | When | It could | But |
 |---|---|---|
 | Before | Never be the second copy of a write, while two replicas are old | The range then serves nothing while the second node is stopped for its upgrade, or if an old one dies. That is an upgrade that stops the cluster, which anyone may choose |
 | After | Put the write back | Others have read and written the range without it. And in the test's run it cannot know: a crash leaves the entry uncommitted on its disk, just as if it had never been acknowledged |
 
-With two of the three upgraded, the case passed in each arrangement. Until the last one is, bugs [4](004-old-disk-and-crash.md) and [10](010-last-frame.md) remain, since the old program cannot weigh doubt.
+**Fix.** Nodes [no longer work beside that release](../decisions/upgrade-window.md), and its rule of vouching is deleted. `72cf4eef` vouches as this program does.
 
-**What is done.** An upgraded node that remembers more of the disk refuses it on its return. It logs that, and `status` has a note until it restarts. It remembers all but its last 250 ms before a crash.
-
-**Tests.** `TestStatusTellsOfAnOldDiskDuringTheUpgrade`. `TestOldDiskBesideTwoReleasedNodesLosesNoWrite` is expected to fail. It builds `6de72b7`, so it needs `-tags released`, and takes about 35 s.
+**Test.** `TestOldDiskBesideTwoReleasedNodesLosesNoWrite` failed beside `6de72b7`, and passes beside `72cf4eef`. It needs `-tags released`.

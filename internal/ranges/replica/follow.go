@@ -194,7 +194,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
-	if due = Never; !r.sure() && r.replaying() || r.holder != nil {
+	if due = Never; r.holder != nil {
 		due = now
 	}
 	if _, bound := r.backing.Bound(); bound {

@@ -163,7 +163,6 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)
-	r.trust.replayTo = env.Log.Group(r.id).State().Commit
 	if env.Births.recent(d) {
 		r.vouch(0)
 	}

@@ -31,8 +31,6 @@ type trust struct {
 	term uint64
 	// inherited says that the replica was on the disk when the store started.
 	inherited bool
-	// replayTo is the last index that was known to be committed when the replica was opened.
-	replayTo uint64
 }
 
 // Inherit says that the replica was on the disk when the store started. It must be called before the replica's loop has it.
@@ -77,8 +75,6 @@ func (r *Replica) sure() bool {
 	}
 	return r.Vouched()
 }
-
-func (r *Replica) replaying() bool { return r.machine.Progress.Index < r.trust.replayTo }
 
 // unchecked reports whether another replica's store has yet to check this one's disk (R4), and still could.
 func (r *Replica) unchecked(other *wire.Replica) bool {
