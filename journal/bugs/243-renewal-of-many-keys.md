@@ -24,4 +24,4 @@ One cause is left for certain: a commit gives up its locks at its anchor for a p
 
 **Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. After a handoff, writers of keys inside a joined span wait too. A split or a handoff goes through all its range's locks, and a range that is merged away drops its own. TypeScript still sends every key's name with each renewal.
 
-**Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, `TestLongUpdateGetsThroughWhileItsRangesSplit`, `TestSplitLeavesEachLockWithItsKeys`, `TestLongUpdateGetsThroughWhileItsLeaseMoves`, `TestHandoffCarriesOnlyRenewedLocks`, `TestHandoffCarriesLittleOfManyLocks`, `TestHandoffCarriesNoLocksDuringAnUpgrade`, and "many keys are locked in several calls".
+**Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, `TestLongUpdateGetsThroughWhileItsRangesSplit`, `TestSplitLeavesEachLockWithItsKeys`, `TestLongUpdateGetsThroughWhileItsLeaseMoves`, `TestHandoffCarriesOnlyRenewedLocks`, `TestHandoffCarriesLittleOfManyLocks`, and "many keys are locked in several calls".

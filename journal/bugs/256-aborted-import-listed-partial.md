@@ -19,4 +19,4 @@ Each link reads each unfinished job's entry.
 **Limit.** Below version 4, an abort that no backup lists is not doubted, and an owner of the last release asks nobody.
 
 **Tests.** `TestBackupRightAfterARecoveryKeepsAListedAbort`, `TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort`, `TestRevivedDecisionWaitsForABackupThatCannotBeRead`,
-`TestDecisionThatABackupContradictsWaitsForTheUpgrade`, `TestHeldJobOfACommittedImportEndsByItself`.
+`TestHeldJobOfACommittedImportEndsByItself`.

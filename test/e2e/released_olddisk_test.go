@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // P9: a write rests on the upgraded node and on a disk that is then put back. The third node was paused, and must not vouch for that disk.
@@ -28,6 +30,7 @@ func TestOldDiskBesideTwoReleasedNodesLosesNoWrite(t *testing.T) {
 		eventually(t, "the cluster is healthy", func() bool { return at(paused, "status").Wait() == nil })
 	}
 	at(oldDisk, "init").requireExit(0)
+	awaitClusterVersion(t, store(upgraded), protocol.Oldest)
 	nodes[upgraded].interrupt().requireExit(0)
 	nodes[upgraded] = node(binary, upgraded)
 	awaitHealth()

@@ -4,49 +4,81 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
-// The steps are those of CHANGELOG.md. In each mixture of programs the cluster takes transactions, holds imports that
-// the last release began, and adds to that release's chain.
+// feedLine is one that `changes --json` prints.
+type feedLine struct{ Key, Value, Resolved string }
+
+// lines returns the whole lines that a feed has printed so far.
+func (p *process) lines() (lines []feedLine) {
+	for text := range strings.Lines(p.stdout.String()) {
+		if line := (feedLine{}); strings.HasSuffix(text, "\n") {
+			require.NoError(p.t, json.Unmarshal([]byte(text), &line))
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// requireEveryIncrement waits until a feed of the accounts has given so many versions, each once and in its key's order.
+func requireEveryIncrement(t *testing.T, feed *process, total int64) {
+	for began, given := time.Now(), int64(0); given < total; time.Sleep(100 * time.Millisecond) {
+		require.Less(t, time.Since(began), time.Minute, "%s gave %d of %d versions: %s", feed.Path, given, total, &feed.stderr)
+		balances := map[string]int{}
+		given = 0
+		for _, line := range feed.lines() {
+			if line.Key != "" {
+				balances[line.Key]++
+				given++
+				require.Equal(t, strconv.Itoa(balances[line.Key]), line.Value, line.Key)
+			}
+		}
+	}
+}
+
+// The steps are those of docs/install.md. In each mixture of programs the cluster takes transactions, holds imports that
+// the last release began, adds to that release's chains by hand and on its schedule, and feeds both programs' consumers.
 func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
-	current, old, dir := binary, buildReleased(t, lastRelease), t.TempDir()
-	addresses := lowAddresses(t, 3)
-	list := strings.Join(addresses, ",")
-	run := func(program string, args ...string) *process {
-		return startProgram(t, program, append(args, "--endpoints", list)...)
-	}
-	output := func(program string, args ...string) string {
-		return strings.TrimSpace(run(program, args...).requireExit(0).stdout.String())
-	}
-	node := func(program string, i int) *process {
-		return run(program, "start", "--store", filepath.Join(dir, addresses[i]), "--listen", addresses[i], "--join", list)
-	}
+	c, current, old := newMixedCluster(t), binary, buildReleased(t, lastRelease)
 	hold := func(key string) string {
-		file := filepath.Join(dir, "rows.csv")
+		file := filepath.Join(c.dir, "rows.csv")
 		require.NoError(t, os.WriteFile(file, []byte("key,value\n"+key+",v\n"), 0o600))
 		var held struct{ Job string }
-		run(old, "import", "run", file, "--hold", "--json").requireExit(0).decode(&held)
+		c.run(old, "import", "run", file, "--hold", "--json").requireExit(0).decode(&held)
 		return held.Job
 	}
-	url := "s3://backups/ledger?endpoint=" + serveBlobs(t, t.TempDir())
-	nodes := []*process{node(old, 0), node(old, 1), node(old, 2)}
-	output(old, "init")
-	db, err := waybill.Open(ctx, addresses)
+	endpoint := serveBlobs(t, t.TempDir())
+	url, scheduled := "s3://backups/ledger?endpoint="+endpoint, "s3://backups/scheduled?endpoint="+endpoint
+	nodes := c.nodes(old)
+	c.output(old, "init")
+	awaitClusterVersion(t, c.store(0), protocol.Oldest)
+	db, err := waybill.Open(ctx, c.addresses[:3])
 	require.NoError(t, err)
 	defer db.Close()
 	require.NoError(t, openAccounts(ctx, db))
 	kept, aborted := hold("import/kept"), hold("import/aborted")
+	c.output(old, "backup", "create", scheduled)
+	c.output(old, "backup", "schedule", "set", scheduled, "--every", "1s", "--full-every", "168h")
+	position := c.output(old, "now")
+	var feeds []*process
+	for _, program := range []string{current, old} {
+		feeds = append(feeds, c.run(program, "changes", "--prefix", "account/", "--since", position, "--follow", "--json"))
+	}
 
 	var load restartLoad
 	clients, running := errgroup.WithContext(ctx)
@@ -54,32 +86,35 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 		clients.Go(func() error { return load.run(running, db) })
 	}
 	fingerprints := map[string]string{}
-	position := output(old, "now")
 	goOn := func() {
 		// Each program resumes at its own position, and at the other's.
 		for _, program := range []string{current, current, old} {
-			var last struct{ Resolved string }
-			run(program, "changes", "--prefix", "none/", "--since", position, "--json").requireExit(0).decode(&last)
+			var last feedLine
+			c.run(program, "changes", "--prefix", "none/", "--since", position, "--json").requireExit(0).decode(&last)
 			position = last.Resolved
 		}
 		load.awaitCommits(running, t)
-		now := output(old, "now")
-		fingerprints[now] = output(old, "fingerprint", "--as-of", now)
-		output(old, "backup", "create", url)
+		now := c.output(old, "now")
+		fingerprints[now] = c.output(old, "fingerprint", "--as-of", now)
+		c.output(old, "backup", "create", url)
+		eventually(t, "the schedule adds a link", func() bool {
+			return c.run(current, "backup", "fingerprint", scheduled, "--as-of", now).Wait() == nil
+		})
 	}
 	restart := func(i int) {
 		nodes[i].interrupt().requireExit(0)
 		load.awaitCommits(running, t)
-		nodes[i] = node(current, i)
-		eventually(t, "the cluster is healthy", func() bool { return run(old, "status").Wait() == nil })
+		nodes[i] = c.node(current, i)
+		eventually(t, "the cluster is healthy", func() bool { return c.run(old, "status").Wait() == nil })
 	}
 	for i := range nodes {
 		goOn()
 		restart(i)
 	}
+	awaitClusterVersion(t, c.store(0), protocol.Newest)
 	goOn()
-	output(current, "import", "commit", kept)
-	output(old, "import", "abort", aborted)
+	c.output(current, "import", "commit", kept)
+	c.output(old, "import", "abort", aborted)
 	restart(0)
 	goOn()
 	load.stop.Store(true)
@@ -88,10 +123,17 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	total, err := sumAccounts(ctx, db)
 	require.NoError(t, err)
 	require.Equal(t, 2*load.committed.Load(), total)
-	output(current, "backup", "verify", url)
-	for at, want := range fingerprints {
-		require.Equal(t, want, output(current, "backup", "fingerprint", url, "--as-of", at), "as of %s", at)
+	for _, feed := range feeds {
+		requireEveryIncrement(t, feed, total)
 	}
-	output(current, "restore", url, "--as-of", "latest", "--prefix", "import/", "--into-prefix", "restored/")
-	require.Equal(t, "restored/import/kept\tv", output(current, "scan", "--prefix", "restored/"))
+	for into, url := range map[string]string{"by-hand/": url, "scheduled/": scheduled} {
+		c.output(current, "backup", "verify", url)
+		for at, want := range fingerprints {
+			require.Equal(t, want, c.output(current, "backup", "fingerprint", url, "--as-of", at), "as of %s", at)
+		}
+		c.output(current, "restore", url, "--as-of", "latest", "--prefix", "import/", "--into-prefix", into)
+		require.Equal(t, into+"import/kept\tv", c.output(current, "scan", "--prefix", into))
+	}
+	stopAll(nodes[:1])
+	require.Regexp(t, "has format version|run a newer release", c.refusal(old))
 }

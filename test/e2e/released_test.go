@@ -14,10 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 // The commits of the releases.
@@ -86,13 +88,21 @@ func (c mixedCluster) nodes(program string) []*process {
 	return []*process{c.node(program, 0), c.node(program, 1), c.node(program, 2)}
 }
 
-// refusal returns why a program does not start on a store, which it must leave as it was.
-func (c mixedCluster) refusal(program string, i int) string {
+// refusal returns why a program does not start on the first store, which it must leave as it was.
+func (c mixedCluster) refusal(program string) string {
 	c.t.Helper()
-	before := contents(c.t, c.store(i))
-	reason := c.node(program, i).requireExit(1).stderr.String()
-	require.Equal(c.t, before, contents(c.t, c.store(i)))
+	before := contents(c.t, c.store(0))
+	reason := c.node(program, 0).requireExit(1).stderr.String()
+	require.Equal(c.t, before, contents(c.t, c.store(0)))
 	return reason
+}
+
+// awaitClusterVersion waits until a node has saved a cluster version.
+func awaitClusterVersion(t *testing.T, store string, version uint32) {
+	eventually(t, fmt.Sprint("the cluster has version ", version), func() bool {
+		saved, err := member.Load(vfs.Default, filepath.Join(store, "data", "members"))
+		return err == nil && saved.Policy.GetClusterVersion() == version
+	})
 }
 
 func stopAll(nodes []*process) {
@@ -130,7 +140,7 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 			joiner := c.node(current, 3)
 			requireBothVersions(t, joiner, from.protocol)
 			stopAll([]*process{joiner, nodes[0]})
-			reason := c.refusal(current, 0)
+			reason := c.refusal(current)
 			require.Contains(t, reason, fmt.Sprintf("%v, and the node protocol version %d", protocol.Versions{}.OrOwn(), from.protocol))
 			require.Contains(t, reason, "Stop every node")
 
@@ -147,7 +157,7 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 			}
 			requireBothVersions(t, c.node(old, 3), from.protocol)
 			stopAll(nodes[:1])
-			require.Regexp(t, from.noWayBack, c.refusal(old, 0))
+			require.Regexp(t, from.noWayBack, c.refusal(old))
 			if from.release == firstRelease {
 				before := contents(t, c.store(0))
 				c.run(old, "recover", "survey", "--store", c.store(0)).requireExit(1)
@@ -164,7 +174,7 @@ func TestUnfinishedUpgradeToTheLastReleasedProgramTakesAWholeStop(t *testing.T) 
 	startProgram(t, older, "init", "--endpoints", c.addresses[2]).requireExit(0)
 	c.output(last, "put", "k", "old")
 	stopAll([]*process{nodes[0], nodes[2]})
-	require.Contains(t, c.refusal(binary, 0), "has not reached protocol version 4. Stop every node")
+	require.Contains(t, c.refusal(binary), "has not reached protocol version 4. Stop every node")
 
 	stopAll(nodes[1:2])
 	c.nodes(binary)

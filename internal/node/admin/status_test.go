@@ -19,7 +19,7 @@ func healthy() findings {
 	return findings{
 		settings: policy.Defaults(),
 		nodes:    []*api.Node{{Id: 1, Live: true}, {Id: 2, Live: true}, {Id: 3, Live: true}},
-		ranges: []*wire.Route{{Holder: 1, Range: &wire.Descriptor{
+		ranges: []*wire.Route{{Holder: 1, Current: []wire.StoreID{1, 2, 3}, Range: &wire.Descriptor{
 			Id: 7, Start: keys.User([]byte("k")), Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}},
 		}}},
 	}
