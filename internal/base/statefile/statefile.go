@@ -35,7 +35,9 @@ func Read(fs vfs.FS, path string, version byte) ([]byte, error) {
 // ReadBetween is Read for a file that may have any version from oldest to newest.
 func ReadBetween(fs vfs.FS, path string, oldest, newest byte) (content []byte, version byte, err error) {
 	f, err := fs.Open(path)
-	if err != nil {
+	if Unreadable(err) {
+		return nil, 0, ReadError(path, err)
+	} else if err != nil {
 		return nil, 0, err
 	}
 	defer f.Close()
@@ -46,9 +48,9 @@ func ReadBetween(fs vfs.FS, path string, oldest, newest byte) (content []byte, v
 	return decode(path, oldest, newest, data)
 }
 
-// Unreadable reports whether a read has met a bad sector, or the file system has found its own checksum wrong.
+// Unreadable reports whether a read has met a bad sector, or the file system has found its own records wrong.
 func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || errors.Is(err, errCorrupt)
 }
 
 // ReadError describes a failed read of a file. Its code is DAMAGED if the file is Unreadable.

@@ -165,8 +165,8 @@ func (db *DB) parseManifest(content []byte) (*tree, map[uint64]*file, error) {
 
 func (db *DB) checkSize(f *file) error {
 	stat, err := db.opts.FS.Stat(db.tablePath(f.number))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && stat.Size() != f.FileBytes {
-		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, db.tablePath(f.number))
+	if errors.Is(err, fs.ErrNotExist) || statefile.Unreadable(err) || err == nil && stat.Size() != f.FileBytes {
+		return fmt.Errorf("%w: %s is missing, unreadable or cut short", ErrDamaged, db.tablePath(f.number))
 	}
 	return err
 }
