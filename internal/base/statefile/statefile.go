@@ -112,7 +112,13 @@ func SyncDir(fs vfs.FS, path string) error {
 // MakeDir durably creates a directory and its missing parents.
 func MakeDir(disk vfs.FS, path string, mode fs.FileMode) error {
 	parent := disk.PathDir(path)
-	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+	if _, err := disk.Stat(path); err == nil {
+		// Whoever made it may have ended before its name was durable. A parent that is closed to us has no name of ours.
+		if err := SyncDir(disk, parent); errors.Is(err, syscall.EIO) {
+			return err
+		}
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
 	if err := MakeDir(disk, parent, mode); err != nil {

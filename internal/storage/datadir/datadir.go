@@ -54,13 +54,26 @@ func Open(disk vfs.FS, root string) (*Dir, error) {
 		return nil, api.Errorf(api.Code_REFUSED, "cannot lock %s, so another node may be running on it: %v", root, err)
 	}
 	d := &Dir{fs: disk, root: root, lock: lock}
-	// A crash may have come between the two renames of Replace.
-	if made := d.paths("data.new"); !d.Exists(d.Store().Root) && d.Exists(made.Identity) {
-		if err := statefile.Rename(disk, made.Root, d.Store().Root); err != nil {
-			return nil, errors.Join(err, d.Close())
-		}
+	if err := d.settle(); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+// settle finishes the renames of the last process, which may have ended before it had synced them.
+func (d *Dir) settle() error {
+	store := d.Store().Root
+	if d.Exists(store) {
+		return errors.Join(statefile.SyncDir(d.fs, store), statefile.SyncDir(d.fs, d.root))
+	}
+	// It may have ended between the two renames of Replace.
+	if made := d.paths("data.new"); d.Exists(made.Identity) {
+		if err := statefile.SyncDir(d.fs, made.Root); err != nil {
+			return err
+		}
+		return statefile.Rename(d.fs, made.Root, store)
+	}
+	return statefile.SyncDir(d.fs, d.root)
 }
 
 // Close releases the lock.

@@ -108,7 +108,7 @@ func (l *Log) replay(m manifest) error {
 		return l.roll(1, 0)
 	}
 	end.position = m.positions[0] - 1
-	var data, rest []byte
+	var data, last, rest []byte
 	for _, position := range m.positions {
 		if position != end.position+1 {
 			return l.errBrokenFrame()
@@ -121,7 +121,7 @@ func (l *Log) replay(m manifest) error {
 		if data, err = s.readAll(data); err != nil {
 			return err
 		}
-		if rest, err = l.replayFrames(data); err != nil {
+		if last, rest, err = l.replayFrames(data); err != nil {
 			return err
 		}
 	}
@@ -134,21 +134,33 @@ func (l *Log) replay(m manifest) error {
 	if err := l.contents.check(); err != nil {
 		return err
 	}
-	// If only the process died, the last frame may not have reached the disk yet.
-	return l.active().file.SyncData()
+	return l.disk.storeAgain(l.active(), last, int64(len(data)-len(rest)-len(last)))
 }
 
-// replayFrames applies the frames that continue the log, and returns the bytes after them.
-func (l *Log) replayFrames(data []byte) ([]byte, error) {
+// storeAgain makes the last frame durable, which may be only in the page cache. A sync alone would not do: after one
+// has failed, Linux keeps the new bytes in the cache and counts them as written.
+func (d *disk) storeAgain(s *segment, frame []byte, offset int64) error {
+	err := d.withSpace(func() error {
+		_, err := s.file.WriteAt(frame, offset)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.file.SyncData()
+}
+
+// replayFrames applies the frames that continue the log, and returns the last of them and the bytes after it.
+func (l *Log) replayFrames(data []byte) (last, rest []byte, err error) {
 	for end := l.tail.last; ; end.position++ {
 		body, ok := frameBody(data, end.position+1, l.disk.salt)
 		if !ok {
-			return data, nil
+			return last, data, nil
 		}
 		if err := l.contents.apply(end.address+headerBytes, body); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		data = data[headerBytes+len(body):]
+		last, data = data[:headerBytes+len(body)], data[headerBytes+len(body):]
 		end.address += uint64(headerBytes + len(body))
 	}
 }
