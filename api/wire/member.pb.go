@@ -389,6 +389,10 @@ type Member struct {
 	WritesPerS uint32 `protobuf:"varint,15,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
 	// The part of those that it proposes, as the holder.
 	ProposalsPerS uint32 `protobuf:"varint,16,opt,name=proposals_per_s,json=proposalsPerS,proto3" json:"proposals_per_s,omitempty"`
+	// What its requests cost, in reads, beyond the one that each counts for.
+	SurchargePerS uint32 `protobuf:"varint,18,opt,name=surcharge_per_s,json=surchargePerS,proto3" json:"surcharge_per_s,omitempty"`
+	// How many cores its process may use, or zero if it does not say.
+	Cores uint32 `protobuf:"varint,19,opt,name=cores,proto3" json:"cores,omitempty"`
 	// The node's disk is much slower than most of its peers', so it should hold no lease.
 	DiskSlow bool `protobuf:"varint,17,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
@@ -549,6 +553,20 @@ func (x *Member) GetWritesPerS() uint32 {
 func (x *Member) GetProposalsPerS() uint32 {
 	if x != nil {
 		return x.ProposalsPerS
+	}
+	return 0
+}
+
+func (x *Member) GetSurchargePerS() uint32 {
+	if x != nil {
+		return x.SurchargePerS
+	}
+	return 0
+}
+
+func (x *Member) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
 	}
 	return 0
 }
@@ -1166,7 +1184,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xbb\x06\n" +
+	"\aREMOVED\x10\x03\"\xf9\x06\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1185,7 +1203,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05bytes\x18\x0e \x01(\x04R\x05bytes\x12 \n" +
 	"\fwrites_per_s\x18\x0f \x01(\rR\n" +
 	"writesPerS\x12&\n" +
-	"\x0fproposals_per_s\x18\x10 \x01(\rR\rproposalsPerS\x12\x1b\n" +
+	"\x0fproposals_per_s\x18\x10 \x01(\rR\rproposalsPerS\x12&\n" +
+	"\x0fsurcharge_per_s\x18\x12 \x01(\rR\rsurchargePerS\x12\x14\n" +
+	"\x05cores\x18\x13 \x01(\rR\x05cores\x12\x1b\n" +
 	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18( \x01(\tR\tdiskFault\x12\x1a\n" +

@@ -48,6 +48,35 @@ and their counts then stayed the same for the 40 s that they were watched.
 
 Load, bytes, splits and merges are in [upkeep](upkeep.md).
 
+## Room
+
+**Problem.** Two drills on six nodes in three zones ended with writes refused. With a zone down, repair took the other disks from 73% of their limit to all of it, and 291 of 300 writes then failed.
+And a disk of 256 MiB beside five of 2 GiB filled and kept its 60 replicas, so half of all ranges refused writes.
+
+| Question | Not chosen | Chosen |
+|---|---|---|
+| What is full? | The used part of the file system. A laptop at 90% could then never get its third replica | The replicas' part of what they can grow to |
+| How does a disk's size count? | As a weight on counts. An almost empty cluster would leave the cores of its small disks idle | Not at all up to 40%, and then as a line 5 points above the cluster's fill |
+| A lost zone | Never rebuild it unasked. That leaves a nearly empty cluster one crash from an outage | Rebuild it if the others end below 65% |
+| How much is left to rebuild? | The lost nodes' last gossiped bytes. They stay the same while the others grow, so the work would stop halfway | Each store's own share of replicas that still have a lost peer |
+| When is a zone lost? | When all its nodes are silent. The first one back would start the rebuilding of all the others | When most are |
+
+The options that were not chosen were reasoned about, and not built. In the planner's model, with disks from an eighth to twice the usual size and data growing to a fill of 70%, no disk passed 80%.
+In the two drills no write was refused: the survivors' disks went from 300-324 to 305-325 MiB, and the small disk ended at 45% with 16 replicas. Those are single runs on a shared machine.
+
+## The cost of a request
+
+Requests counted by their number, so a hundred scans of a megabyte a second looked idle. The weights come from the CPU time of one node under 32 callers, in one run on a shared machine with all rows in memory:
+
+| Request | µs | So one read is |
+|---|---|---|
+| A get of 32 bytes | 6.5 | |
+| A scan of 10 such rows, and of 1,000 | 21, 389 | 17 rows |
+| A scan of 512 KiB in 8 rows | 854 | 4 KiB |
+| A commit of 1 write, and of 216 | 46, 706 | 2 writes on one replica, or about one on three |
+
+Samples for a split are drawn by cost too. A single pass over all keys would then have cut every range that it took two seconds over, so keys that run one way cut a range only if their number alone calls for it.
+
 ## Slow disks
 
 On the fleet, a disk limited to 20 operations a second kept its leases, and raised the transactions' p99 for as long as that lasted. A disk that hangs

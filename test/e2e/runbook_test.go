@@ -92,6 +92,15 @@ func TestRunbookLostNode(t *testing.T) {
 	d.requireWhole()
 }
 
+// One node stands for the zone. The simulator has the placement over real ones.
+func TestRunbookLostZone(t *testing.T) {
+	d := startDrill(t, "Lost zone")
+	d.destroy(d.Nodes[2])
+	d.start(d.Spares[0])
+	d.run(d.steps[0], "NODES=3")
+	d.requireWhole()
+}
+
 func TestRunbookAwaitedNode(t *testing.T) {
 	d := startDrill(t, "Awaited node")
 	for _, n := range d.Nodes {

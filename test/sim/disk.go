@@ -156,10 +156,26 @@ func (d ailingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	switch {
 	case d.has(&d.p.ails.noRoom):
 		return vfs.DiskUsage{TotalBytes: total, UsedBytes: total}, nil
+	case d.p.size.Load() > 0:
+		size := d.p.size.Load()
+		used := min(tableBytes(d.p.disk, dataDir), size)
+		return vfs.DiskUsage{TotalBytes: size, UsedBytes: used, AvailBytes: size - used}, nil
 	case d.p.world.harsh:
 		return vfs.DiskUsage{TotalBytes: total, AvailBytes: total}, nil
 	}
 	return d.FS.GetDiskUsage(path)
+}
+
+// tableBytes sums the tables under a path. On a disk of a real size, the other files hardly count.
+func tableBytes(disk vfs.FS, path string) (bytes uint64) {
+	if info, err := disk.Stat(path); err == nil && isTable(path) {
+		return uint64(info.Size())
+	}
+	names, _ := disk.List(path) // What is no directory, or has just gone, holds nothing.
+	for _, name := range names {
+		bytes += tableBytes(disk, disk.PathJoin(path, name))
+	}
+	return bytes
 }
 
 type ailingFile struct {

@@ -27,6 +27,9 @@ const storeDir = "/store"
 type machine struct {
 	world   *world
 	address address
+	zone    string
+	// size, unless zero, is the bytes that the disk says it has.
+	size atomic.Uint64
 	// skew is how far the wall clock is ahead, and syncTime the most that a sync of the log takes.
 	skew, syncTime atomic.Int64
 	// full counts the faults that keep the log from growing.
@@ -100,7 +103,7 @@ func (m *machine) start(fuse int64) {
 	p.node, err = server.Start(server.Config{
 		FS: ailingFS{errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), p}, Dir: storeDir,
 		Listener: p.socket.listener, Join: join, Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
-		Fatal: p.failed, Limits: w.limits, Protocol: m.speaks,
+		Fatal: p.failed, Limits: w.limits, Protocol: m.speaks, Zone: m.zone,
 		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
 	})
 	if err != nil {

@@ -41,7 +41,7 @@ func (v *Values) settings() []setting {
 	return []setting{
 		{"history", "How far back every key can be read", duration{&v.History, 2 * time.Second}},
 		{"range_size", "The size on disk above which a range splits", size{&v.RangeSize, 64 << 10}},
-		{"split_load", "The requests a second above which a range may split", number{&v.SplitLoad, 10}},
+		{"split_load", "The reads a second, or other requests of that cost, above which a range may split", number{&v.SplitLoad, 10}},
 		{"merge_after", "How long two small neighbours must be quiet before they merge", duration{&v.MergeAfter, time.Second}},
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
 		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},

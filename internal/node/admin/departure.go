@@ -36,7 +36,7 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 		}
 		if n.Id == node {
 			d.own = n
-		} else if n.Live && !stopping && p.OrderFor(n.Id) == nil && !n.ClockBad && (kind == wire.Order_DRAIN || !n.DiskFull) {
+		} else if n.Live && !stopping && p.OrderFor(n.Id) == nil && !n.ClockBad && (kind == wire.Order_DRAIN || storeOf(n).TakesRepairs()) {
 			d.heirs = append(d.heirs, wire.NewStoreID(n.Id, n.Life))
 		}
 	}
@@ -117,7 +117,7 @@ func (d *departure) obstacle() string {
 		return fmt.Sprintf("no other replica can take the lease of %s (%s): bring another node back, or undrain one",
 			count(len(d.leaseStuck), "range"), examples(d.leaseStuck))
 	case len(d.replicaStuck) > 0:
-		return fmt.Sprintf("no other node can take its replica of %s (%s): add a node, bring one back, or undrain one",
+		return fmt.Sprintf("no other node can take its replica of %s (%s): add a node, bring one back, undrain one, or free some disk space",
 			count(len(d.replicaStuck), "range"), examples(d.replicaStuck))
 	}
 	return ""

@@ -81,6 +81,7 @@ func (r report) note(format string, args ...any) {
 func (f findings) judge() *api.StatusResponse {
 	r := report{&api.StatusResponse{Nodes: f.nodes, Ranges: uint32(len(f.ranges))}}
 	f.judgeAwaited(r)
+	f.judgeZones(r)
 	f.judgeSilence(r)
 	f.judgeNodes(r)
 	f.judgeUnguarded(r)
@@ -111,6 +112,9 @@ func (f findings) judgeNodes(r report) {
 		}
 		if n.DiskFull {
 			r.problem("Node %d's disk is %d%% full, so it refuses writes and imports. Free some space.",
+				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
+		} else if storeOf(n).Crowded() {
+			r.note("Node %d's disk is %d%% full, so it has little or no room for the replicas of a node that is lost. Add nodes.",
 				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
 		}
 		if n.DiskFault != "" {

@@ -14,6 +14,7 @@
 package balance
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,7 +47,9 @@ type Store struct {
 	// VacantAfter is set for a store that was removed. A node with a higher number takes its place.
 	VacantAfter      uint32
 	Replicas, Leases int
-	// Load is the requests a second that it serves, and Bytes the size of its replicas.
+	// Cores is how many its process may use, or zero if that is not known.
+	Cores int
+	// Load is the cost in reads of the requests that it serves in a second, and Bytes the size of its replicas.
 	Load, Bytes float64
 	// Room is the bytes that its disk can take before it is Full, or zero if that is not known.
 	Room float64
@@ -73,6 +76,8 @@ type Limits struct{ SplitLoad, RangeSize float64 }
 type store struct {
 	Store
 	cell *cell
+	// strength is its cores over the mean. Its share of replicas, leases and work is in proportion.
+	strength float64
 }
 
 func (s *store) usable() bool        { return s.Live && !s.Gone && !s.Draining }
@@ -86,8 +91,10 @@ func (s *store) mayTakeReplicas() bool { return s.usable() && !s.Full }
 const filledBytes = 256 << 20
 
 // crampedBeside reports whether a store's disk is so much tighter than a giver's that balance is no reason to fill it.
-func (s *store) crampedBeside(giver *store) bool {
-	return s.cramped(giver.Room, max(giver.Bytes, float64(giver.Replicas)*filledBytes))
+// It still gets as many replicas for its capacity as the giver has.
+func (r *planning) crampedBeside(s, giver *store) bool {
+	hasShare := float64(r.replicasOn(s)+1)*giver.capacity() > float64(giver.Replicas)*s.capacity()
+	return hasShare && s.cramped(giver.Room, max(giver.Bytes, float64(giver.Replicas)*filledBytes))
 }
 
 // cramped reports whether a store has under half of another's room, and too little for a whole store's bytes.
@@ -96,7 +103,7 @@ func (s *store) cramped(room, bytes float64) bool { return s.Room != 0 && s.Room
 // cell is stores that share ranges with each other.
 type cell struct {
 	stores []*store
-	// open counts the stores that take replicas, and mean is their mean number of replicas.
+	// open counts the stores that take replicas, and mean is their replicas over their strength.
 	open int
 	mean float64
 }
@@ -107,7 +114,10 @@ type Cluster struct {
 	byNode map[uint32]*store
 	cells  []*cell
 	// zones is how many zones a range can be spread over.
-	zones                         int
+	zones     int
+	lostZones map[string]bool
+	// fill is that of the stores that are in use.
+	fill                          float64
 	limits                        Limits
 	requests, work, bytes, writes scale
 }
@@ -120,6 +130,8 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 		c.all.stores = append(c.all.stores, c.byNode[wire.NodeOf(s.ID)])
 	}
 	_, c.zones = remaining(c.all.stores)
+	c.lostZones, c.fill = LostZones(stores), fillOf(filter(c.all.stores, func(s *store) bool { return s.Live && !s.Leaving }))
+	weighByCores(c.all.stores)
 	c.cells = c.dissolveWeak(fillCells(c.all.stores))
 	c.all.measure()
 	holders := filter(c.all.stores, (*store).takesLeases)
@@ -140,6 +152,22 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 		}
 	}
 	return c
+}
+
+// weighByCores takes a store that does not tell its cores to have the mean.
+func weighByCores(stores []*store) {
+	known, total := 0, 0
+	for _, s := range stores {
+		if s.Cores > 0 && !s.Leaving {
+			known, total = known+1, total+s.Cores
+		}
+	}
+	for _, s := range stores {
+		s.strength = 1
+		if s.Cores > 0 && total > 0 {
+			s.strength = float64(s.Cores*known) / float64(total)
+		}
+	}
 }
 
 // Cells numbers each store's cell, from 1.
@@ -240,14 +268,14 @@ func inZone(stores []*store, zone string) (count int) {
 }
 
 func (c *cell) measure() {
-	replicas := 0
+	replicas, strength := 0, 0.0
 	for _, s := range c.stores {
 		if s.takesReplicas() {
 			c.open++
-			replicas += s.Replicas
+			replicas, strength = replicas+s.Replicas, strength+s.strength
 		}
 	}
-	c.mean = float64(replicas) / float64(max(c.open, 1))
+	c.mean = float64(replicas) / cmp.Or(strength, 1)
 }
 
 // find returns a store. One that is not listed is silent, and gone if its node has a later life.
@@ -255,9 +283,9 @@ func (c *Cluster) find(id wire.StoreID) *store {
 	s := c.byNode[wire.NodeOf(id)]
 	switch {
 	case s == nil || s.ID < id:
-		return &store{Store: Store{ID: id}}
+		return &store{Store: Store{ID: id}, strength: 1}
 	case s.ID > id:
-		return &store{Store: Store{ID: id, Zone: s.Zone, Gone: true}, cell: s.cell}
+		return &store{Store: Store{ID: id, Zone: s.Zone, Gone: true}, cell: s.cell, strength: 1}
 	}
 	return s
 }

@@ -14,10 +14,10 @@ func (c *Cluster) Open() int { return c.all.open }
 const roomFactor = 2
 
 // Deal returns the stores of each of n new ranges, holder first, or nil if there is no choice. The ranges are among those that
-// a job fills with some bytes in all. If each store has room for an even share of those, all get about as many leases and
-// replicas. Otherwise they get them in proportion to their room, and slow stores get replicas too.
+// a job fills with some bytes in all. If each store has room for an even share of those, they get leases and
+// replicas in proportion to their cores. Otherwise they get them in proportion to their room, and slow stores get replicas too.
 func (c *Cluster) Deal(n int, bytes uint64) (homes [][]wire.StoreID) {
-	takes, weight := (*store).takesReplicas, func(*store) float64 { return 1 }
+	takes, weight := (*store).takesReplicas, func(s *store) float64 { return s.strength }
 	if c.lacksRoom(float64(bytes)) {
 		takes, weight = (*store).mayTakeReplicas, func(s *store) float64 { return s.Room }
 	}

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -12,17 +13,21 @@ const (
 	cellTolerance  = 0.03
 )
 
-// level is a count's mean over the stores or cells that could share it, and the lowest among them.
+// level is a count's mean over the stores or cells that could share it, and the lowest among them. Both are for a strength of one.
 type level struct{ mean, lowest, tolerance float64 }
 
 func levelOf(stores []*store, count func(*store) int) level {
 	l := level{lowest: math.Inf(1), tolerance: storeTolerance}
+	total, strength := 0, 0.0
 	for _, s := range stores {
-		l.mean += float64(count(s)) / float64(len(stores))
-		l.lowest = min(l.lowest, float64(count(s)))
+		total, strength = total+count(s), strength+s.strength
+		l.lowest = min(l.lowest, s.weighed(count(s)))
 	}
+	l.mean = float64(total) / cmp.Or(strength, 1)
 	return l
 }
+
+func (s *store) weighed(count int) float64 { return float64(count) / s.strength }
 
 // overfull reports whether the owner of count should give: it is above the mean, and either it or
 // another is outside the tolerance.
@@ -33,11 +38,11 @@ func (l level) overfull(count float64) bool {
 func (l level) slack() float64 { return max(l.mean*l.tolerance, 1) }
 
 // lack weighs a receiver. It is not above zero if giving would only swap the two counts.
-func (l level) lack(receiver, giver int) float64 {
-	if giver-receiver < 2 {
+func (l level) lack(receiver *store, has int, giver *store, own int) float64 {
+	if receiver.weighed(has+1) > giver.weighed(own-1) {
 		return 0
 	}
-	return l.mean - float64(receiver)
+	return l.mean - receiver.weighed(has)
 }
 
 // givable reports whether this store may give its replica of the range away. A holder cannot be
@@ -58,17 +63,18 @@ func (r *planning) giveReplicas() {
 		tries--
 		kept := without(c.voters, r.self)
 		peers := filter(r.self.cell.stores, func(s *store) bool {
-			return s.takesReplicas() && inZone(kept, s.Zone) <= inZone(kept, r.self.Zone)
+			return s.takesReplicas() && (s == r.self || r.welcomes(s, c)) && inZone(kept, s.Zone) <= inZone(kept, r.self.Zone)
 		})
 		l := levelOf(peers, func(s *store) int { return s.Replicas })
-		if !l.overfull(float64(r.replicas)) {
+		if !l.overfull(r.self.weighed(r.replicas)) {
 			continue
 		}
 		if to := draw(r.rand, peers, func(s *store) float64 {
-			if slices.Contains(c.voters, s) || s.crampedBeside(r.self) || !r.cluster.bytes.fits(c.Bytes, r.bytesOn(s)) || !r.cluster.writes.fits(c.Writes, r.writesOn(s)) {
+			if slices.Contains(c.voters, s) || r.crampedBeside(s, r.self) ||
+				!r.cluster.bytes.fits(c.Bytes, s, r.bytesOn(s)) || !r.cluster.writes.fits(c.Writes, s, r.writesOn(s)) {
 				return 0
 			}
-			return l.lack(r.replicasOn(s), r.replicas)
+			return l.lack(s, r.replicasOn(s), r.self, r.replicas)
 		}); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this node has more than its share of replicas"})
 		}
@@ -80,18 +86,18 @@ func (r *planning) giveLeases() {
 	peers := filter(r.self.cell.stores, (*store).takesLeases)
 	leases := func(s *store) int { return s.Leases }
 	l := levelOf(peers, leases)
-	if !l.overfull(float64(r.leases)) {
+	if !l.overfull(r.self.weighed(r.leases)) {
 		return
 	}
 	peers = filter(peers, func(s *store) bool { return s != r.self && r.now >= r.slowUntil[s.ID] && r.leaseFor(s) != nil })
 	// The stores that lack leases may share no range with this one. It then goes halfway to the mean
 	// at the cost of those that do, and they pass the leases on.
-	if levelOf(peers, leases).lowest >= l.mean-l.slack() && float64(r.leases) > l.mean+l.slack() {
-		l.mean = (l.mean + float64(r.leases)) / 2
+	if levelOf(peers, leases).lowest >= l.mean-l.slack() && r.self.weighed(r.leases) > l.mean+l.slack() {
+		l.mean = (l.mean + r.self.weighed(r.leases)) / 2
 		l.lowest = 0
 	}
-	for r.mayMoveLease() && l.overfull(float64(r.leases)) {
-		to := draw(r.rand, peers, func(s *store) float64 { return l.lack(r.leasesOn(s), r.leases) })
+	for r.mayMoveLease() && l.overfull(r.self.weighed(r.leases)) {
+		to := draw(r.rand, peers, func(s *store) float64 { return l.lack(s, r.leasesOn(s), r.self, r.leases) })
 		if to == nil {
 			return
 		}
@@ -106,7 +112,7 @@ func (r *planning) giveLeases() {
 // leaseFor returns a range whose lease this store could give to another, or nil.
 func (r *planning) leaseFor(to *store) *candidate {
 	for i := range r.idle {
-		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.work.fits(c.leaseWork(), r.workOn(to)) {
+		if c := &r.idle[i]; c.lendable() && slices.Contains(c.voters, to) && r.cluster.work.fits(c.leaseWork(), to, r.workOn(to)) {
 			return c
 		}
 	}

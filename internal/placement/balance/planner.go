@@ -40,7 +40,7 @@ type Range struct {
 	Descriptor *wire.Descriptor
 	// Held is whether the store has the lease, and Placed whether an operator put it there lately.
 	Held, Placed bool
-	// Load is the requests a second that the range gets, and is zero unless it is held. Fresh says that
+	// Load is the cost in reads of the requests that the range gets in a second, and is zero unless it is held. Fresh says that
 	// the lease has not been here long enough to tell.
 	Load, Bytes float64
 	Fresh       bool
@@ -119,6 +119,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	// In order of urgency, since they share the limits on moves.
 	r.drain()
 	r.eachHeld(func(c *candidate) { r.repair(c, strained) })
+	r.shedFill()
 	calm := !strained && r.electing <= 2+r.replicas/50
 	if calm {
 		r.eachHeld(r.tidy)

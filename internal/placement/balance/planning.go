@@ -28,6 +28,8 @@ type planning struct {
 	gave                     map[*store]share
 	replicaMoves, leaseMoves int
 	young, electing          int
+	// ownBytes is the size of its replicas, and shortBytes of those whose range has a replica in a lost zone.
+	ownBytes, shortBytes float64
 	// hasty is set while a range that lacks a replica is planned for.
 	hasty bool
 }
@@ -94,6 +96,11 @@ func (r *planning) consider(own Range, buffer []*store) []*store {
 		r.bytes += own.Bytes
 		r.writes += own.Writes
 		r.work += applyCost * own.Writes
+	}
+	r.ownBytes += own.Bytes
+	inLostZone := func(other *wire.Replica) bool { return r.cluster.awayWithZone(r.cluster.find(other.Store)) }
+	if len(r.cluster.lostZones) > 0 && slices.ContainsFunc(d.Replicas, inLostZone) {
+		r.shortBytes += own.Bytes
 	}
 	if own.Young {
 		r.young++

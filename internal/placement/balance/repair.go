@@ -51,7 +51,7 @@ func (r *planning) handOver(c *candidate, why string) {
 
 // repair brings a range to Replicas voters, none of them gone or leaving.
 func (r *planning) repair(c *candidate, strained bool) {
-	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self })
+	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self && !r.awaitsZone(s) })
 	r.hasty = !strained && (gone >= 0 || len(c.voters) < Replicas)
 	defer func() { r.hasty = false }()
 	if !r.mayMoveReplica() {
@@ -93,27 +93,38 @@ func (r *planning) leastNeeded(c *candidate) *store {
 type fitness int
 
 const (
+	// crowded: the replica would take it past repairLine. A range is better off with two replicas than with a third that stops its writes.
+	crowded fitness = iota
 	// shunned: a replica lately failed to get there.
-	shunned fitness = iota
-	// tight: it seems to lack the room. Sizes are estimates, so it is still better than none.
+	shunned
+	// tight: it would be crowded, but only takes back what its node had in an earlier life.
 	tight
-	// roomy: it has the room, unless other holders spend it too.
+	// roomy: it has the room, unless other holders spend it too. So it gets one replica at a time.
 	roomy
 	// ample: it has the room even if every store of its cell gives it as much as this one. They all plan by the same gossip.
 	ample
+	// welcome: it also stays below the line for replicas that need not move.
+	welcome
 )
 
 func (r *planning) fitness(s *store, c *candidate) fitness {
-	room, given := s.Room-(roomFactor-1)*c.Bytes, r.gave[s].bytes+c.Bytes
+	room, given := repairLine*s.capacity()-s.Bytes-(roomFactor-1)*c.Bytes, r.gave[s].bytes+c.Bytes
+	fit := crowded
+	switch {
+	case s.Room == 0 || room >= given*float64(max(s.cell.open-1, 1)):
+		fit = ample
+	case room >= given && r.gave[s].bytes == 0:
+		fit = roomy
+	case slices.ContainsFunc(c.voters, func(v *store) bool { return wire.NodeOf(v.ID) == wire.NodeOf(s.ID) }):
+		fit = tight
+	}
 	switch {
 	case r.now < r.shunned[s.ID]:
-		return shunned
-	case s.Room == 0 || room >= given*float64(max(s.cell.open-1, 1)):
-		return ample
-	case room >= given:
-		return roomy
+		return min(fit, shunned)
+	case fit == ample && r.welcomes(s, c):
+		return welcome
 	}
-	return tight
+	return fit
 }
 
 // bestPlace returns a store to join the voters that are kept. Its fitness counts for more than zones, and those for more than cells.
@@ -131,7 +142,7 @@ func (r *planning) bestPlace(c *candidate, kept []*store) *store {
 }
 
 // placeIn returns a store of the cell that can take a replica, is as fit as is needed, and shares its zone with no more than
-// that many of the voters that are kept. It passes over cramped disks, and then over slow ones, if there are others.
+// that many of the voters that are kept. It passes over cramped and filling disks, and then over slow stores, if there are others.
 func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int, need fitness) *store {
 	if among == nil {
 		return nil
@@ -144,6 +155,9 @@ func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int
 		most = max(most, s.Room)
 	}
 	stores = filter(stores, func(s *store) bool { return !s.cramped(most, r.self.Bytes) })
+	if spacious := filter(stores, func(s *store) bool { return r.welcomes(s, c) }); len(spacious) > 0 {
+		stores = spacious
+	}
 	if fast := filter(stores, (*store).takesReplicas); len(fast) > 0 {
 		stores = fast
 	}
@@ -152,11 +166,11 @@ func (r *planning) placeIn(among *cell, c *candidate, kept []*store, sharing int
 
 // drawLight picks any of the stores, favouring those with low counts.
 func (r *planning) drawLight(stores []*store, count func(*store) int) *store {
-	most := 0
+	most := 0.0
 	for _, s := range stores {
-		most = max(most, count(s))
+		most = max(most, s.weighed(count(s)))
 	}
-	return draw(r.rand, stores, func(s *store) float64 { return float64(most + 1 - count(s)) })
+	return draw(r.rand, stores, func(s *store) float64 { return (most + 1 - s.weighed(count(s))) * s.strength })
 }
 
 // healthy reports whether a range can afford a move that it does not need.
@@ -175,7 +189,7 @@ func (r *planning) tidy(c *candidate) {
 	}
 	if _, zones := remaining(c.voters); zones < r.cluster.zones {
 		from := r.leastNeeded(c)
-		if to := r.placeIn(c.home, c, c.voters, 0, ample); to != nil {
+		if to := r.placeIn(c.home, c, c.voters, 0, welcome); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "two replicas share a zone"})
 			return
 		}
@@ -197,5 +211,5 @@ func (r *planning) tidy(c *candidate) {
 // replacement returns a store of the cell that can take over from a voter with no loss of zones.
 func (r *planning) replacement(among *cell, c *candidate, from *store) *store {
 	kept := without(c.voters, from)
-	return r.placeIn(among, c, kept, inZone(kept, from.Zone), ample)
+	return r.placeIn(among, c, kept, inZone(kept, from.Zone), welcome)
 }

@@ -25,7 +25,7 @@ func TestRepairGoesWhereThereIsRoom(t *testing.T) {
 		"all are tight":             {[]Store{{Room: 50 * gib}, {Room: 60 * gib}}, []wire.StoreID{4, 5}},
 		"a zone counts for more":    {[]Store{{Room: 50 * gib, Zone: "c"}, {Room: 900 * gib, Zone: "a"}}, []wire.StoreID{4}},
 		"unless it would not fit":   {[]Store{{Room: gib, Zone: "c"}, {Room: 900 * gib, Zone: "a"}}, []wire.StoreID{5}},
-		"it may fit nowhere":        {[]Store{{Room: gib}, {Room: gib, Full: true}}, []wire.StoreID{4}},
+		"it may fit nowhere":        {[]Store{{Room: gib}, {Room: gib, Full: true}}, nil},
 		"one is slow":               {[]Store{{Room: 900 * gib, Slow: true}, {Room: 900 * gib}}, []wire.StoreID{5}},
 		"and the other is tight":    {[]Store{{Room: 900 * gib, Slow: true}, {Room: 50 * gib}}, []wire.StoreID{4}},
 	} {
@@ -38,8 +38,10 @@ func TestRepairGoesWhereThereIsRoom(t *testing.T) {
 		var got []wire.StoreID
 		for seed := range uint64(50) {
 			plan := NewPlanner(1, rand.New(rand.NewPCG(seed, 2))).Plan(0, NewCluster(stores, simLimits), []Range{{Descriptor: d, Held: true, Bytes: gib}}, false)
-			require.Len(t, plan, 1, name)
-			got = append(got, plan[0].Add)
+			require.Len(t, plan, min(len(test.want), 1), name)
+			for _, m := range plan {
+				got = append(got, m.Add)
+			}
 		}
 		slices.Sort(got)
 		assert.Equal(t, test.want, slices.Compact(got), name)

@@ -24,6 +24,8 @@ type sim struct {
 	// views are the cluster as it was in each of the last seconds, oldest first.
 	views                    []*Cluster
 	replicaMoves, leaseMoves int
+	// fullest is the highest fill that any store has had.
+	fullest float64
 }
 
 type simNode struct {
@@ -31,6 +33,8 @@ type simNode struct {
 	planner *Planner
 	ranges  []Range
 	moves   []Move
+	// disk is its capacity, or zero if that is not known.
+	disk float64
 }
 
 type simRange struct {
@@ -107,6 +111,10 @@ func (s *sim) step() (busy bool) {
 	s.count()
 	var stores []Store
 	for _, n := range s.nodes {
+		if n.disk > 0 {
+			n.Room, n.Full = max(n.disk-n.Bytes, 1), n.Bytes >= n.disk
+			s.fullest = max(s.fullest, n.Bytes/n.disk)
+		}
 		stores = append(stores, n.Store)
 	}
 	s.views = append(s.views, NewCluster(stores, simLimits))
@@ -194,6 +202,7 @@ func (s *sim) mostPeers() (most int) {
 	return most
 }
 
+// requireReplicated wants each range in so many zones, or in any number if that is zero.
 func (s *sim) requireReplicated(t *testing.T, zones int) {
 	t.Helper()
 	for _, r := range s.ranges {
@@ -202,7 +211,7 @@ func (s *sim) requireReplicated(t *testing.T, zones int) {
 			require.True(t, s.up(replica.Store), "range %v", r.descriptor)
 			nodes[wire.NodeOf(replica.Store)], inZones[s.node(replica.Store).Zone] = true, true
 		}
-		require.True(t, len(r.descriptor.Replicas) == Replicas && len(nodes) == Replicas && len(inZones) == zones, "range %v", r.descriptor)
+		require.True(t, len(r.descriptor.Replicas) == Replicas && len(nodes) == Replicas && (len(inZones) == zones || zones == 0), "range %v", r.descriptor)
 	}
 }
 

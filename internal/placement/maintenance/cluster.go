@@ -31,6 +31,14 @@ func (k *Maintainer) Cells() map[wire.StoreID]uint32 {
 	return cluster.Cells()
 }
 
+// Room returns a disk's [balance.Store.Room].
+func Room(used, total uint64) float64 {
+	if total == 0 {
+		return 0
+	}
+	return max(float64(diskspace.NewData.Of(total))-float64(used), 1)
+}
+
 // cluster returns the member table as the planner sees it, and how many stores are live.
 func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	policy, settings, unheard := k.Members.Policy(), k.settings(), k.Store.Unheard()
@@ -43,11 +51,9 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		s := balance.Store{
 			ID: m.Store, Zone: m.Zone, Live: k.Members.Live(m.Store), Full: m.DiskFull, Draining: member.Draining(policy, m) || m.ClockBad,
 			Leaving: order.GetKind() >= wire.Order_DECOMMISSION, VacantAfter: order.GetLastNode(),
-			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS), Bytes: float64(m.Bytes),
+			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS) + float64(m.SurchargePerS),
+			Bytes: float64(m.Bytes), Room: Room(m.DiskUsedBytes, m.DiskTotalBytes), Cores: int(m.Cores),
 			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.DiskSlow,
-		}
-		if m.DiskTotalBytes > 0 {
-			s.Room = max(float64(diskspace.NewData.Of(m.DiskTotalBytes))-float64(m.DiskUsedBytes), 1)
 		}
 		switch since, known := k.silence.since[s.ID]; {
 		case order.GetKind() == wire.Order_REMOVED:

@@ -319,6 +319,20 @@ func TestSequentialKeysSplitOnlyNowAndThen(t *testing.T) {
 	})
 }
 
+func TestOneLongScanSplitsNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(1, 1)
+		w.start(t)
+		for range 2 * tailRest / period {
+			time.Sleep(period)
+			w.change(func() {
+				w.ranges[0].Requests, w.ranges[0].Surcharge = w.ranges[0].Requests+100, w.ranges[0].Surcharge+50_000
+			})
+		}
+		require.Zero(t, locked(w, func() int { return len(w.splits) }))
+	})
+}
+
 func TestPolicyThatGossipMissedIsSpreadByItsHolder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(1, 1)

@@ -3,11 +3,13 @@ package maintenance
 import (
 	"context"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 )
@@ -34,15 +36,17 @@ const (
 // usage is what is known of one replica, as of the last period.
 type usage struct {
 	store.RangeInfo
-	// load is the requests a second, averaged over the latest readings. busy counts the latest readings
-	// in a row that call for a split.
+	// load is the cost in reads of a second's requests, averaged over the latest readings. busy counts the
+	// latest readings in a row that call for a split.
 	load           float64
 	readings, busy int
+	// surcharge is the part of the load that is beyond one read a request.
+	surcharge float64
 	// overload is how many times the load at which it should split it has.
 	overload float64
 	// writes is the entries a second that the replica applies, averaged likewise.
 	writes float64
-	// served is like load, but does not start afresh when the lease comes or goes.
+	// served is the requests a second. Unlike load, it does not start afresh when the lease comes or goes.
 	served float64
 	// shaped is when the replica arrived or last split, and quiet when it last had any load to speak of.
 	shaped, quiet time.Time
@@ -117,20 +121,20 @@ func (m *meter) all() iter.Seq[*usage] {
 	}
 }
 
-// take notes the replicas' present counts, and returns the requests a second since the last time.
-func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (load float64) {
+// take notes the replicas' present counts, and returns the requests a second since the last time, and their surcharge.
+func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (requests, surcharge float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, next := time.Now(), make(map[uint64]*usage, len(infos))
 	elapsed := now.Sub(m.taken)
 	for _, info := range infos {
 		d := info.Route.Range
-		u, requests := m.byID[d.Id], info.Requests
-		if u != nil && u.Requests <= requests {
-			requests -= u.Requests
+		u, before := m.byID[d.Id], store.RangeInfo{}
+		if u != nil {
+			before = u.RangeInfo
 		}
-		rate := float64(requests) / elapsed.Seconds()
-		load += rate
+		rate, extra := perSecond(before.Requests, info.Requests, elapsed), perSecond(before.Surcharge, info.Surcharge, elapsed)
+		requests, surcharge = requests+rate, surcharge+extra
 		switch {
 		case u == nil || !d.Span().Covers(u.desc().Span()):
 			u = &usage{shaped: now, quiet: now}
@@ -142,19 +146,29 @@ func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (load fl
 			u.writes += (float64(info.Applied-u.Applied)/elapsed.Seconds() - u.writes) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
 		}
 		if u.Held && info.Held {
-			u.read(now, elapsed, rate, cluster)
+			u.read(now, elapsed, rate+extra, extra, cluster)
 		} else {
-			u.load, u.overload, u.readings, u.busy = 0, 0, 0, 0
+			u.load, u.surcharge, u.overload, u.readings, u.busy = 0, 0, 0, 0, 0
 		}
 		u.RangeInfo, next[d.Id] = info, u
 	}
 	m.byID, m.taken = next, now
-	return load
+	return requests, surcharge
 }
 
-func (u *usage) read(now time.Time, elapsed time.Duration, load float64, cluster *balance.Cluster) {
+// perSecond returns how fast a counter has risen. One that has fallen was started afresh.
+func perSecond(before, now uint64, elapsed time.Duration) float64 {
+	if before <= now {
+		now -= before
+	}
+	return float64(now) / elapsed.Seconds()
+}
+
+func (u *usage) read(now time.Time, elapsed time.Duration, load, surcharge float64, cluster *balance.Cluster) {
 	u.readings++
-	u.load += (load - u.load) * min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
+	share := min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
+	u.load += (load - u.load) * share
+	u.surcharge += (surcharge - u.surcharge) * share
 	if u.busy++; cluster.Overload(load, u.writes) <= 1 {
 		u.busy = 0
 	}
@@ -166,22 +180,23 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load float64, cluster
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	latest := k.meter.take(k.Store.Ranges(), cluster)
+	latest, latestSurcharge := k.meter.take(k.Store.Ranges(), cluster)
 	k.flushForSizes()
 	k.takeSizes(ctx)
-	var load, writes, proposals float64
+	var load, surcharge, writes, proposals float64
 	var bytes uint64
 	var replicas, leases uint32
 	for u := range k.meter.all() {
-		writes += u.writes
+		surcharge, writes = surcharge+u.surcharge, writes+u.writes
 		if load, bytes, replicas = load+u.load, bytes+u.bytes, replicas+1; u.Held {
 			leases, proposals = leases+1, proposals+u.writes
 		}
 	}
 	k.Members.Update(func(m *wire.Member) {
 		// A range that has just split or arrived has no load yet, and must not make the node look idle.
-		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load, latest)), bytes
-		m.WritesPerS, m.ProposalsPerS = uint32(writes), uint32(proposals)
+		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load-surcharge, latest)), bytes
+		m.WritesPerS, m.ProposalsPerS, m.SurchargePerS = uint32(writes), uint32(proposals), uint32(max(surcharge, latestSurcharge))
+		m.Cores = uint32(min(cores.Available(), runtime.NumCPU())) // a small machine runs more threads than it has cores
 	})
 }
 

@@ -62,7 +62,7 @@ func (k *Maintainer) split(ctx context.Context, key []byte) error {
 	return k.Router.Cut(ctx, key, false)
 }
 
-// splitBusy cuts up the ranges held here that get too many requests, so that the pieces can move apart.
+// splitBusy cuts up the ranges held here whose requests cost too much, so that the pieces can move apart.
 func (k *Maintainer) splitBusy(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(sampledAtOnce)
@@ -78,7 +78,9 @@ func (k *Maintainer) splitBusy(ctx context.Context) {
 func (k *Maintainer) cutUp(ctx context.Context, u usage) error {
 	d := u.desc()
 	cuts, tail := balance.Cuts(k.sample(ctx, u), u.overload)
-	if tail && time.Since(u.shaped) < tailRest || !k.stillHeld(d) {
+	// One long scan also runs one way, and would cut each range that it passes through.
+	passing := u.load-u.surcharge < float64(k.settings().SplitLoad)
+	if tail && (passing || time.Since(u.shaped) < tailRest) || !k.stillHeld(d) {
 		return nil
 	}
 	for _, key := range cuts {

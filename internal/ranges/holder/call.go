@@ -34,6 +34,8 @@ type Call struct {
 	timestamp hlc.Timestamp
 	// merged is the range's latest merge when those two were chosen.
 	merged uint64
+	// scanned is the entries that a read went through, and valueBytes the size of the values that it gave.
+	scanned, valueBytes int
 	// begun says that a replica change or merge has passed its first checks.
 	begun bool
 	// awaiting is a state with a promised import that covers the call's keys, if the last try stopped at

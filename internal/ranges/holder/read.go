@@ -76,6 +76,7 @@ func (h *reader) get(c *Call) Wait {
 	if err == nil && absent(e) {
 		err = h.checkFilled(r.state, r.span, seesUpTo(get.Timestamp, get.UncertainUntil))
 	}
+	c.valueBytes = len(e.Value)
 	// One allocation instead of three, on the most used path.
 	reply := &struct {
 		response wire.Response
@@ -129,6 +130,7 @@ func (h *reader) scan(c *Call) Wait {
 		return h.finish(c, r, uncertain(page.Uncertain), err)
 	}
 	covered := pageSpan(r.span, scan.Reverse, page.Resume)
+	c.scanned, c.valueBytes = page.Scanned, valueBytes(page.Rows)
 	if lock != nil {
 		h.narrow(lock, covered)
 	}

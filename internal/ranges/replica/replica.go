@@ -230,7 +230,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 	wait := holder.Until(nil)
 	if v.holder != nil {
 		if wait = v.holder.Serve(c); !wait.Pending() && !wait.Parked {
-			r.traffic.note(c.Request)
+			r.traffic.note(c)
 		}
 		if !wait.Unserved {
 			return wait
@@ -255,7 +255,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 func (r *Replica) Peek(p *holder.Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok bool) {
 	if h := r.Holder(); h != nil {
 		if v, at, ok = h.Peek(p, key); ok {
-			r.traffic.count(key)
+			r.traffic.count(key, 0)
 		}
 	}
 	return v, at, ok

@@ -5,15 +5,17 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
 )
 
 // traffic counts the reads and commits that a replica serves and, while asked to, samples their keys.
 // It also counts the entries that the replica applies.
 type traffic struct {
 	requests, entries atomic.Uint64
-	sampler           atomic.Pointer[sampler]
+	// surcharge is what the requests have cost beyond one read each.
+	surcharge atomic.Uint64
+	sampler   atomic.Pointer[sampler]
 }
 
 type sampler struct {
@@ -21,15 +23,18 @@ type sampler struct {
 	keys  chan<- []byte
 }
 
-func (t *traffic) note(req *wire.Request) {
-	if req.Get != nil || req.Commit != nil || req.Scan != nil || req.Prepare != nil {
-		t.count(req.Key)
+func (t *traffic) note(c *holder.Call) {
+	if req := c.Request; req.Get != nil || req.Commit != nil || req.Scan != nil || req.Prepare != nil {
+		t.count(req.Key, c.Surcharge())
 	}
 }
 
-func (t *traffic) count(key []byte) {
+func (t *traffic) count(key []byte, surcharge uint64) {
 	t.requests.Add(1)
-	if s := t.sampler.Load(); s != nil && rand.Uint64N(s.oneIn) == 0 {
+	if surcharge > 0 {
+		t.surcharge.Add(surcharge)
+	}
+	if s := t.sampler.Load(); s != nil && rand.Uint64N(s.oneIn) <= surcharge {
 		select {
 		case s.keys <- bytes.Clone(key):
 		default:
@@ -44,13 +49,14 @@ func (t *traffic) applied(c *command.Command) {
 	}
 }
 
-// Traffic counts the reads and commits served here, and the entries applied. It may be called on any goroutine.
-func (r *Replica) Traffic() (requests, entries uint64) {
-	return r.traffic.requests.Load(), r.traffic.entries.Load()
+// Traffic counts the reads and commits served here, their [holder.Call.Surcharge], and the entries applied.
+// It may be called on any goroutine.
+func (r *Replica) Traffic() (requests, surcharge, entries uint64) {
+	return r.traffic.requests.Load(), r.traffic.surcharge.Load(), r.traffic.entries.Load()
 }
 
-// Sample sends the keys of about one in so many of those requests to a channel, if it has room, until
-// stop is called. It may be called on any goroutine.
+// Sample sends the keys of those requests to a channel, about one for so many reads of their cost, if it has room and
+// until stop is called. It may be called on any goroutine.
 func (r *Replica) Sample(oneIn uint64, keys chan<- []byte) (stop func()) {
 	s := &sampler{max(oneIn, 1), keys}
 	r.traffic.sampler.Store(s)

@@ -191,6 +191,8 @@ type RangeInfo struct {
 	Held bool
 	// Requests counts the reads and commits that it has served, and Applied its log's entries.
 	Requests, Applied uint64
+	// Surcharge is what those requests cost beyond one read each.
+	Surcharge uint64
 	// Placed is when an operator last asked for the lease to be here, if ever.
 	Placed time.Time
 	// History and the followers that are Current are known only where the range is held.
@@ -204,7 +206,7 @@ func (s *Store) Ranges() []RangeInfo {
 	infos := make([]RangeInfo, 0, len(replicas))
 	for _, r := range replicas {
 		info := RangeInfo{Route: r.Route()}
-		info.Requests, info.Applied = r.Traffic()
+		info.Requests, info.Surcharge, info.Applied = r.Traffic()
 		if h := r.Holder(); h != nil {
 			info.Held, info.Placed, info.History, info.Current = true, h.Placed(), h.History(), h.CurrentFollowers()
 		}

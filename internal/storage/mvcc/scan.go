@@ -45,6 +45,8 @@ type ScanPage struct {
 	// Uncertain, if not zero, is the highest uncertain version met. The page then holds nothing else,
 	// and must be read again at that timestamp.
 	Uncertain hlc.Timestamp
+	// Scanned is about how many entries were read for the page, old versions and deletions included.
+	Scanned int
 }
 
 // Scan reads the first page of s or, in reverse, the last. A page always covers at least one key.
@@ -61,12 +63,14 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	if o.Brief && sc.page.Resume != nil && len(sc.page.Rows) < sc.Limit {
 		sc.c.fail(ErrWouldWait)
 	}
+	scanned := sc.c.moves
 	if err := sc.c.close(); err != nil {
 		return ScanPage{}, err
 	}
 	if sc.page.Uncertain != 0 {
 		return ScanPage{Uncertain: sc.page.Uncertain}, nil
 	}
+	sc.page.Scanned = scanned
 	return sc.page, nil
 }
 

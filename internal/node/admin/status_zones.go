@@ -1,0 +1,30 @@
+package admin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+	"github.com/tallowmere/waybill/internal/placement/maintenance"
+)
+
+// storeOf returns what placement makes of a node's zone and disk.
+func storeOf(n *api.Node) *balance.Store {
+	return &balance.Store{
+		Zone: n.Zone, Live: n.Live, Leaving: n.Decommissioning,
+		Full: n.DiskFull, Bytes: float64(n.Bytes), Room: maintenance.Room(n.DiskUsedBytes, n.DiskTotalBytes),
+	}
+}
+
+func (f findings) judgeZones(r report) {
+	var stores []balance.Store
+	for _, n := range f.nodes {
+		stores = append(stores, *storeOf(n))
+	}
+	for _, zone := range slices.Sorted(maps.Keys(balance.LostZones(stores))) {
+		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v only if those have ample room. "+
+			"Until then its ranges have two replicas, so stop no other node. If it will not return, add nodes and decommission all of its own.",
+			zone, f.settings.DeadAfter)
+	}
+}
