@@ -3,9 +3,7 @@ package blob
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,7 +23,7 @@ const (
 // A machine's or a container's role is only for Amazon's own servers: asking for it elsewhere
 // stalls, and its session token would be sent to whichever endpoint the URL names.
 func credentialSources(loc Location, getenv func(string) string) []credentials.Provider {
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	sources := []credentials.Provider{&credentials.EnvAWS{}, &profileSource{}}
 	if loc.Endpoint == "" && (namesRole(getenv) || !strings.EqualFold(getenv("AWS_EC2_METADATA_DISABLED"), "true")) {
 		sources = append(sources, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
 	}
@@ -78,8 +76,11 @@ func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (
 		}
 	case c.value.Expiration.After(now.Add(refetchGap)):
 		c.until = now.Add(refetchGap)
+	case errors.As(failure, new(profileError)) && c.value.Expiration.IsZero():
+		return credentials.Value{}, failure
 	case c.expected:
-		return credentials.Value{}, fmt.Errorf("fetching credentials: %w", failure)
+		// A source that has worked, or is known to be there, is tried again, so the kind of its failure is dropped.
+		return credentials.Value{}, errors.New("fetching credentials: " + failure.Error())
 	default:
 		c.value, c.until = value, now.Add(staticFor)
 	}
@@ -92,9 +93,10 @@ func (c *credentialChain) search(cc *credentials.CredContext) (_ credentials.Val
 		if err == nil && value.AccessKeyID != "" {
 			return value, nil
 		}
-		// A file or a profile that is not there is no failure, but a credential_process that fails is.
-		if _, isRole := source.(*credentials.IAM); isRole || errors.As(err, new(*exec.ExitError)) {
-			failure = errors.Join(failure, err)
+		// The next source would be another identity.
+		if err != nil {
+			failure = err
+			break
 		}
 	}
 	return credentials.Value{SignerType: credentials.SignatureAnonymous}, failure

@@ -183,3 +183,10 @@ func TestRefusalAfterAnUnansweredTrySettlesNothing(t *testing.T) {
 		require.True(t, api.HasCode(err, want), "%v", err)
 	}
 }
+
+func TestUsedUpQuotaIsFullStorageAndAnyOtherRefusalIsNot(t *testing.T) {
+	for code, want := range map[string]api.Code{"QuotaExceeded": api.Code_DISK_FULL, "AccessDenied": api.Code_PERMISSION_DENIED} {
+		store := storeAt(t, mock(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusForbidden, code) }), false)
+		require.Equal(t, want, api.AsError(store.Put(t.Context(), "x", nil)).Code)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -162,6 +163,9 @@ func (s *s3Store) onObject(ctx context.Context, name string, attempt func(key st
 	return s.retry(ctx, name, func() error { return attempt(s.loc.Key(name)) })
 }
 
+// fullCodes are how servers say that a quota is used up, with a status that otherwise blames the caller.
+var fullCodes = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded"}
+
 func (s *s3Store) classify(name string, err error) *api.Error {
 	object := s.describe(name)
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
@@ -174,13 +178,15 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 		return api.Errorf(api.Code_ALREADY_EXISTS, "%s already exists", object)
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return api.Errorf(api.Code_DAMAGED, "%s is shorter than expected", object)
+	case status == http.StatusInsufficientStorage, slices.Contains(fullCodes, reply.Code):
+		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
+	case errors.As(err, new(profileError)):
+		return api.Errorf(api.Code_PERMISSION_DENIED, "no credentials for %s: %v", object, err)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
-		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the credentials of this process", object, err)
+		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the storage credentials", object, err)
 	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):
 		return api.Errorf(api.Code_PERMISSION_DENIED, "the server of %s is not trusted (%v); pass the cluster's --certs-dir "+
 			"for 'waybill blob serve', or name another server's authority in SSL_CERT_FILE", object, errors.Unwrap(err))
-	case status == http.StatusInsufficientStorage:
-		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
 	case s.isFinal(reply):
 		return api.Errorf(api.Code_REFUSED, "the blob server refused %s: %v", object, err)
 	default:
