@@ -67,7 +67,7 @@ func locateArchive(ctx context.Context, url string, open blob.Opener) (*Archive,
 	return &Archive{pathOf: location.Key, store: store}, err
 }
 
-// Links returns the links, oldest first. Those at or after a chain's Damage are left out.
+// Links returns the links, oldest first. Those at or after a damaged manifest are left out.
 func (a *Archive) Links() (links []Link) {
 	for _, link := range a.catalog.Links() {
 		links = append(links, newLink(link.Public(a.pathOf)))
@@ -75,8 +75,14 @@ func (a *Archive) Links() (links []Link) {
 	return links
 }
 
-// Damage returns what is wrong with the manifests, or nil. Only Verify reads the objects.
-func (a *Archive) Damage() error { return errors.Join(a.catalog.Damage()...) }
+// Damage returns what is wrong with the manifests, and what others have found wrong with the objects, or nil.
+// Only Verify reads the objects.
+func (a *Archive) Damage() (damage error) {
+	for _, c := range a.catalog {
+		damage = errors.Join(damage, c.KnownDamage())
+	}
+	return damage
+}
 
 // CutShort returns the damage that may hide the latest link, or nil. If there is any, none of Links passes for the latest.
 func (a *Archive) CutShort() error { return a.catalog.CutShort() }
@@ -84,7 +90,8 @@ func (a *Archive) CutShort() error { return a.catalog.CutShort() }
 // Window is a period that includes both of its ends.
 type Window struct{ Start, End Timestamp }
 
-// Windows returns, in order, the periods in which a span can be read or restored.
+// Windows returns, in order, the periods in which a span can be read or restored. Times that need a link
+// with known Damage are left out.
 func (a *Archive) Windows(s *Span) ([]Window, error) {
 	want, err := chain.Wanted(s.message())
 	if err != nil {
@@ -121,7 +128,8 @@ type VerifyOptions struct {
 	Watch func(read uint64)
 }
 
-// Verify reads back and checks all that is under the URL now. Its error names any damage.
+// Verify reads back and checks all that is under the URL now. Its error names any damage. If its credentials may
+// write there, it leaves a note of each damaged link for later readers, and removes those of links that are mended.
 func (a *Archive) Verify(ctx context.Context) (Verified, error) {
 	return a.VerifyWith(ctx, VerifyOptions{})
 }

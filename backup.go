@@ -29,6 +29,8 @@ type Link struct {
 	Head string
 	// Reason says, of a full backup that was made because the chain before could not be continued, why not.
 	Reason string
+	// Without names, only in a backup's result, each node whose work others had to do, and says why.
+	Without []string
 }
 
 // BackupOptions shape a backup. The zero value adds the next link, or a full backup of all keys.
@@ -72,7 +74,7 @@ func newLink(l *api.BackupLink) Link {
 	return Link{
 		Chain: l.Chain, Link: l.Link, Start: Timestamp(l.Start), End: Timestamp(l.End), Bytes: l.Bytes,
 		Scope: newSpans(l.Scope), Introduced: newSpans(l.Introduced), Manifest: l.Manifest, Base: l.Base,
-		First: l.First, Head: l.Head, Reason: l.Reason,
+		First: l.First, Head: l.Head, Reason: l.Reason, Without: l.Without,
 	}
 }
 

@@ -22,6 +22,9 @@ type RestoreOptions struct {
 	IntoPrefix []byte
 	// DryRun reads and checks everything, and writes nothing.
 	DryRun bool
+	// Expect is the [Link.Head] of links that the backup must have, or the restore fails with ErrDamaged. Without, a
+	// chain that has lost all files of its last links is a sound, shorter one to any cluster but its own.
+	Expect []string
 	// Watch, if set, is told of the job's progress.
 	Watch func(Job)
 }
@@ -50,7 +53,15 @@ func (db *DB) Restore(ctx context.Context, url string, o RestoreOptions) (Restor
 // StartRestore is Restore without the wait.
 func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (JobID, error) {
 	req := &api.StartRestoreRequest{
-		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun,
+		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun, Expect: o.Expect,
+	}
+	if len(o.Expect) > 0 {
+		known, err := callBackups(ctx, db, api.BackupsClient.GetLastLink, &api.GetLastLinkRequest{Url: url})
+		if err != nil {
+			return 0, err
+		} else if !known.ChecksHeads {
+			return 0, chain.CannotExpect()
+		}
 	}
 	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := api.NewRestoresClient(conn).StartRestore(ctx, req)

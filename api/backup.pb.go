@@ -310,9 +310,11 @@ func (x *GetLastLinkRequest) GetUrl() string {
 type GetLastLinkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a BackupLink. Head is empty if the cluster knows of no link.
-	Chain         uint32 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Link          uint32 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
-	Head          string `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Chain uint32 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Link  uint32 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
+	Head  string `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	// All nodes heed StartRestoreRequest.expect. Those of protocol 4 ignore it.
+	ChecksHeads   bool `protobuf:"varint,4,opt,name=checks_heads,json=checksHeads,proto3" json:"checks_heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *GetLastLinkResponse) GetHead() string {
 		return x.Head
 	}
 	return ""
+}
+
+func (x *GetLastLinkResponse) GetChecksHeads() bool {
+	if x != nil {
+		return x.ChecksHeads
+	}
+	return false
 }
 
 // BackupSchedule has the cluster back up to a URL by itself.
@@ -1036,7 +1045,9 @@ type BackupLink struct {
 	// In a full backup that was made because the chain before could not be continued, why not.
 	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The first of the links that this one stands for. It is below `link` if a compaction has joined them.
-	First         uint32 `protobuf:"varint,22,opt,name=first,proto3" json:"first,omitempty"`
+	First uint32 `protobuf:"varint,22,opt,name=first,proto3" json:"first,omitempty"`
+	// Only in a backup's result: each node whose work others had to do, and why.
+	Without       []string `protobuf:"bytes,23,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1166,13 @@ func (x *BackupLink) GetFirst() uint32 {
 	return 0
 }
 
+func (x *BackupLink) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
 type StartRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See Job.id.
@@ -1167,7 +1185,9 @@ type StartRestoreRequest struct {
 	// Put before each key.
 	IntoPrefix []byte `protobuf:"bytes,5,opt,name=into_prefix,json=intoPrefix,proto3" json:"into_prefix,omitempty"`
 	// Read and check everything, and write nothing.
-	DryRun        bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Heads, as in a BackupLink, of links that the backup must have. See GetLastLinkResponse.checks_heads.
+	Expect        []string `protobuf:"bytes,7,rep,name=expect,proto3" json:"expect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1262,13 @@ func (x *StartRestoreRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *StartRestoreRequest) GetExpect() []string {
+	if x != nil {
+		return x.Expect
+	}
+	return nil
 }
 
 type RestoreResult struct {
@@ -1339,11 +1366,12 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x15ReleaseBackupResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\"&\n" +
 	"\x12GetLastLinkRequest\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"S\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"v\n" +
 	"\x13GetLastLinkResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\tR\x04head\"\xa8\x03\n" +
+	"\x04head\x18\x03 \x01(\tR\x04head\x12!\n" +
+	"\fchecks_heads\x18\x04 \x01(\bR\vchecksHeads\"\xa8\x03\n" +
 	"\x0eBackupSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
@@ -1392,7 +1420,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"\aobjects\x18\x03 \x01(\x04R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12,\n" +
 	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\x12*\n" +
-	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\xcc\x02\n" +
+	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\xe6\x02\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
@@ -1408,7 +1436,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x04base\x18\t \x01(\bR\x04base\x12\x12\n" +
 	"\x04head\x18\x14 \x01(\tR\x04head\x12\x16\n" +
 	"\x06reason\x18\x15 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05first\x18\x16 \x01(\rR\x05first\"\xb4\x01\n" +
+	"\x05first\x18\x16 \x01(\rR\x05first\x12\x18\n" +
+	"\awithout\x18\x17 \x03(\tR\awithout\"\xcc\x01\n" +
 	"\x13StartRestoreRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x13\n" +
@@ -1416,7 +1445,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x16.waybill.v1.BackupSpanR\x04span\x12\x1f\n" +
 	"\vinto_prefix\x18\x05 \x01(\fR\n" +
 	"intoPrefix\x12\x17\n" +
-	"\adry_run\x18\x06 \x01(\bR\x06dryRun\"x\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06expect\x18\a \x03(\tR\x06expect\"x\n" +
 	"\rRestoreResult\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +

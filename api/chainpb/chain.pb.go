@@ -68,7 +68,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -687,6 +687,78 @@ func (x *Expired) GetIncomplete() bool {
 	return false
 }
 
+// Flaw notes damage that somebody has met in a link's objects.
+type Flaw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job that wrote the link.
+	Job uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The keys of a block that failed. If it is not set, a listing of the objects is what shows whether they are back.
+	Span    *Span  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// The newest chain at that time.
+	NewestChain   uint32 `protobuf:"varint,4,opt,name=newest_chain,json=newestChain,proto3" json:"newest_chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flaw) Reset() {
+	*x = Flaw{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flaw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flaw) ProtoMessage() {}
+
+func (x *Flaw) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flaw.ProtoReflect.Descriptor instead.
+func (*Flaw) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Flaw) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Flaw) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Flaw) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Flaw) GetNewestChain() uint32 {
+	if x != nil {
+		return x.NewestChain
+	}
+	return 0
+}
+
 // Pin keeps a chain that a job is using from expiring.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -700,7 +772,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +784,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +797,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -770,7 +842,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +854,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +867,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -872,7 +944,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +956,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +969,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -980,7 +1052,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1064,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1077,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1026,7 +1098,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1110,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1123,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1071,7 +1143,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1155,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1168,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1128,7 +1200,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1212,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1225,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -1232,7 +1304,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1316,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1329,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -1349,7 +1421,12 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\bfull_end\x18\x04 \x01(\x06R\afullEnd\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"E\n" +
+	"incomplete\"~\n" +
+	"\x04Flaw\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12'\n" +
+	"\x04span\x18\x02 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12!\n" +
+	"\fnewest_chain\x18\x04 \x01(\rR\vnewestChain\"E\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
@@ -1416,7 +1493,7 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),   // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),     // 1: waybill.chain.Span
@@ -1424,36 +1501,38 @@ var file_api_chainpb_chain_proto_goTypes = []any{
 	(*Tip)(nil),      // 3: waybill.chain.Tip
 	(*Merged)(nil),   // 4: waybill.chain.Merged
 	(*Expired)(nil),  // 5: waybill.chain.Expired
-	(*Pin)(nil),      // 6: waybill.chain.Pin
-	(*Outcome)(nil),  // 7: waybill.chain.Outcome
-	(*Ref)(nil),      // 8: waybill.chain.Ref
-	(*Index)(nil),    // 9: waybill.chain.Index
-	(*Head)(nil),     // 10: waybill.chain.Head
-	(*Owner)(nil),    // 11: waybill.chain.Owner
-	(*Plan)(nil),     // 12: waybill.chain.Plan
-	(*Layer)(nil),    // 13: waybill.chain.Layer
+	(*Flaw)(nil),     // 6: waybill.chain.Flaw
+	(*Pin)(nil),      // 7: waybill.chain.Pin
+	(*Outcome)(nil),  // 8: waybill.chain.Outcome
+	(*Ref)(nil),      // 9: waybill.chain.Ref
+	(*Index)(nil),    // 10: waybill.chain.Index
+	(*Head)(nil),     // 11: waybill.chain.Head
+	(*Owner)(nil),    // 12: waybill.chain.Owner
+	(*Plan)(nil),     // 13: waybill.chain.Plan
+	(*Layer)(nil),    // 14: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	7,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	8,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	8,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	9,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
 	3,  // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
 	1,  // 5: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	8,  // 6: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	0,  // 7: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	8,  // 8: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 9: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	7,  // 10: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	13, // 11: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	13, // 12: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	1,  // 13: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	8,  // 14: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 6: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 7: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 8: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	9,  // 9: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 10: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	8,  // 11: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	14, // 12: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	14, // 13: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	1,  // 14: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	9,  // 15: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -1461,14 +1540,14 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
-	file_api_chainpb_chain_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TryStorageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Reading is not enough.
+	Write         bool `protobuf:"varint,2,opt,name=write,proto3" json:"write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryStorageRequest) Reset() {
+	*x = TryStorageRequest{}
+	mi := &file_api_wire_backup_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryStorageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryStorageRequest) ProtoMessage() {}
+
+func (x *TryStorageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryStorageRequest.ProtoReflect.Descriptor instead.
+func (*TryStorageRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *TryStorageRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *TryStorageRequest) GetWrite() bool {
+	if x != nil {
+		return x.Write
+	}
+	return false
+}
+
+type TryStorageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryStorageResponse) Reset() {
+	*x = TryStorageResponse{}
+	mi := &file_api_wire_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryStorageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryStorageResponse) ProtoMessage() {}
+
+func (x *TryStorageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryStorageResponse.ProtoReflect.Descriptor instead.
+func (*TryStorageResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{1}
+}
+
 type ExportSpansRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -40,7 +129,7 @@ type ExportSpansRequest struct {
 
 func (x *ExportSpansRequest) Reset() {
 	*x = ExportSpansRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[0]
+	mi := &file_api_wire_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +141,7 @@ func (x *ExportSpansRequest) String() string {
 func (*ExportSpansRequest) ProtoMessage() {}
 
 func (x *ExportSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[0]
+	mi := &file_api_wire_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +154,7 @@ func (x *ExportSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSpansRequest.ProtoReflect.Descriptor instead.
 func (*ExportSpansRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{0}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExportSpansRequest) GetUrl() string {
@@ -121,7 +210,7 @@ type ExportSpan struct {
 
 func (x *ExportSpan) Reset() {
 	*x = ExportSpan{}
-	mi := &file_api_wire_backup_proto_msgTypes[1]
+	mi := &file_api_wire_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +222,7 @@ func (x *ExportSpan) String() string {
 func (*ExportSpan) ProtoMessage() {}
 
 func (x *ExportSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[1]
+	mi := &file_api_wire_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +235,7 @@ func (x *ExportSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSpan.ProtoReflect.Descriptor instead.
 func (*ExportSpan) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExportSpan) GetSpan() *chainpb.Span {
@@ -178,7 +267,7 @@ type ExportSpansResponse struct {
 
 func (x *ExportSpansResponse) Reset() {
 	*x = ExportSpansResponse{}
-	mi := &file_api_wire_backup_proto_msgTypes[2]
+	mi := &file_api_wire_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +279,7 @@ func (x *ExportSpansResponse) String() string {
 func (*ExportSpansResponse) ProtoMessage() {}
 
 func (x *ExportSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[2]
+	mi := &file_api_wire_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +292,7 @@ func (x *ExportSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSpansResponse.ProtoReflect.Descriptor instead.
 func (*ExportSpansResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExportSpansResponse) GetReceipts() []*ExportReceipt {
@@ -244,7 +333,7 @@ type ExportProgress struct {
 
 func (x *ExportProgress) Reset() {
 	*x = ExportProgress{}
-	mi := &file_api_wire_backup_proto_msgTypes[3]
+	mi := &file_api_wire_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +345,7 @@ func (x *ExportProgress) String() string {
 func (*ExportProgress) ProtoMessage() {}
 
 func (x *ExportProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[3]
+	mi := &file_api_wire_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +358,7 @@ func (x *ExportProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportProgress.ProtoReflect.Descriptor instead.
 func (*ExportProgress) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExportProgress) GetCalls() []*ExportSpansResponse {
@@ -289,15 +378,17 @@ type BackupCheckpoint struct {
 	// Some owner may have sent a manifest.
 	Publishing bool `protobuf:"varint,3,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The backup has turned to starting a new chain, and why, unless that was due.
-	Renew         bool   `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Renew  bool   `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// By node, why others had to do its work.
+	Without       map[uint32]string `protobuf:"bytes,6,rep,name=without,proto3" json:"without,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupCheckpoint) Reset() {
 	*x = BackupCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[4]
+	mi := &file_api_wire_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +400,7 @@ func (x *BackupCheckpoint) String() string {
 func (*BackupCheckpoint) ProtoMessage() {}
 
 func (x *BackupCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[4]
+	mi := &file_api_wire_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +413,7 @@ func (x *BackupCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCheckpoint.ProtoReflect.Descriptor instead.
 func (*BackupCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupCheckpoint) GetDraft() *chainpb.Manifest {
@@ -360,6 +451,13 @@ func (x *BackupCheckpoint) GetReason() string {
 	return ""
 }
 
+func (x *BackupCheckpoint) GetWithout() map[uint32]string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
 type CompactUnitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -377,7 +475,7 @@ type CompactUnitRequest struct {
 
 func (x *CompactUnitRequest) Reset() {
 	*x = CompactUnitRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +487,7 @@ func (x *CompactUnitRequest) String() string {
 func (*CompactUnitRequest) ProtoMessage() {}
 
 func (x *CompactUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[5]
+	mi := &file_api_wire_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +500,7 @@ func (x *CompactUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactUnitRequest.ProtoReflect.Descriptor instead.
 func (*CompactUnitRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompactUnitRequest) GetUrl() string {
@@ -463,7 +561,7 @@ type CompactCheckpoint struct {
 
 func (x *CompactCheckpoint) Reset() {
 	*x = CompactCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +573,7 @@ func (x *CompactCheckpoint) String() string {
 func (*CompactCheckpoint) ProtoMessage() {}
 
 func (x *CompactCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[6]
+	mi := &file_api_wire_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +586,7 @@ func (x *CompactCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactCheckpoint.ProtoReflect.Descriptor instead.
 func (*CompactCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompactCheckpoint) GetChain() uint32 {
@@ -543,7 +641,7 @@ type ScheduleRow struct {
 
 func (x *ScheduleRow) Reset() {
 	*x = ScheduleRow{}
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +653,7 @@ func (x *ScheduleRow) String() string {
 func (*ScheduleRow) ProtoMessage() {}
 
 func (x *ScheduleRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[7]
+	mi := &file_api_wire_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +666,7 @@ func (x *ScheduleRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRow.ProtoReflect.Descriptor instead.
 func (*ScheduleRow) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScheduleRow) GetVersion() uint32 {
@@ -648,7 +746,7 @@ type ExportReceipt struct {
 
 func (x *ExportReceipt) Reset() {
 	*x = ExportReceipt{}
-	mi := &file_api_wire_backup_proto_msgTypes[8]
+	mi := &file_api_wire_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +758,7 @@ func (x *ExportReceipt) String() string {
 func (*ExportReceipt) ProtoMessage() {}
 
 func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[8]
+	mi := &file_api_wire_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +771,7 @@ func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReceipt.ProtoReflect.Descriptor instead.
 func (*ExportReceipt) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportReceipt) GetSpan() *chainpb.Span {
@@ -718,7 +816,7 @@ type RestoreUnitRequest struct {
 
 func (x *RestoreUnitRequest) Reset() {
 	*x = RestoreUnitRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[9]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +828,7 @@ func (x *RestoreUnitRequest) String() string {
 func (*RestoreUnitRequest) ProtoMessage() {}
 
 func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[9]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +841,7 @@ func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUnitRequest.ProtoReflect.Descriptor instead.
 func (*RestoreUnitRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreUnitRequest) GetUrl() string {
@@ -786,7 +884,7 @@ type RestoreSum struct {
 
 func (x *RestoreSum) Reset() {
 	*x = RestoreSum{}
-	mi := &file_api_wire_backup_proto_msgTypes[10]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +896,7 @@ func (x *RestoreSum) String() string {
 func (*RestoreSum) ProtoMessage() {}
 
 func (x *RestoreSum) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[10]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +909,7 @@ func (x *RestoreSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSum.ProtoReflect.Descriptor instead.
 func (*RestoreSum) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreSum) GetRows() uint64 {
@@ -853,7 +951,7 @@ type RestoreCheckpoint struct {
 
 func (x *RestoreCheckpoint) Reset() {
 	*x = RestoreCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[11]
+	mi := &file_api_wire_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +963,7 @@ func (x *RestoreCheckpoint) String() string {
 func (*RestoreCheckpoint) ProtoMessage() {}
 
 func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[11]
+	mi := &file_api_wire_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +976,7 @@ func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*RestoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreCheckpoint) GetAsOf() uint64 {
@@ -946,14 +1044,16 @@ type Protection struct {
 	// How far earlier chains are known to have come, in order of chain.
 	Earlier []*chainpb.Tip `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// As in the link's manifest.
-	Key           []byte `protobuf:"bytes,13,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,13,opt,name=key,proto3" json:"key,omitempty"`
+	// As in the result of the link's backup.
+	Without       []string `protobuf:"bytes,14,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_api_wire_backup_proto_msgTypes[12]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1065,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[12]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1078,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Protection) GetVersion() uint32 {
@@ -1072,6 +1172,13 @@ func (x *Protection) GetKey() []byte {
 	return nil
 }
 
+func (x *Protection) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
 // SigningKey is the one row of the system table of that name. The cluster signs its backups' manifests with it.
 type SigningKey struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1191,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1203,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1216,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SigningKey) GetVersion() uint32 {
@@ -1144,7 +1251,7 @@ type CheckCursor struct {
 
 func (x *CheckCursor) Reset() {
 	*x = CheckCursor{}
-	mi := &file_api_wire_backup_proto_msgTypes[14]
+	mi := &file_api_wire_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1263,7 @@ func (x *CheckCursor) String() string {
 func (*CheckCursor) ProtoMessage() {}
 
 func (x *CheckCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[14]
+	mi := &file_api_wire_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1276,7 @@ func (x *CheckCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCursor.ProtoReflect.Descriptor instead.
 func (*CheckCursor) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckCursor) GetListJob() uint64 {
@@ -1218,7 +1325,11 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\"\xb9\x01\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\";\n" +
+	"\x11TryStorageRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
+	"\x05write\x18\x02 \x01(\bR\x05write\"\x14\n" +
+	"\x12TryStorageResponse\"\xb9\x01\n" +
 	"\x12ExportSpansRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1239,7 +1350,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"I\n" +
 	"\x0eExportProgress\x127\n" +
-	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\xa7\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2!.waybill.wire.ExportSpansResponseR\x05calls\"\xaa\x02\n" +
 	"\x10BackupCheckpoint\x12-\n" +
 	"\x05draft\x18\x01 \x01(\v2\x17.waybill.chain.ManifestR\x05draft\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1e\n" +
@@ -1247,7 +1358,11 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"publishing\x18\x03 \x01(\bR\n" +
 	"publishing\x12\x14\n" +
 	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xbc\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12E\n" +
+	"\awithout\x18\x06 \x03(\v2+.waybill.wire.BackupCheckpoint.WithoutEntryR\awithout\x1a:\n" +
+	"\fWithoutEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
 	"\x12CompactUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
@@ -1299,7 +1414,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
 	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\x12$\n" +
 	"\x03pin\x18\n" +
-	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\xf2\x02\n" +
+	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\x8c\x03\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1315,7 +1430,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	" \x01(\x06R\acovered\x12\x10\n" +
 	"\x03url\x18\v \x01(\tR\x03url\x12,\n" +
 	"\aearlier\x18\f \x03(\v2\x12.waybill.chain.TipR\aearlier\x12\x10\n" +
-	"\x03key\x18\r \x01(\fR\x03key\":\n" +
+	"\x03key\x18\r \x01(\fR\x03key\x12\x18\n" +
+	"\awithout\x18\x0e \x03(\tR\awithout\":\n" +
 	"\n" +
 	"SigningKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
@@ -1326,11 +1442,13 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x0elisted_writers\x18\x02 \x01(\rR\rlistedWriters\x12!\n" +
 	"\flisted_bytes\x18\x03 \x01(\x04R\vlistedBytes\x12\x1b\n" +
 	"\tread_link\x18\x04 \x01(\rR\breadLink\x12\x19\n" +
-	"\bread_key\x18\x05 \x01(\fR\areadKey2\x88\x02\n" +
+	"\bread_key\x18\x05 \x01(\fR\areadKey2\xd9\x02\n" +
 	"\fBackupWorker\x12R\n" +
 	"\vExportSpans\x12 .waybill.wire.ExportSpansRequest\x1a!.waybill.wire.ExportSpansResponse\x12R\n" +
 	"\vCompactUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse\x12P\n" +
-	"\tCheckUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse2Z\n" +
+	"\tCheckUnit\x12 .waybill.wire.CompactUnitRequest\x1a!.waybill.wire.ExportSpansResponse\x12O\n" +
+	"\n" +
+	"TryStorage\x12\x1f.waybill.wire.TryStorageRequest\x1a .waybill.wire.TryStorageResponse2Z\n" +
 	"\rRestoreWorker\x12I\n" +
 	"\vRestoreUnit\x12 .waybill.wire.RestoreUnitRequest\x1a\x18.waybill.wire.RestoreSumB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -1346,71 +1464,77 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_wire_backup_proto_goTypes = []any{
-	(*ExportSpansRequest)(nil),  // 0: waybill.wire.ExportSpansRequest
-	(*ExportSpan)(nil),          // 1: waybill.wire.ExportSpan
-	(*ExportSpansResponse)(nil), // 2: waybill.wire.ExportSpansResponse
-	(*ExportProgress)(nil),      // 3: waybill.wire.ExportProgress
-	(*BackupCheckpoint)(nil),    // 4: waybill.wire.BackupCheckpoint
-	(*CompactUnitRequest)(nil),  // 5: waybill.wire.CompactUnitRequest
-	(*CompactCheckpoint)(nil),   // 6: waybill.wire.CompactCheckpoint
-	(*ScheduleRow)(nil),         // 7: waybill.wire.ScheduleRow
-	(*ExportReceipt)(nil),       // 8: waybill.wire.ExportReceipt
-	(*RestoreUnitRequest)(nil),  // 9: waybill.wire.RestoreUnitRequest
-	(*RestoreSum)(nil),          // 10: waybill.wire.RestoreSum
-	(*RestoreCheckpoint)(nil),   // 11: waybill.wire.RestoreCheckpoint
-	(*Protection)(nil),          // 12: waybill.wire.Protection
-	(*SigningKey)(nil),          // 13: waybill.wire.SigningKey
-	(*CheckCursor)(nil),         // 14: waybill.wire.CheckCursor
-	nil,                         // 15: waybill.wire.ExportSpansResponse.ImportsEntry
-	nil,                         // 16: waybill.wire.CompactCheckpoint.StagedEntry
-	(*chainpb.Span)(nil),        // 17: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 18: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 19: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 20: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 21: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 22: waybill.chain.Ref
-	(*chainpb.Pin)(nil),         // 23: waybill.chain.Pin
-	(*chainpb.Tip)(nil),         // 24: waybill.chain.Tip
+	(*TryStorageRequest)(nil),   // 0: waybill.wire.TryStorageRequest
+	(*TryStorageResponse)(nil),  // 1: waybill.wire.TryStorageResponse
+	(*ExportSpansRequest)(nil),  // 2: waybill.wire.ExportSpansRequest
+	(*ExportSpan)(nil),          // 3: waybill.wire.ExportSpan
+	(*ExportSpansResponse)(nil), // 4: waybill.wire.ExportSpansResponse
+	(*ExportProgress)(nil),      // 5: waybill.wire.ExportProgress
+	(*BackupCheckpoint)(nil),    // 6: waybill.wire.BackupCheckpoint
+	(*CompactUnitRequest)(nil),  // 7: waybill.wire.CompactUnitRequest
+	(*CompactCheckpoint)(nil),   // 8: waybill.wire.CompactCheckpoint
+	(*ScheduleRow)(nil),         // 9: waybill.wire.ScheduleRow
+	(*ExportReceipt)(nil),       // 10: waybill.wire.ExportReceipt
+	(*RestoreUnitRequest)(nil),  // 11: waybill.wire.RestoreUnitRequest
+	(*RestoreSum)(nil),          // 12: waybill.wire.RestoreSum
+	(*RestoreCheckpoint)(nil),   // 13: waybill.wire.RestoreCheckpoint
+	(*Protection)(nil),          // 14: waybill.wire.Protection
+	(*SigningKey)(nil),          // 15: waybill.wire.SigningKey
+	(*CheckCursor)(nil),         // 16: waybill.wire.CheckCursor
+	nil,                         // 17: waybill.wire.ExportSpansResponse.ImportsEntry
+	nil,                         // 18: waybill.wire.BackupCheckpoint.WithoutEntry
+	nil,                         // 19: waybill.wire.CompactCheckpoint.StagedEntry
+	(*chainpb.Span)(nil),        // 20: waybill.chain.Span
+	(*chainpb.Manifest)(nil),    // 21: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 22: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 23: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 24: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 25: waybill.chain.Ref
+	(*chainpb.Pin)(nil),         // 26: waybill.chain.Pin
+	(*chainpb.Tip)(nil),         // 27: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
-	1,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	17, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
-	8,  // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
-	15, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
-	2,  // 4: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	18, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	17, // 6: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	19, // 7: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	16, // 8: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	20, // 9: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	21, // 10: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	21, // 11: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	17, // 12: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	17, // 13: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	22, // 14: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	19, // 15: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	17, // 16: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	17, // 17: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	10, // 18: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	23, // 19: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	17, // 20: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	14, // 21: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	24, // 22: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	0,  // 23: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	5,  // 24: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	5,  // 25: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	9,  // 26: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	2,  // 27: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 28: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	2,  // 29: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	10, // 30: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
+	20, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	10, // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
+	17, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
+	4,  // 4: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
+	21, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	18, // 6: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
+	20, // 7: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	22, // 8: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	19, // 9: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	23, // 10: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	24, // 11: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	24, // 12: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	20, // 13: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	20, // 14: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	25, // 15: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	22, // 16: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	20, // 17: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	20, // 18: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	12, // 19: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	26, // 20: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	20, // 21: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	16, // 22: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	27, // 23: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 24: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 25: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 26: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 27: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	11, // 28: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 29: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 30: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 31: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 32: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	12, // 33: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1424,7 +1548,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

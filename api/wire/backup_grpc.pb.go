@@ -22,6 +22,7 @@ const (
 	BackupWorker_ExportSpans_FullMethodName = "/waybill.wire.BackupWorker/ExportSpans"
 	BackupWorker_CompactUnit_FullMethodName = "/waybill.wire.BackupWorker/CompactUnit"
 	BackupWorker_CheckUnit_FullMethodName   = "/waybill.wire.BackupWorker/CheckUnit"
+	BackupWorker_TryStorage_FullMethodName  = "/waybill.wire.BackupWorker/TryStorage"
 )
 
 // BackupWorkerClient is the client API for BackupWorker service.
@@ -36,6 +37,8 @@ type BackupWorkerClient interface {
 	CompactUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
 	// CheckUnit reads and checks every block of a plan, and stores nothing.
 	CheckUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
+	// TryStorage fails unless the node can use a URL.
+	TryStorage(ctx context.Context, in *TryStorageRequest, opts ...grpc.CallOption) (*TryStorageResponse, error)
 }
 
 type backupWorkerClient struct {
@@ -76,6 +79,16 @@ func (c *backupWorkerClient) CheckUnit(ctx context.Context, in *CompactUnitReque
 	return out, nil
 }
 
+func (c *backupWorkerClient) TryStorage(ctx context.Context, in *TryStorageRequest, opts ...grpc.CallOption) (*TryStorageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TryStorageResponse)
+	err := c.cc.Invoke(ctx, BackupWorker_TryStorage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupWorkerServer is the server API for BackupWorker service.
 // All implementations must embed UnimplementedBackupWorkerServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type BackupWorkerServer interface {
 	CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
 	// CheckUnit reads and checks every block of a plan, and stores nothing.
 	CheckUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
+	// TryStorage fails unless the node can use a URL.
+	TryStorage(context.Context, *TryStorageRequest) (*TryStorageResponse, error)
 	mustEmbedUnimplementedBackupWorkerServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedBackupWorkerServer) CompactUnit(context.Context, *CompactUnit
 }
 func (UnimplementedBackupWorkerServer) CheckUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckUnit not implemented")
+}
+func (UnimplementedBackupWorkerServer) TryStorage(context.Context, *TryStorageRequest) (*TryStorageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TryStorage not implemented")
 }
 func (UnimplementedBackupWorkerServer) mustEmbedUnimplementedBackupWorkerServer() {}
 func (UnimplementedBackupWorkerServer) testEmbeddedByValue()                      {}
@@ -182,6 +200,24 @@ func _BackupWorker_CheckUnit_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupWorker_TryStorage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TryStorageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupWorkerServer).TryStorage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupWorker_TryStorage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupWorkerServer).TryStorage(ctx, req.(*TryStorageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupWorker_ServiceDesc is the grpc.ServiceDesc for BackupWorker service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var BackupWorker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckUnit",
 			Handler:    _BackupWorker_CheckUnit_Handler,
+		},
+		{
+			MethodName: "TryStorage",
+			Handler:    _BackupWorker_TryStorage_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

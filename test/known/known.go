@@ -1,4 +1,4 @@
-// Package known marks the tests that show an open bug, and so are expected to fail.
+// Package known marks the tests that show an open bug or the need for an assumption, and so are expected to fail.
 package known
 
 import (
@@ -32,9 +32,16 @@ func Issue(t *testing.T, title string) bool {
 	case err != nil:
 		t.Errorf("the test of known issue %q did not run: %v\n%s", title, err, output)
 	default:
-		t.Errorf("known issue %q no longer shows: remove this mark, and its entry in docs/known-issues.md", title)
+		t.Errorf("known issue %q no longer shows: remove this mark, and its entry in the manual", title)
 	}
 	return true
+}
+
+// Assumption is Issue for a test that breaks an assumption of the guarantees, and so shows what is lost without it.
+// The title is that of an entry in docs/guarantees.md.
+func Assumption(t *testing.T, title string) bool {
+	t.Helper()
+	return Issue(t, title)
 }
 
 // runApart reports whether the test began and then failed, crashed or hung.

@@ -184,7 +184,7 @@ func TestDisksThatGoBackToBeforeAThirdWasReplacedWaitForTheOperator(t *testing.T
 }
 
 func TestRangeThatWentBackAtTheOperatorsWordIsFoundByThoseWhoKnewItsLaterRoutes(t *testing.T) {
-	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+	if known.Issue(t, "A range that `node abandon` takes back may not be found") {
 		return
 	}
 	onStage(t, 3, func(s stage) {

@@ -90,6 +90,17 @@ func SameFiles(ctx context.Context, a, b blob.Store) bool {
 	return err == nil
 }
 
+// Try fails unless this process can read under a URL and, if asked, write there.
+func Try(ctx context.Context, store blob.Store, write bool) error {
+	if _, err := get(ctx, store, chain.OwnerName); err != nil || !write {
+		return err
+	}
+	name := probeName()
+	err := store.Put(ctx, name, []byte{0})
+	_ = store.Delete(ctx, name) // Readers ignore it.
+	return err
+}
+
 func probeName() string { return fmt.Sprintf("%s%016x", chain.ProbesPrefix, rand.Uint64()) }
 
 func raceWrites(ctx context.Context, store blob.Store) error {

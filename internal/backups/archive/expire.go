@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -186,7 +187,8 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 				return nil, nil, err
 			}
 		}
-		if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil {
+		// On storage that is full the chain's objects go first, and make room. Until it is marked, its readers meet damage.
+		if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil && !api.HasCode(err, api.Code_DISK_FULL) {
 			return nil, nil, err
 		}
 	}
@@ -199,13 +201,8 @@ func hasGrown(ctx context.Context, store blob.Store, c chain.Chain) (bool, error
 	return slices.ContainsFunc(files, func(f chain.File) bool { return f.Chain == c.Number && f.Last > c.Reach }), err
 }
 
-// writeExpiredMarker goes without the marker on storage that is full, which servers say in several ways. The chain's
-// objects then go first, and make room. Until it is marked, its readers meet damage.
 func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) error {
 	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(markerOf(c)))
-	if api.HasCode(err, api.Code_DISK_FULL) || api.HasCode(err, api.Code_REFUSED) || api.HasCode(err, api.Code_PERMISSION_DENIED) {
-		return nil
-	}
 	return err
 }
 
@@ -260,19 +257,21 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		}
 		return settled[job], err
 	})
+	// No manifest goes before its chain's marker is stored.
 	for _, number := range gone {
 		if c := catalog.Find(number); c != nil && x.Apply && err == nil {
 			err = writeExpiredMarker(ctx, store, *c)
 		}
 	}
-	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.PinsPrefix} {
+	aborts := abortsListedBy(catalog, gone)
+	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.FlawsPrefix, chain.AbortsPrefix, chain.PinsPrefix} {
 		if err != nil {
 			return err
 		}
 		err = result.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
-			f, ok := chain.ParseName(name)
+			f, ok := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
 			if !ok {
-				return lapsed[name], nil
+				return lapsed[name] || aborts[name], nil
 			}
 			c := rebased.Find(f.Chain)
 			return slices.Contains(gone, f.Chain) || c != nil && c.Replaces(name), nil

@@ -56,6 +56,14 @@ func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, 
 }
 
 func readChains(ctx context.Context, store blob.Store, first uint32, all bool, ignore func(chain.File) bool) (s inventory, err error) {
+	var flaws map[string][]byte
+	var beside errgroup.Group
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	beside.Go(func() (err error) {
+		flaws, err = readFlaws(ctx, store)
+		return err
+	})
 	// A needed file that is gone by the time it is read has given way to one that was not listed yet. And a
 	// listing may have passed a chain before that got a link which a later chain then names.
 	var before []error
@@ -81,6 +89,10 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool, i
 			break
 		}
 	}
+	if err := beside.Wait(); err != nil {
+		return inventory{}, err
+	}
+	s.catalog.AddFlaws(flaws)
 	for _, f := range s.listed {
 		if f.Prefix == chain.ExpiredPrefix {
 			s.expired = append(s.expired, f.Chain)

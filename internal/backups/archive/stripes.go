@@ -129,7 +129,7 @@ func serversOf(store blob.Store) int {
 	switch s := store.(type) {
 	case striped:
 		return len(s)
-	case *encrypted:
+	case encrypted:
 		return serversOf(s.Store)
 	}
 	return 1

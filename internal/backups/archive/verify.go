@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -40,22 +41,28 @@ type Report struct {
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
 // each damaged link and file, or with whatever kept it from reading. It also fails unless the expected
 // heads, as chain.ParseHead gives them, vouch for the backup.
+//
+// If the store lets it, it leaves a note of each link whose objects are damaged, and removes that of each that has passed.
 func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report Report, failure error) {
 	v := verification{passed: map[string]uint64{}}
+	var catalog chain.Catalog
 	for range maxVerifications {
 		s, err := readInventory(ctx, store, false)
 		if err != nil {
 			return Report{}, err
 		}
+		catalog = s.catalog
 		// What a compaction or an expiry has replaced meanwhile is not damaged, and its successor must be read.
 		layout := chain.NewLayout(s.listed)
-		if failure != nil && !slices.ContainsFunc(v.damaged, func(f chain.File) bool { return !layout.Needs(f) }) {
+		if failure != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(v.damaged)), func(f chain.File) bool { return !layout.Needs(f) }) {
 			break
 		}
-		if report, failure = v.run(ctx, store, s, expected); len(v.damaged) == 0 {
+		report, failure = v.run(ctx, store, s, expected)
+		if len(v.damaged) == 0 {
 			break
 		}
 	}
+	_ = v.updateFlaws(ctx, store, catalog) // An auditor may have no right to write.
 	return report, failure
 }
 
@@ -63,11 +70,24 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report R
 // were damaged the last time.
 type verification struct {
 	passed  map[string]uint64
-	damaged []chain.File
+	damaged map[chain.File]error
+}
+
+func (v *verification) updateFlaws(ctx context.Context, store blob.Store, catalog chain.Catalog) error {
+	return inParallel(ctx, catalog.Links(), func(ctx context.Context, l chain.Link) error {
+		f, _ := chain.ParseName(l.Name())
+		if damage := v.damaged[f]; damage != nil {
+			return NoteFlaw(ctx, store, catalog, &LinkDamage{l, damage})
+		}
+		if _, passed := v.passed[l.Name()]; passed && catalog.Find(l.Chain).Flaws[l.Link] != nil {
+			return withdrawFlaw(ctx, store, l)
+		}
+		return nil
+	})
 }
 
 func (v *verification) run(ctx context.Context, store blob.Store, s inventory, expected [][]byte) (Report, error) {
-	v.damaged = nil
+	v.damaged = map[chain.File]error{}
 	owner, err := get(ctx, store, chain.OwnerName)
 	if err != nil {
 		return Report{}, err
@@ -130,7 +150,7 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 		if report.Versions += versions[i]; damage[i] == nil {
 			v.passed[t.manifest] = versions[i]
 		} else if f, ok := chain.ParseName(t.manifest); ok {
-			v.damaged = append(v.damaged, f)
+			v.damaged[f] = errors.Unwrap(damage[i])
 		}
 	}
 	if err := errors.Join(append(failures, damage...)...); err != nil {

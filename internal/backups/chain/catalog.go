@@ -44,6 +44,8 @@ type Chain struct {
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
+	// Flaws are the notes of damage to the objects of Links, by link.
+	Flaws map[uint32]*chainpb.Flaw
 	// Reach is the number of the last link that is known to have existed, even past the damage. ReachEnd is that
 	// link's end, or zero if that is not known, and Scope is the keys of all such links, as far as they are known.
 	Reach    uint32

@@ -37,6 +37,8 @@ const (
 	MergedPrefix  = "merged/"
 	JoinedPrefix  = "joined/"
 	ExpiredPrefix = "expired/"
+	FlawsPrefix   = "damaged/"
+	AbortsPrefix  = "aborted/"
 	PinsPrefix    = "pins/"
 	ProbesPrefix  = "probes/"
 	ObjectsPrefix = "data/"

@@ -45,11 +45,11 @@ func (c Chain) holding(want span.Set) []Link {
 	return c.Links[first:]
 }
 
-// Windows returns, in order, the periods in which want can be restored. Nil wants all chains' keys.
+// Windows returns, in order, the periods in which want can be restored, as far as is known. Nil wants all chains' keys.
 func (c Catalog) Windows(want span.Set) []*api.Window {
 	var all, joined []*api.Window
 	want = c.wanted(want)
-	for _, chain := range c {
+	for _, chain := range c.sound() {
 		if links := chain.holding(want); len(links) > 0 {
 			all = append(all, &api.Window{Start: links[0].Start, End: chain.Last().End})
 		}
@@ -88,9 +88,17 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 	return nil, c.refusal(api.Code_NOT_COVERED, want, "the backup does not cover "+what)
 }
 
-// covering returns the link to read for a time. A newer chain reaches back into an older one to stand in for
-// its damage, so it comes first. At the moment where two links meet, the older one is the shorter way.
+// covering returns the link to read for a time: one behind a flaw only if there is no other.
 func (c Catalog) covering(asOf hlc.Timestamp, want span.Set) (found Chain, link uint32, ok bool) {
+	if found, link, ok = c.sound().nearest(asOf, want); ok {
+		return *c.Find(found.Number), link, true
+	}
+	return c.nearest(asOf, want)
+}
+
+// nearest returns a link that covers a time. A newer chain reaches back into an older one to stand in for
+// its damage, so it comes first. At the moment where two links meet, the older one is the shorter way.
+func (c Catalog) nearest(asOf hlc.Timestamp, want span.Set) (found Chain, link uint32, ok bool) {
 	for _, chain := range c {
 		links := chain.holding(want)
 		i := slices.IndexFunc(links, func(l Link) bool { return l.Start <= asOf && asOf <= l.End })

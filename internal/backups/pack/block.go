@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // What a reader accepts, whatever a file claims.
@@ -88,8 +89,26 @@ func decodeIndex(ref *chainpb.Ref, stored []byte) ([]*chainpb.Ref, error) {
 	return index.Refs, nil
 }
 
+// Damage is an error with the code DAMAGED that a read of some keys would meet again.
+type Damage struct {
+	Within span.Span
+	cause  error
+}
+
+// DamageWithin says where a read met damage. It returns any other error, or none, as it is.
+func DamageWithin(s span.Span, err error) error {
+	if api.HasCode(err, api.Code_DAMAGED) {
+		return &Damage{s, err}
+	}
+	return err
+}
+
+func (d *Damage) Error() string { return d.cause.Error() }
+
+func (d *Damage) Unwrap() error { return d.cause }
+
 func damaged(ref *chainpb.Ref, problem string) error {
-	return api.Errorf(api.Code_DAMAGED, "the block at byte %d of %s %s", ref.Offset, ref.Object, problem)
+	return &Damage{ref.Span(), api.Errorf(api.Code_DAMAGED, "the block at byte %d of %s %s", ref.Offset, ref.Object, problem)}
 }
 
 const objectSuffix = ".pack"

@@ -81,10 +81,14 @@ func fetch(ctx context.Context, src Source, blocks []*block) error {
 			return damaged(b.ref, "has an impossible place")
 		}
 	}
-	data, err := src.GetRange(ctx, first.Object, int64(first.Offset), int64(blocks[len(blocks)-1].end()-first.Offset))
-	if api.HasCode(err, api.Code_NOT_FOUND) {
-		return api.Errorf(api.Code_DAMAGED, "the backup's object %s is missing from every server that the URL names", first.Object)
-	} else if err != nil {
+	last := blocks[len(blocks)-1]
+	data, err := src.GetRange(ctx, first.Object, int64(first.Offset), int64(last.end()-first.Offset))
+	switch {
+	case api.HasCode(err, api.Code_NOT_FOUND):
+		return &Damage{first.Span(), api.Errorf(api.Code_DAMAGED, "the backup's object %s is missing from every server that the URL names", first.Object)}
+	case api.HasCode(err, api.Code_DAMAGED):
+		return &Damage{last.ref.Span(), fmt.Errorf("reading %s: %w", first.Object, err)}
+	case err != nil:
 		return fmt.Errorf("reading %s: %w", first.Object, err)
 	}
 	for _, b := range blocks {

@@ -5,18 +5,45 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
 // witnessWithin is how long storage that is down may hold up a job that has nothing to do with it.
 const witnessWithin = 10 * time.Second
+
+// markAborted records an abort at all the URLs that the cluster backs up to. Nothing waits for it. Where it fails, the
+// next link lists the abort (I9).
+func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) {
+	ctx = retry.LongWork(ctx)
+	chains, err := Protections(ctx, c.DB)
+	var marking errgroup.Group
+	for _, p := range chains {
+		if p.Url == "" {
+			continue
+		}
+		marking.Go(func() error {
+			store, err := c.Blobs(ctx, p.Url)
+			if err != nil {
+				return err
+			}
+			return archive.MarkAborted(ctx, store, id, at)
+		})
+	}
+	if err := cmp.Or(marking.Wait(), err); err != nil && ctx.Err() == nil {
+		c.Logger.Warn("an abort is not recorded with every backup until its next link", "job", strconv.FormatUint(id, 10), "error", err)
+	}
+}
 
 // testify asks all the URLs that the cluster backs up to about an import whose job began at a time (I9).
 func (c Config) testify(ctx context.Context, id uint64, created hlc.Timestamp) (word ingest.Testimony, _ error) {
@@ -53,11 +80,15 @@ func (c Config) abortedAt(ctx context.Context, p *wire.Protection, id uint64, cr
 	if err != nil {
 		return 0, err
 	}
+	at, unmarked := archive.MarkedAborted(ctx, store, id)
+	if at != 0 {
+		return at, nil
+	}
 	catalog, err := archive.LoadFrom(ctx, store, p.Chain)
 	if tips := tipsOf(p); err == nil && len(tips) > 0 {
 		catalog = catalog.Expect(tips[0])
 	}
-	err = cmp.Or(err, errors.Join(catalog.Damage()...))
+	err = cmp.Or(err, unmarked, errors.Join(catalog.Damage()...))
 	// A chain that began after the disks were put back knows no more than they do.
 	if links := catalog.Links(); p.Chain > 1 && (len(links) == 0 || catalog.Find(links[0].Chain).FullEnd() > created) {
 		all, failure := archive.Load(ctx, store)

@@ -90,7 +90,7 @@ func (a *attempt) export(ctx context.Context) error {
 			}})
 		}
 	}
-	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Patience: a.Limits.Patience}, tasks)
+	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Patience: a.Limits.Patience, LeftOut: a.doWithout}, tasks)
 }
 
 // pieces cuts what is left of the scope at the ranges' bounds, and where keys that are new to the chain

@@ -34,6 +34,11 @@ func (c compactor) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
+	result, err := c.run(ctx, h, &req)
+	return result, PassOrFail(ctx, c.DB.Router(), &wire.TryStorageRequest{Url: req.Url, Write: true}, err)
+}
+
+func (c compactor) run(ctx context.Context, h *job.Handle, req *api.StartCompactionRequest) ([]byte, error) {
 	m, err := c.openMerger(ctx, h, req.Url)
 	if err != nil {
 		return nil, err

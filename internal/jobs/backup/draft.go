@@ -52,10 +52,15 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 	if err != nil || resumes(r.saved.Draft, draft) {
 		return err
 	}
-	if draft.Link > 0 && !r.saved.Publishing && r.req.Chain == 0 {
-		if draft, err = r.afterCheck(ctx, catalog, draft, now); err != nil {
-			return err
-		}
+	switch {
+	case r.saved.Publishing:
+	case draft.Link == 0:
+		err = r.reachOverDamage(ctx, catalog, draft, now)
+	case r.req.Chain == 0:
+		draft, err = r.afterCheck(ctx, catalog, draft, now)
+	}
+	if err != nil {
+		return err
 	}
 	if err := r.includeOwnIDs(ctx, draft); err != nil {
 		return err

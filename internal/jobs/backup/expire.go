@@ -35,6 +35,11 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
+	result, err := e.run(ctx, h, &req)
+	return result, PassOrFail(ctx, e.DB.Router(), &wire.TryStorageRequest{Url: req.Url, Write: req.Apply}, err)
+}
+
+func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryRequest) ([]byte, error) {
 	if h.Inherited() {
 		if doubted, err := e.Protocol.RanIntoLoss(ctx, h.ID()); err != nil {
 			return nil, err

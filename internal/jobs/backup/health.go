@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -37,6 +36,8 @@ type Health struct {
 	Damage, Unchecked error
 	// Earlier is what an earlier chain has lost since this one began.
 	Earlier error
+	// Without says which nodes the last backup had to do without, and why.
+	Without []string
 	// Schedule may be nil.
 	Schedule *api.BackupSchedule
 	// DoubtedKeep is the time for which the schedule kept backups, if lost history has made it keep all.
@@ -44,7 +45,7 @@ type Health struct {
 }
 
 // Health returns, in order, the state of each URL that has a hold on history or a schedule. It asks the
-// storage whether the last links of the newest chains are still there.
+// storage whether the newest chains still have all their manifests, and whether damage has been noted there.
 func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	schedules, err := s.judgedSchedules(ctx)
 	if err != nil {
@@ -53,6 +54,11 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	chains, err := Protections(ctx, s.cfg.DB)
 	if err != nil {
 		return nil, err
+	}
+	for url := range s.watches.Range {
+		if chains[url.(string)] == nil {
+			s.watches.Delete(url)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
@@ -64,14 +70,14 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 		if err != nil {
 			return nil, err
 		}
-		h := &Health{URL: url, End: covered(p), Renewed: p.Reason}
+		h := &Health{URL: url, End: covered(p), Renewed: p.Reason, Without: p.Without}
 		if scope := chainpb.Set(p.Scope); len(chain.Minus(span.Set{keys.Users}, scope)) > 0 {
 			h.Only = chain.Describe(scope)
 		}
 		if byURL[identity(location)] = h; p.Damage != "" {
 			h.Damage = errors.New(p.Damage)
 		} else if len(p.Head) > 0 {
-			asking.Go(func() { h.Unchecked = s.findLastLinks(ctx, p, h) })
+			asking.Go(func() { h.Unchecked = s.findDamage(ctx, p, h) })
 		}
 	}
 	for _, row := range schedules {
@@ -92,45 +98,14 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	return all, nil
 }
 
-// findLastLinks notes in h which of the links that the cluster knows to be their chains' last are missing.
-func (s *Service) findLastLinks(ctx context.Context, p *wire.Protection, h *Health) error {
+// findDamage notes in h what the chains that the cluster knows of have lost.
+func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health) error {
 	store, err := s.cfg.Blobs(ctx, p.Url)
 	if err != nil {
 		return err
 	}
-	for _, tip := range tipsOf(p) {
-		damage, err := findLink(ctx, store, tip)
-		if err != nil {
-			return err
-		}
-		if tip.Chain == p.Chain {
-			h.Damage = damage
-		} else {
-			h.Earlier = cmp.Or(h.Earlier, damage)
-		}
-	}
-	return nil
-}
-
-// findLink takes one request if the link's manifest is there, and two if its chain has expired.
-func findLink(ctx context.Context, store blob.Store, tip *chainpb.Tip) (damage, err error) {
-	if len(tip.Hash) == 0 {
-		return nil, nil
-	}
-	id := chain.ID{Chain: tip.Chain, Link: tip.Link}
-	file, err := store.Get(ctx, id.ManifestName())
-	if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
-		return nil, err
-	}
-	if _, _, err := chain.Unwrap(file); err == nil && bytes.Equal(chain.Hash(file), tip.Hash) {
-		return nil, nil
-	}
-	if _, err := store.Get(ctx, chain.ExpiredName(tip.Chain)); !api.HasCode(err, api.Code_NOT_FOUND) {
-		return nil, err
-	}
-	catalog, err := archive.LoadFrom(ctx, store, tip.Chain)
-	if c := catalog.Expect(tip).Find(id.Chain); err == nil && c != nil {
-		return c.Damage, nil
-	}
-	return nil, err
+	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
+	damage, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p))
+	h.Damage, h.Earlier = damage[0], cmp.Or(damage[1:]...)
+	return err
 }

@@ -187,7 +187,8 @@ func (m *merger) write(ctx context.Context, merged *chainpb.Merged, plan *chainp
 type unitMethod func(wire.BackupWorkerClient, context.Context, *wire.CompactUnitRequest, ...grpc.CallOption) (*wire.ExportSpansResponse, error)
 
 // spread has some node call method for each unit of a plan. finished is told of each, from several goroutines.
-func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, method unitMethod, finished func(of int)) ([]*wire.ExportSpansResponse, error) {
+func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chainpb.Plan, method unitMethod, finished func(of int)) (_ []*wire.ExportSpansResponse, err error) {
+	defer func() { archive.TraceFlaws(ctx, m.store, plan.Chain, err) }()
 	router := m.DB.Router()
 	stores := router.Stores()
 	requests, err := unitRequests(ctx, m.store, merged, plan, archive.UnitBytes(plan, archive.Weight(plan.Layers), len(stores)*mergesPerNode))
@@ -202,7 +203,7 @@ func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chain
 			if calls[i], err = method(wire.NewBackupWorkerClient(conn), ctx, req); err == nil {
 				finished(len(tasks))
 			}
-			return err
+			return pack.DamageWithin(unit.Span.Span(), err)
 		}
 	}
 	return calls, dispatch.Run(ctx, router, dispatch.Limits{PerNode: mergesPerNode, Patience: m.Limits.Patience}, tasks)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
@@ -122,7 +123,11 @@ func (s *Service) GetLastLink(ctx context.Context, req *api.GetLastLinkRequest) 
 		return nil, err
 	}
 	p, err := readProtection(ctx, s.cfg.DB, location)
-	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: chain.FormatHead(p.GetHead(), p.GetKey())}, err
+	if err != nil {
+		return nil, err
+	}
+	checks, err := s.cfg.Has(ctx, protocol.ExpectedHeads)
+	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: chain.FormatHead(p.GetHead(), p.GetKey()), ChecksHeads: checks}, err
 }
 
 // Load is archive.Load with what the cluster knows: a chain that lacks a link which it published is damaged.
@@ -187,7 +192,7 @@ func (r *run) protect(ctx context.Context, link chain.Link) error {
 		}
 		p := &wire.Protection{
 			Version: protectionVersion, Chain: link.Chain, Link: link.Link, Head: link.Hash, Scope: link.Scope, End: link.End,
-			Url: r.location.String(), Covered: reached, Reason: link.Reason, Earlier: link.Earlier, Key: link.Key,
+			Url: r.location.String(), Covered: reached, Reason: link.Reason, Earlier: link.Earlier, Key: link.Key, Without: r.without(),
 		}
 		for _, t := range tipsOf(old) {
 			if t.Chain < link.Chain && (old.Chain == link.Chain || t.End > link.End) {

@@ -70,10 +70,28 @@ func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	var result []byte
 	run, err := r.open(ctx, h)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		result, err = r.backUp(ctx, run)
 	}
+	if err == nil || run == nil {
+		return result, err
+	}
+	err = PassOrFail(ctx, r.DB.Router(), &wire.TryStorageRequest{Url: run.req.Url, Write: true}, err)
+	if errors.Is(err, job.ErrPass) {
+		// The heir goes on from what was saved, as after a crash.
+		run.saved = &wire.BackupCheckpoint{}
+		if err := run.saved.UnmarshalVT(h.Checkpoint()); err != nil {
+			return nil, err
+		}
+		run.doWithout(r.DB.Router().Node().Self, err)
+		err = cmp.Or(run.save(ctx), err)
+	}
+	return nil, err
+}
+
+func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 	if err := archive.CanClaim(ctx, run.store, r.Cluster); err != nil {
 		return nil, err
 	}
@@ -99,8 +117,10 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := run.followSchedule(ctx); err != nil {
 		return nil, err
 	}
-	r.tidy(ctx, run.store, h.ID(), keep(link.Writers))
-	return link.Public(run.location.Key).MarshalVT()
+	r.tidy(ctx, run.store, run.handle.ID(), keep(link.Writers))
+	result := link.Public(run.location.Key)
+	result.Without = run.without()
+	return result.MarshalVT()
 }
 
 // claimAndAddLink tests the server beside the exports, since only the manifest depends on that.

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,7 +23,9 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -91,6 +94,8 @@ type Config struct {
 	Logger *slog.Logger
 	// InTurn is told of an operator's call as it arrives. It returns what runs the call's change, unless a later one has overtaken that.
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
+	// Has reports whether all members understand a feature.
+	Has func(context.Context, protocol.Feature) (bool, error)
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.
@@ -103,6 +108,8 @@ type Service struct {
 	slots, merges *semaphore.Weighted
 	// Exports are paced apart from merges, whose large reads they would otherwise wait behind.
 	exportPace, mergePace *pace.Throttle
+	// watches has an archive.Watch for each URL that Health has looked at.
+	watches sync.Map
 }
 
 // New returns the service, and registers its runners with cfg.Jobs.
@@ -110,6 +117,9 @@ func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Protocol.AskBackups = cfg.testify
+	cfg.Protocol.TellBackups = func(id uint64, at hlc.Timestamp) {
+		cfg.Jobs.Go(func(ctx context.Context) { cfg.markAborted(ctx, id, at) })
+	}
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})
@@ -147,7 +157,8 @@ func (c Config) submit(ctx context.Context, kind, preposition string, req reques
 }
 
 // ExportSpans implements wire.BackupWorkerServer.
-func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
+func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest) (_ *wire.ExportSpansResponse, err error) {
+	defer func() { s.cfg.logRefusal(err) }()
 	if err := s.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

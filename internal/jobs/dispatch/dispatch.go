@@ -5,6 +5,8 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,7 +34,7 @@ type Nodes interface {
 type Task struct {
 	// Near is the store that can do it most cheaply, or zero.
 	Near wire.StoreID
-	// Do is called again, on another node, after it fails with UNAVAILABLE or OVERLOADED.
+	// Do is called again, on another node, after it fails with UNAVAILABLE, OVERLOADED or PERMISSION_DENIED.
 	Do func(context.Context, grpc.ClientConnInterface) error
 }
 
@@ -47,12 +49,16 @@ type Limits struct {
 	SlowStart bool
 	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration
+	// LeftOut, unless nil, is told at the end of each node whose last task another had to do, and why.
+	LeftOut func(wire.StoreID, error)
 }
 
 const (
 	minAttempts = 3
-	// shunFor is how long a node that failed a task gets no other.
+	// shunFor is how long a node that failed a task gets no other. One that was denied access gets none while another can.
 	shunFor = 5 * time.Second
+	// maxDenials is how many nodes must be denied access for one task, unless all are, before the fault is taken to be no node's own.
+	maxDenials = 16
 )
 
 var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
@@ -60,7 +66,7 @@ var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience,
-		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}}
+		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
@@ -104,7 +110,25 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 			start(store)
 		}
 	}
-	return group.Wait()
+	err := group.Wait()
+	for store, why := range r.latest {
+		if why != nil && limits.LeftOut != nil && !api.HasCode(why, api.Code_OVERLOADED) && err == nil {
+			limits.LeftOut(store, Blame(store, why))
+		}
+	}
+	return err
+}
+
+type nodeError struct{ error }
+
+func (e nodeError) Unwrap() error { return e.error }
+
+// Blame says on which store's node an error arose, unless it says so already.
+func Blame(store wire.StoreID, err error) error {
+	if errors.As(err, new(nodeError)) {
+		return err
+	}
+	return nodeError{fmt.Errorf("on node %d: %w", wire.NodeOf(store), err)}
 }
 
 type run struct {
@@ -115,6 +139,7 @@ type run struct {
 	mu       sync.Mutex
 	queues   map[wire.StoreID][]Task // by Near
 	failed   map[wire.StoreID]time.Time
+	latest   map[wire.StoreID]error // the result of each store's last task
 	rotation int
 }
 
@@ -138,6 +163,13 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
 			err = task.Do(ctx, conn)
+		}
+		denied := r.note(store, err)
+		if api.HasCode(err, api.Code_PERMISSION_DENIED) && ctx.Err() == nil {
+			if denied == len(r.stores) || failures >= maxDenials {
+				return Blame(store, err)
+			}
+			continue
 		}
 		if ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OVERLOADED) {
 			return err
@@ -163,11 +195,11 @@ func (r *run) choose(near wire.StoreID) wire.StoreID {
 	defer r.mu.Unlock()
 	best := near
 	for range r.stores {
-		if time.Since(r.failed[best]) > shunFor {
+		if !r.denied(best) && time.Since(r.failed[best]) > shunFor {
 			break
 		}
 		r.rotation++
-		if other := r.stores[r.rotation%len(r.stores)]; r.failed[other].Before(r.failed[best]) {
+		if other := r.stores[r.rotation%len(r.stores)]; !r.denied(other) && (r.denied(best) || r.failed[other].Before(r.failed[best])) {
 			best = other
 		}
 	}
@@ -178,4 +210,21 @@ func (r *run) shun(store wire.StoreID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failed[store] = time.Now()
+}
+
+// note records a task's result, and returns how many stores are denied access.
+func (r *run) note(store wire.StoreID, err error) (denied int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.latest[store] = err
+	for store := range r.latest {
+		if r.denied(store) {
+			denied++
+		}
+	}
+	return denied
+}
+
+func (r *run) denied(store wire.StoreID) bool {
+	return api.HasCode(r.latest[store], api.Code_PERMISSION_DENIED)
 }

@@ -65,6 +65,8 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// AskBackups may be replaced before use. It is given an import, and when its job began.
 	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
+	// TellBackups may be replaced before use. It is given an abort that all ranges have accepted, and must not wait.
+	TellBackups func(id uint64, aborted hlc.Timestamp)
 
 	started          time.Time
 	statuses         statusTable
@@ -85,8 +87,9 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
 	limits.MendEvery = cmp.Or(limits.MendEvery, 2*time.Second)
 	return &Protocol{
-		AskBackups: func(context.Context, uint64, hlc.Timestamp) (Testimony, error) { return Testimony{}, nil },
-		started:    time.Now(), statuses: statusTable{db}, router: db.Router(), limits: limits,
+		AskBackups:  func(context.Context, uint64, hlc.Timestamp) (Testimony, error) { return Testimony{}, nil },
+		TellBackups: func(uint64, hlc.Timestamp) {},
+		started:     time.Now(), statuses: statusTable{db}, router: db.Router(), limits: limits,
 		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
 	}
 }
@@ -302,6 +305,9 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 		if f, failure := p.recall(ctx, id, true); failure == nil && f.shown != 0 {
 			return p.abort(ctx, id)
 		}
+	}
+	if err == nil && entry.Outcome == wire.ImportEntry_ABORTED {
+		p.TellBackups(id, decided)
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
 		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})

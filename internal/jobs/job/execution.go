@@ -72,6 +72,14 @@ func (t execution) run(ctx context.Context) error {
 	if partial, ok := errors.AsType[partialError](err); ok {
 		return t.change(ctx, func(s *state) { s.endInPart(partial) })
 	}
+	if errors.Is(err, ErrPass) {
+		err = t.change(ctx, (*state).pass)
+		if err == nil && t.Failure() == nil {
+			t.passed = true
+			t.disown()
+		}
+		return err
+	}
 	if t.record.Load().Irrevocable {
 		return err
 	}

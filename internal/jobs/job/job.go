@@ -73,6 +73,7 @@ type Handle struct {
 	table     *table
 	id, token uint64
 	inherited bool
+	passed    bool
 	since     time.Time
 	interrupt chan struct{}
 	disown    context.CancelFunc

@@ -95,6 +95,15 @@ func (m *Manager) Close() {
 	m.tasks.Wait()
 }
 
+// Go runs a task that no job waits for, until the manager closes.
+func (m *Manager) Go(task func(context.Context)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() == nil {
+		m.tasks.Go(func() { task(m.ctx) })
+	}
+}
+
 // Submit creates a job and runs it on this node. Repeating a request returns the same job.
 func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 	if req.ID == 0 || m.runners[req.Kind] == nil {

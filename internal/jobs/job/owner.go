@@ -43,6 +43,8 @@ func runningIn(row *wire.JobOwner, c *wire.JobRoster_Claim) *wire.JobOwner_Runni
 // lapsesAt returns from when a node may adopt a job, given the row of its owner.
 func lapsesAt(c *wire.JobRoster_Claim, row *wire.JobOwner, heir uint32) hlc.Timestamp {
 	switch running := runningIn(row, c); {
+	case c.Token == 0 && heir == c.Node: // It has passed the job on.
+		return hlc.Add(c.Due, soleCopyClaimFor)
 	case running == nil:
 		return c.Due
 	case running.SoleCopy && heir != c.Node: // A node that has restarted knows that the copy is gone.

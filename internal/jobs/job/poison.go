@@ -63,7 +63,7 @@ func (s *state) unpark(by owner) {
 // acquit notes that an owner has left a job unfinished, and is still there: it was stopped, paused or cut off.
 func (m *Manager) acquit(h *Handle) {
 	within := batchWithin
-	if record := h.record.Load(); record.Job.State != api.Job_RUNNING || record.Job.Parked || m.ctx.Err() != nil && record.OwnersLost == 0 {
+	if record := h.record.Load(); record.Job.State != api.Job_RUNNING || record.Job.Parked || h.passed || m.ctx.Err() != nil && record.OwnersLost == 0 {
 		return
 	}
 	ctx := m.ctx

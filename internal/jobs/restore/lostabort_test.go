@@ -54,6 +54,7 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, where only a backup has it": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
+				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.putBack(saved)
 			}
@@ -61,6 +62,7 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, and that backup cannot be read at first": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
+				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.Stop(0)
 				var asked atomic.Bool
@@ -111,6 +113,7 @@ func TestImportCancelledBeforeItStagedARowStaysCancelled(t *testing.T) {
 			c.cancel(started.Job)
 			c.blobs.SetFault(nil)
 			reading.open()
+			c.remove(c.awaitAbortMarker())
 			c.backUp()
 			for _, link := range lostLinks {
 				c.remove(chain.ID{Chain: 1, Link: link}.ManifestName(), chain.ID{Chain: 1, Link: link}.HeadName())
@@ -148,6 +151,7 @@ func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, where only a backup has it": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
+				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.putBack(saved)
 			}
@@ -155,6 +159,7 @@ func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, where only an older chain has it": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
+				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.putBack(saved)
 				require.EqualValues(c.t, 2, c.backUp().Chain)
@@ -207,9 +212,46 @@ func TestImportThatWasHeldAtARecoveryEndsByItself(t *testing.T) {
 	c.awaitState(id, waybill.JobCancelled)
 }
 
-// Nothing on the disks differs from what a power cut leaves, and no backup has the abort.
+// awaitAbortMarker returns the name of the one abort that has been recorded ahead of a link.
+func (c *cluster) awaitAbortMarker() (name string) {
+	c.eventually("the abort's marker", func() bool {
+		for object, err := range c.store(chainURL).List(c.t.Context(), chain.AbortsPrefix) {
+			require.NoError(c.t, err)
+			name = object.Name
+		}
+		return name != ""
+	})
+	return name
+}
+
+func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	saved := c.copyDisks(0)
+	slow := c.gate(1, func(call blobtest.Call) bool { return call.Op == blobtest.OpPutIfAbsent })
+	require.NoError(t, c.db.AbortImport(c.patience(), id))
+	slow.await(t)
+	slow.open()
+	marker := c.awaitAbortMarker()
+
+	c.putBack(saved)
+	_, err := c.db.CommitImport(c.patience(), id)
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	require.Empty(t, c.scan("m/"))
+
+	c.backUp()
+	full, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true})
+	require.NoError(t, err)
+	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: full.End, Apply: true})
+	require.NoError(t, err)
+	_, err = c.store(chainURL).Get(t.Context(), marker)
+	require.ErrorIs(t, err, waybill.ErrNotFound, "it goes with the chain that lists the abort")
+}
+
+// Nothing on the disks differs from what a power cut leaves, and the cluster backs up to no URL.
 func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
-	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
 		return
 	}
 	c := seeded(t, 1)

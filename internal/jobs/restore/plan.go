@@ -48,6 +48,9 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := r.checkExpected(catalog); err != nil {
+		return nil, nil, err
+	}
 	if plan, err = r.plan(catalog); err != nil {
 		return nil, nil, err
 	}
@@ -63,6 +66,24 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	return plan, stopRenewing, nil
+}
+
+// checkExpected fails unless the heads that the caller has kept vouch for the backup (B13). A later owner is bound to
+// the first one's plan, and the heads' links may have expired by then.
+func (r *run) checkExpected(catalog chain.Catalog) error {
+	if r.planned() {
+		return nil
+	}
+	for _, text := range r.req.Expect {
+		head, err := chain.ParseHead(text)
+		if err != nil {
+			return err
+		}
+		if _, err := catalog.Vouch(head); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pin saves the checkpoint, which this cluster's expiries heed, and stores a pin for those of others. The storage may

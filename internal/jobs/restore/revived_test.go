@@ -163,6 +163,7 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 	require.NoError(t, c.db.AbortImport(c.patience(), id))
 	c.blobs.SetFault(nil)
 	adopted.open()
+	c.remove(c.awaitAbortMarker()) // It may never be written, and the other witnesses must do without it.
 	return id, saved
 }
 
@@ -180,7 +181,7 @@ func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
 	c.requireRestores(aborted, c.at("after the recovery", c.backUp().End))
 }
 
-// The import's range is sound, and has long forgotten the abort. Nothing tells that from a commit.
+// The import's range is sound, and has long forgotten the abort. Without its marker, nothing tells that from a commit.
 func TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten(t *testing.T) {
 	var w lastWords
 	c := apart(t, w.listen)

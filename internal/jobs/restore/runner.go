@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -45,7 +46,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			ingest = run.recount
 		}
 		if err := ingest(ctx); err != nil {
-			return nil, err
+			return nil, backup.PassOrFail(ctx, r.DB.Router(), &wire.TryStorageRequest{Url: run.req.Url}, err)
 		}
 	}
 	r.unpin(ctx, h)
@@ -98,7 +99,7 @@ func (r *run) ingested() bool {
 	return r.planned() && len(chain.Minus(chainpb.Set(r.saved.Spans), chainpb.Set(r.saved.Done))) == 0
 }
 
-func (r *run) ingest(ctx context.Context) error {
+func (r *run) ingest(ctx context.Context) (err error) {
 	r.handle.Report("planning", 0, 0, "")
 	store, err := r.Blobs(ctx, r.req.Url)
 	if err != nil {
@@ -109,6 +110,7 @@ func (r *run) ingest(ctx context.Context) error {
 		return err
 	}
 	defer stopRenewing()
+	defer func() { archive.TraceFlaws(ctx, store, plan.Chain, err) }()
 	// First of all, since readers are told that the rows do not exist until then.
 	if err := r.reserve(ctx, plan); err != nil {
 		return err

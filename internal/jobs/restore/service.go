@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
@@ -46,6 +47,8 @@ type Config struct {
 	Protocol *ingest.Protocol
 	Blobs    blob.Opener
 	Limits   Limits
+	// Has reports whether all members understand a feature.
+	Has func(context.Context, protocol.Feature) (bool, error)
 }
 
 // Service is one node's api.RestoresServer and wire.RestoreWorkerServer.
@@ -81,6 +84,14 @@ func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest
 	}
 	if len(req.IntoPrefix) >= api.MaxKeyBytes {
 		return nil, api.Errorf(api.Code_INVALID, "the prefix has %d bytes, and keys have at most %d", len(req.IntoPrefix), api.MaxKeyBytes)
+	}
+	for _, head := range req.Expect {
+		if _, err := chain.ParseHead(head); err != nil {
+			return nil, err
+		}
+		if has, err := s.cfg.Has(ctx, protocol.ExpectedHeads); !has {
+			return nil, cmp.Or(err, chain.CannotExpect())
+		}
 	}
 	spec, err := req.MarshalVT()
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -124,7 +125,7 @@ func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, pla
 	}
 	sum, err := wire.NewRestoreWorkerClient(conn).RestoreUnit(ctx, req)
 	if err != nil {
-		return err
+		return pack.DamageWithin(unit.Span, err)
 	}
 	p.finish(unit, sum)
 	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })

@@ -42,6 +42,9 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	if b.Earlier != nil && b.Damage == nil {
 		r.problem("An earlier chain at %s is damaged: %v. Put that back, or give its times up with 'waybill backup expire'.", b.URL, b.Earlier)
 	}
+	for _, why := range b.Without {
+		r.note("The last backup to %s went on without a node that failed, %s.", b.URL, why)
+	}
 	if b.Renewed != "" {
 		r.note("The chain at %s was started because %s.", b.URL, b.Renewed)
 	}

@@ -44,13 +44,14 @@ func (inc *incarnation) startServices(n *Node) {
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
+		Has:  inc.has,
 		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 			return inc.admin.InTurn(next)
 		},
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
-	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore})
+	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has})
 	inc.restores = restores
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)

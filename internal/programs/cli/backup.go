@@ -54,7 +54,12 @@ If the cluster has lost writes that the chain holds, a new chain starts.`,
 		if done(); err != nil {
 			return err
 		}
-		return a.print(linkObject(link).With("job", id), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s\nhead: %s%s",
+		if !a.json {
+			for _, why := range link.Without {
+				a.logf("warning: the backup went on without a node that failed, %s", why)
+			}
+		}
+		return a.print(linkObject(link).With("job", id).With("without", append([]string{}, link.Without...)), "link %d of chain %d: %d bytes, from %s to %s; introduced: %s\nhead: %s%s",
 			link.Link, link.Chain, link.Bytes, showTime(link.Start), showTime(link.End), showSpans(link.Introduced),
 			link.Head, either(link.Reason == "", "", "\nthis is a new chain, because "+link.Reason))
 	})
@@ -108,6 +113,9 @@ func backupWindowsCommand(a *app) *cobra.Command {
 			}
 		}
 		defer a.explainListing(archive)
+		if len(windows) == 0 && len(archive.Links()) > 0 && archive.Damage() == nil {
+			defer a.logf("no chain has all of these keys: name a span that `waybill backup list` shows")
+		}
 		return table.flush()
 	})
 	return cmd

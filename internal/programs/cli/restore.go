@@ -14,7 +14,10 @@ func restoreCommand(a *app) *cobra.Command {
 		Use:   "restore URL --as-of T|latest",
 		Short: "Restore a backup's state at one time",
 		Long: `Restore the state at one time, without its history, into key space with no live rows.
-All rows appear at once, or none does. Without a span, the chain's whole scope is restored.`,
+All rows appear at once, or none does. Without a span, the chain's whole scope is restored.
+
+If the cluster that made the backup is lost, a chain that has also lost its last links looks like a shorter one.
+To rule that out, give --expect the last "head" that "backup create" or "backup list" printed.`,
 		Example: `  waybill restore s3://backups/ledger --as-of latest
   waybill restore s3://backups/ledger --as-of 2027-01-05T09:30:00Z --prefix shipment/ --into-prefix audit/`,
 		Args: cobra.ExactArgs(1),
@@ -23,9 +26,12 @@ All rows appear at once, or none does. Without a span, the chain's whole scope i
 	_ = cmd.MarkFlagRequired("as-of")
 	intoPrefix := cmd.Flags().String("into-prefix", "", "put `P` before each key")
 	dryRun := cmd.Flags().Bool("dry-run", false, "read and check everything, and write nothing")
+	expect := cmd.Flags().StringArray("expect", nil, "fail unless the backup has the link with this `HEAD`")
 	detach := addDetachFlag(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
-		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun})
+		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{
+			AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect,
+		})
 		if err != nil || *detach {
 			return a.printDetached(id, err)
 		}

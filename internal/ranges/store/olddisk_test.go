@@ -131,7 +131,7 @@ func TestTwoOldDisksLoseNothingThatTheThirdHas(t *testing.T) {
 
 // P9: the write was on stores 1 and 2 alone.
 func TestTwoOldDisksAreNoticed(t *testing.T) {
-	if known.Issue(t, "Two old disks of one range can lose writes unnoticed") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
 		return
 	}
 	Run(t, 3, func(c *Cluster) {

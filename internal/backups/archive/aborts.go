@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+func abortName(id uint64) string { return fmt.Sprint(chain.AbortsPrefix, id) }
+
+// MarkAborted records an import's abort ahead of the link that will list it (I9).
+func MarkAborted(ctx context.Context, store blob.Store, id uint64, at hlc.Timestamp) error {
+	_, err := create(ctx, store, abortName(id), chain.Seal(&chainpb.Outcome{Import: id, Aborted: &at}))
+	return err
+}
+
+// MarkedAborted returns the time that [MarkAborted] was given for an import, or zero.
+func MarkedAborted(ctx context.Context, store blob.Store, id uint64) (hlc.Timestamp, error) {
+	file, err := get(ctx, store, abortName(id))
+	if err != nil {
+		return 0, err
+	}
+	var outcome chainpb.Outcome
+	err = verifyMarker(abortName(id), file, &outcome)
+	return outcome.GetAborted(), err
+}
+
+// abortsListedBy returns the names of the markers that go with some chains.
+func abortsListedBy(catalog chain.Catalog, numbers []uint32) map[string]bool {
+	names := map[string]bool{}
+	for _, l := range catalog.Links() {
+		for _, o := range l.Ledger {
+			if o.GetAborted() != 0 && slices.Contains(numbers, l.Chain) {
+				names[abortName(o.Import)] = true
+			}
+		}
+	}
+	return names
+}
