@@ -85,6 +85,7 @@ func TestAnOperatorLooksAround(t *testing.T) {
 	b.await(`document.body.innerText.includes("Healthy") && !document.body.innerText.includes("says nothing of the present")`)
 	b.await(`document.getAnimations().forEach(a => a.finish()) ?? true`)
 	b.await(`!document.body.innerText.includes("Healthy") && document.body.innerText.includes("says nothing of the present")`)
+	b.await(`document.querySelector(".outdated").getBoundingClientRect().bottom <= document.querySelector("section").getBoundingClientRect().top`)
 	require.Empty(t, b.complaints)
 }
 

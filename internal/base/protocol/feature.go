@@ -12,5 +12,6 @@ const BusyReads Feature = V5
 
 // Cursors says that every node finishes any feed's period, and that none reads the tables of receipts and outages, whose rows may go.
 const Cursors Feature = V5
+
 // ExpectedHeads lets a restore name heads that its chain must have. An earlier owner of the job would ignore them.
 const ExpectedHeads Feature = V5

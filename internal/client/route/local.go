@@ -113,6 +113,6 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 		case <-ctx.Done():
 		case <-r.tasks.ctx.Done():
 		}
-		return w.leave(api.Errorf(api.Code_UNAVAILABLE, "node %d has not answered", wire.NodeOf(r.node.Self)))
+		return w.leave(api.Errorf(api.Code_UNAVAILABLE, "the range gave no answer on node %d, as when it waits for its other replicas", wire.NodeOf(r.node.Self)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -24,11 +25,18 @@ type backup struct {
 	URL     string
 	Catalog result[chain.Catalog]
 	Windows []*api.Window
-	// Damaged says that some chain is, so that a restore within the windows may fail.
+	// Narrower is what the chains that are drawn can restore beyond those, for fewer keys.
+	Narrower []narrowWindow
+	// Damaged says that some chain is.
 	Damaged bool
 	// Chains is newest first, and Older counts those left out.
 	Chains []timeline
 	Older  int
+}
+
+type narrowWindow struct {
+	Scope      []*chainpb.Span
+	Start, End hlc.Timestamp
 }
 
 func (c *Console) backups(r *http.Request) any {
@@ -57,8 +65,22 @@ func (b *backup) drawn() chain.Catalog {
 
 func (b *backup) draw(now hlc.Timestamp) {
 	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
-	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.Damage != nil })
+	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
+	for _, ch := range b.drawn() {
+		b.addNarrower(ch.Sound())
+	}
 	for _, ch := range slices.Backward(b.drawn()) {
 		b.Chains = append(b.Chains, newTimeline(ch, now, len(b.Chains) == 0))
+	}
+}
+
+// addNarrower lists a chain's sound links with the keys that all of them have, unless a window has their times.
+func (b *backup) addNarrower(links []chain.Link) {
+	if len(links) == 0 {
+		return
+	}
+	own := narrowWindow{links[0].Scope, links[0].Start, links[len(links)-1].End}
+	if !slices.ContainsFunc(b.Windows, func(w *api.Window) bool { return w.Start <= own.Start && own.End <= w.End }) {
+		b.Narrower = append(b.Narrower, own)
 	}
 }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -42,6 +43,19 @@ type result[T any] struct {
 	loaded time.Time
 	// Waited is how long a newer load has been under way, if one is.
 	Waited time.Duration
+	// worked is when a load last succeeded, and failing when the first of those since began.
+	worked, failing time.Time
+}
+
+// Failing returns for how long every load has failed.
+func (r result[T]) Failing() time.Duration { return time.Since(r.failing) }
+
+// SinceItWorked returns how long ago a load last succeeded, or zero if none has.
+func (r result[T]) SinceItWorked() time.Duration {
+	if r.worked.IsZero() {
+		return 0
+	}
+	return time.Since(r.worked)
 }
 
 // Stale reports whether the result is past its time, and must not be shown as the present.
@@ -102,7 +116,11 @@ func (c *cache[T]) fill(e *entry[T], key string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(e.loading)
-	*e = entry[T]{result: result[T]{Value: value, Err: err, loaded: now}, due: now.Add(min(max(restFactor*now.Sub(began), minRest), maxRest))}
+	latest := result[T]{Value: value, Err: err, loaded: now, worked: now}
+	if err != nil {
+		latest.worked, latest.failing = e.worked, cmp.Or(e.failing, began)
+	}
+	*e = entry[T]{result: latest, due: now.Add(min(max(restFactor*now.Sub(began), minRest), maxRest))}
 }
 
 func (c *cache[T]) close() {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"hash/crc32"
 	"html/template"
 	"math"
 	"strconv"
@@ -81,11 +82,12 @@ func showMillis(ms float64) string {
 
 // showKey gives a tagged key as text. Whatever would not show, or would reorder the text, is escaped.
 func showKey(key []byte) string {
-	bare, more := keys.Bare(key), ""
-	if len(bare) > shownKeyBytes {
-		bare, more = bare[:shownKeyBytes], "…"
+	bare := keys.Bare(key)
+	if len(bare) <= shownKeyBytes {
+		return strconv.Quote(string(bare))
 	}
-	return strconv.Quote(string(bare)) + more
+	// Neighbouring bounds have a start in common. The checksum tells those apart that also end alike.
+	return fmt.Sprintf("%q…%q #%08x", bare[:shownKeyBytes/2], bare[len(bare)-shownKeyBytes/2:], crc32.ChecksumIEEE(bare))
 }
 
 func showFrom(key []byte) string { return showBound(key, "start") }

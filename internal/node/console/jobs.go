@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -154,4 +155,12 @@ func (c *Console) imports(r *http.Request) any {
 		page.Jobs[i].Outcome = cmp.Or(outcomes[j.Id], j.Outcome)
 	}
 	return page
+}
+
+// Subject returns the description without the mark of a dry run, which the page puts beside the kind.
+func (j jobRow) Subject() string {
+	if j.DryRun {
+		return strings.TrimSuffix(j.Description, " (dry run)")
+	}
+	return j.Description
 }

@@ -70,13 +70,13 @@ func (c *Console) ranges(r *http.Request) any {
 	if m.Within = keys.UserSpan(typedKey(m.From), typedKey(m.To)); m.Within.Empty() {
 		return m
 	}
-	ranges, silent := c.cfg.Leases(r.Context(), m.Within)
+	ranges, silent := c.leases(r.Context(), m.Within)
 	m.Silent = silent
 	m.addColumns(ranges, m.addLanes(ranges))
 	m.scale()
-	if m.Listed = ranges; len(ranges) > maxColumns {
-		slices.SortStableFunc(ranges, func(a, b *wire.RangeLoad) int { return cmp.Compare(urgency(b), urgency(a)) })
-		m.Listed = ranges[:listedBusiest]
+	m.Listed = ranges
+	if len(ranges) > maxColumns {
+		m.Listed = busiest(ranges)
 	}
 	return m
 }
@@ -98,12 +98,18 @@ func typedKey(text string) []byte {
 	return []byte(text)
 }
 
-// urgency puts keys without a leaseholder before the busiest range.
-func urgency(r *wire.RangeLoad) float32 {
-	if r.Holder == 0 {
-		return math.MaxFloat32
+// busiest returns the busiest ranges, and after them the first runs of keys that have no leaseholder.
+func busiest(ranges []*wire.RangeLoad) []*wire.RangeLoad {
+	var held, others []*wire.RangeLoad
+	for _, r := range ranges {
+		if unheld(r) {
+			others = append(others, r)
+		} else {
+			held = append(held, r)
+		}
 	}
-	return r.RequestsPerS
+	slices.SortStableFunc(held, func(a, b *wire.RangeLoad) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
+	return slices.Concat(held[:min(len(held), listedBusiest)], others[:min(len(others), listedBusiest)])
 }
 
 func (m *rangeMap) addLanes(ranges []*wire.RangeLoad) map[uint32]*lane {

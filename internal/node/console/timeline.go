@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -91,15 +92,17 @@ func (t *timeline) moment(at hlc.Timestamp, class, what string) bar {
 }
 
 func (t *timeline) windows() (bars []bar) {
-	whole := chain.Catalog{t.Chain}.Windows(nil)[0]
-	if t.start < whole.Start {
-		bars = append(bars, t.period(t.start, whole.Start, "partial", "Restorable for some of the chain's keys"))
+	soundTo := t.start
+	if sound := t.Sound(); len(sound) > 0 {
+		whole := chain.Catalog{{Links: sound, Scope: chainpb.Set(sound[len(sound)-1].Scope)}}.Windows(nil)[0]
+		if t.start < whole.Start {
+			bars = append(bars, t.period(t.start, whole.Start, "partial", "Restorable for some of the chain's keys"))
+		}
+		bars, soundTo = append(bars, t.period(whole.Start, whole.End, "window", "Restorable")), whole.End
 	}
-	reached := max(whole.End, t.ReachEnd)
-	if t.Damage == nil {
-		bars = append(bars, t.period(whole.Start, whole.End, "window", "Restorable"))
-	} else {
-		bars = append(bars, t.period(whole.Start, reached, "failed", "Damaged"))
+	reached := max(t.Last().End, t.ReachEnd)
+	if t.KnownDamage() != nil {
+		bars = append(bars, t.period(soundTo, reached, "failed", "Damaged"))
 	}
 	if reached < t.end {
 		bars = append(bars, t.period(reached, t.end, "uncovered", "Not backed up yet"))
