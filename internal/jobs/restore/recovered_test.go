@@ -51,7 +51,7 @@ func (c *cluster) lag(i int) (lose func()) {
 
 func keepPartial(*rescue.Plan) error { return nil }
 
-func (c *cluster) recoverWithout(lost ...int) *rescue.Plan { return c.recoverBy(keepPartial, lost...) }
+func (c *cluster) recoverWithout(lost ...int) { c.recoverBy(keepPartial, lost...) }
 
 func (c *cluster) recoverBy(choose func(*rescue.Plan) error, lost ...int) *rescue.Plan {
 	var survivors []int
