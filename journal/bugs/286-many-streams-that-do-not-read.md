@@ -4,9 +4,7 @@
 
 **Cause.** Each stream may keep a frame of answers and what is under way, however full the budget is. Nothing bounded the number of such streams.
 
-**Fix.** A stream whose write has taken over a second is *stalled*. A node keeps one of those for each 512 KiB of its budget, and closes the oldest for a further one.
-The same scene then left the node alive, at 819 MB, and its slowest put took 3.2 s. That is a margin and no proof: a caller that takes each write just within a second is not counted.
+**Fix.** The first one closed the oldest of too many streams whose write had taken over a second. Callers that read slowly got past that,
+which is [bug 305](305-slow-readers-ended-a-node.md). Its fix covers both.
 
-**Cost.** A timer is set for each write to a client. A client whose stream is closed sends its requests again.
-
-**Test.** `TestOnlySoManyStreamsMayHaveStoppedReading`.
+**Test.** `TestStreamsThatStopReadingAreClosedOnlyForOthersAndTheOldestFirst`.

@@ -7,6 +7,6 @@ A service's usual limit allows many times more, so by arithmetic they end the no
 
 **Fix.** A node accepts one connection for each 80 KiB of its heap's limit, and at least 2,048. That is about 7,450 under that cap, so about as many as it was seen to survive.
 
-**Cost.** A small node closes new connections sooner, also those of peers, as it does when open files run short.
+**Cost.** A small node takes fewer connections. That kept peers out too, which is [bug 308](308-idle-clients-kept-a-peer-out.md).
 
 **Test.** `TestConnectionsAreBoundedByTheHeapToo`.

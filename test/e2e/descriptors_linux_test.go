@@ -5,7 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +57,33 @@ func TestLeakedConnectionsLeaveTheStoreItsDescriptors(t *testing.T) {
 	defer another.Close()
 	_, err = another.Get(ctx, []byte("k"))
 	require.NoError(t, err)
+}
+
+// P9: pools of idle connections, which have or have not asked for rows, fill every place that they can get.
+func TestIdleClientsKeepOutNeitherARestartedNodeNorAnOperator(t *testing.T) {
+	t.Parallel()
+	const limit = 512
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := startCluster(t)
+	c.Nodes[2].Stop(patience)
+	for _, n := range c.Nodes[:2] {
+		require.NoError(t, unix.Prlimit(n.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+		for i := range limit {
+			pool := &http.Transport{}
+			defer pool.CloseIdleConnections()
+			req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.HTTP+[]string{"/v1/get", "/ready"}[i%2], strings.NewReader("{}"))
+			require.NoError(t, err)
+			if resp, err := pool.RoundTrip(req); err == nil {
+				_, _ = io.Copy(io.Discard, resp.Body)
+				resp.Body.Close()
+			}
+		}
+	}
+	require.NoError(t, c.Nodes[2].Start())
+	require.NoError(t, c.Nodes[2].AwaitReady(ctx))
+	for exec.CommandContext(ctx, binary, "status", "--endpoints", c.Nodes[0].Address).Run() != nil {
+		require.NoError(t, ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
 }

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // connect opens connections, and says nothing on them.
@@ -34,7 +34,7 @@ func TestStormOfConnectionsDropsNoValidHandshake(t *testing.T) {
 	c := startSecureCluster(t, 1)
 	config := c.as(auth.Read)
 	config.ServerName, config.NextProtos = "localhost", []string{"http/1.1"}
-	conns := connect(t, c.Nodes[0].HTTP, 2*rpc.MaxStrangers)
+	conns := connect(t, c.Nodes[0].HTTP, 2*account.MaxStrangers)
 	for _, i := range []int{len(conns) - 1, 0} {
 		conn := tls.Client(conns[i], config)
 		_, err := io.WriteString(conn, "GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")
@@ -44,7 +44,7 @@ func TestStormOfConnectionsDropsNoValidHandshake(t *testing.T) {
 		require.NoError(t, resp.Body.Close())
 	}
 	config.NextProtos = []string{"h2"}
-	conns = connect(t, c.Nodes[0].Address, 2*rpc.MaxStrangers)
+	conns = connect(t, c.Nodes[0].Address, 2*account.MaxStrangers)
 	for _, i := range []int{len(conns) - 1, 0} {
 		require.NoError(t, tls.Client(conns[i], config).Handshake(), "connection %d", i)
 	}

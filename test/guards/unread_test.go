@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // deafCaller returns a function that makes a gRPC call, and has room for one byte of its answer. It returns the rest unread, or nil if the call fails.
@@ -62,7 +62,7 @@ func TestUnreadHealthChecksOfACallerWithNoCertificateGiveWay(t *testing.T) {
 	call := c.deafCaller(auth.Nobody, health.Health_Check_FullMethodName, &health.HealthCheckRequest{})
 	oldest := call()
 	require.NotNil(t, oldest)
-	for range rpc.MaxStrangers + 16 {
+	for range account.MaxStrangers + 16 {
 		call()
 	}
 	_, err := io.ReadAll(oldest)

@@ -20,8 +20,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/cores"
 )
@@ -41,16 +39,12 @@ type Controller struct {
 
 	mu     sync.Mutex
 	budget budget
-
-	answers        *semaphore.Weighted
-	answersAwaited atomic.Int32
 }
 
 // NewController returns a controller of a budget. Zeros in it mean the defaults.
 func NewController(limit Cost) *Controller {
 	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes), cmp.Or(limit.Rows, DefaultLimit.Rows)}}
 	c.garbage.behind = collectorBehind
-	c.answers = semaphore.NewWeighted(c.limit.Bytes / answersShare)
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
 	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
 	c.credit.Store(uint32(c.regulator.credit()))

@@ -126,8 +126,11 @@ type connKey struct{}
 
 // CloseRetired has an HTTP server end a retired connection with its next answer. Its TLS connections must have NetConn, as a tls.Conn does.
 func CloseRetired(server *http.Server) {
-	next := server.Handler
+	next, outer := server.Handler, server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if outer != nil {
+			ctx = outer(ctx, conn)
+		}
 		if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
 			return context.WithValue(ctx, connKey{}, secure.NetConn())
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // RegisterService adds a service, whose requests are held to Options.RequestBytes before they are read.
-// What it has answered clients counts until that has been written.
+// Its calls and answers are charged to their connections.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 	bounded := *desc
 	bounded.Methods, bounded.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
@@ -29,9 +29,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 				}, next)
 			}
 		}
-		if s.isForClients(desc, method.MethodName) {
-			bounded.Methods[i].Handler = s.countingCall(bounded.Methods[i].Handler)
-		}
+		bounded.Methods[i].Handler = s.chargingCall(fullName(desc, method.MethodName), bounded.Methods[i].Handler)
 	}
 	for i, stream := range desc.Streams {
 		if limit := s.requestBytes(desc, stream.StreamName); limit > 0 {
@@ -40,9 +38,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 				return stream.Handler(server, &boundedStream{ServerStream: in, server: s, bound: bound})
 			}
 		}
-		if s.isForClients(desc, stream.StreamName) {
-			bounded.Streams[i].Handler = s.countingStream(bounded.Streams[i].Handler)
-		}
+		bounded.Streams[i].Handler = s.chargingStream(fullName(desc, stream.StreamName), bounded.Streams[i].Handler)
 	}
 	s.Server.RegisterService(&bounded, impl)
 }
@@ -51,11 +47,11 @@ func (s *Server) requestBytes(desc *grpc.ServiceDesc, method string) int {
 	if s.limitOf == nil {
 		return 0
 	}
-	return s.limitOf("/" + desc.ServiceName + "/" + method)
+	return s.limitOf(fullName(desc, method))
 }
 
-func (s *Server) isForClients(desc *grpc.ServiceDesc, method string) bool {
-	return s.forClients != nil && s.forClients("/"+desc.ServiceName+"/"+method)
+func fullName(desc *grpc.ServiceDesc, method string) string {
+	return "/" + desc.ServiceName + "/" + method
 }
 
 // readInTurn lets one call at a time have a large request, which may take far more memory once it is decoded.

@@ -3,31 +3,31 @@ package rpc
 import (
 	"context"
 	"net"
-	"sync/atomic"
-	"time"
+	"sync"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 // CallerConn is a server's end of a gRPC connection.
 type CallerConn struct {
 	net.Conn
-	raw net.Conn
+	account *account.Account
 	// unread is its first bytes, which are read a second time.
-	unread []byte
-	// unsent is the size of the answers that wait for it.
-	unsent       atomic.Int64
-	refusedSince atomic.Pointer[time.Time]
-	dropped      dropped
-	written      atomic.Int64
-	open         context.Context
-	close        context.CancelFunc
+	unread  []byte
+	dropped dropped
+	open    context.Context
+	close   context.CancelFunc
+
+	mu sync.Mutex
+	// ended has the calls whose status may have yet to be written.
+	ended []*account.Hold
 }
 
-func newCallerConn(conn, raw net.Conn, unread []byte, closed func()) *CallerConn {
-	c := &CallerConn{Conn: conn, raw: raw, unread: unread}
+func newCallerConn(conn net.Conn, a *account.Account, unread []byte) *CallerConn {
+	c := &CallerConn{Conn: conn, account: a, unread: unread}
 	c.open, c.close = context.WithCancel(context.Background())
-	c.AfterClose(closed)
 	return c
 }
 
@@ -55,9 +55,27 @@ func (c *CallerConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// end keeps a call charged until the next write has ended. gRPC keeps its headers until it has written its status.
+func (c *CallerConn) end(ctx context.Context, call *account.Hold) {
+	if ctx.Err() != nil {
+		call.Release()
+		return
+	}
+	call.Send(call.Bytes())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = append(c.ended, call)
+}
+
 func (c *CallerConn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	ended := c.ended
+	c.ended = nil
+	c.mu.Unlock()
 	n, err := c.Conn.Write(p)
-	c.written.Add(int64(n))
+	for _, call := range ended {
+		call.Release()
+	}
 	return n, err
 }
 
@@ -66,12 +84,6 @@ func (c *CallerConn) Close() error {
 	c.close()
 	return c.Conn.Close()
 }
-
-// HangUp ends the connection without waiting for the caller.
-func (c *CallerConn) HangUp() { _ = c.raw.Close() }
-
-// Written returns how many bytes the caller has been sent.
-func (c *CallerConn) Written() int64 { return c.written.Load() }
 
 // AfterClose is [context.AfterFunc] for the connection's end.
 func (c *CallerConn) AfterClose(f func()) (stop func() bool) { return context.AfterFunc(c.open, f) }

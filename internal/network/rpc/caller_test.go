@@ -16,13 +16,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestAnswerIsFreedOnceWhenItsConnectionEnds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		end, _ := net.Pipe()
-		conn, freed := newCallerConn(end, end, nil, func() {}), 0
+		conn, freed := newCallerConn(end, nil, nil), 0
 		buffers, err := codec{}.Marshal(Watched{Message: &api.KeyValue{Value: make([]byte, 1<<20)}, Conn: conn, Freed: func() { freed++ }})
 		require.NoError(t, err)
 		require.NoError(t, conn.Close())
@@ -35,7 +36,7 @@ func TestAnswerIsFreedOnceWhenItsConnectionEnds(t *testing.T) {
 
 func TestAnswerThatGRPCDropsIsFreedWhileItsConnectionLasts(t *testing.T) {
 	end, _ := net.Pipe()
-	conn, freed := newCallerConn(end, end, nil, func() {}), map[string]int{}
+	conn, freed := newCallerConn(end, nil, nil), map[string]int{}
 	defer conn.Close()
 	answer := func(name string) mem.BufferSlice {
 		buffers, err := codec{}.Marshal(Watched{Message: &api.KeyValue{}, Conn: conn, Freed: func() { freed[name]++ }})
@@ -46,44 +47,12 @@ func TestAnswerThatGRPCDropsIsFreedWhileItsConnectionLasts(t *testing.T) {
 	answer("dropped")
 	require.Eventually(t, func() bool {
 		runtime.GC()
-		return conn.checkUnsent() == nil && len(freed) > 0
+		conn.dropped.free()
+		return len(freed) > 0
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, map[string]int{"dropped": 1}, freed)
 	kept.Free()
 	require.Equal(t, map[string]int{"dropped": 1, "kept": 1}, freed)
-}
-
-func TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		end, caller := net.Pipe()
-		server, conn := NewServer(Options{}), newCallerConn(end, end, nil, func() {})
-		defer server.Stop()
-		ctx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()})
-		var kept []mem.BufferSlice // as gRPC keeps them
-		defer func() { runtime.KeepAlive(kept) }()
-		answer := func() mem.BufferSlice {
-			require.NoError(t, conn.checkUnsent())
-			buffers, err := codec{}.Marshal(server.countUnsent(ctx, &api.KeyValue{}))
-			require.NoError(t, err)
-			kept = append(kept, buffers)
-			return buffers
-		}
-		for range unsentPerConn/unsentPerCall - 1 {
-			answer()
-		}
-		for range 3 {
-			last := answer()
-			require.True(t, api.HasCode(conn.checkUnsent(), api.Code_OVERLOADED))
-			time.Sleep(keepaliveTimeout)
-			last.Free()
-		}
-		answer()
-		require.Error(t, conn.checkUnsent())
-		require.NoError(t, caller.SetDeadline(time.Time{}), "it is still open")
-		time.Sleep(keepaliveTimeout + time.Second)
-		require.Error(t, conn.checkUnsent())
-		require.ErrorIs(t, caller.SetDeadline(time.Time{}), io.ErrClosedPipe)
-	})
 }
 
 // queueing is a stream that keeps all that is sent, as gRPC does with small messages.
@@ -104,13 +73,13 @@ func (q queueing) SendMsg(message any) error {
 func TestStreamOfSmallMessagesWaitsForItsCaller(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		end, _ := net.Pipe()
-		server, conn := NewServer(Options{}), newCallerConn(end, end, nil, func() {})
+		server, conn := NewServer(Options{Access: func(string) Access { return Access{Standing: account.Client} }}), newCallerConn(end, nil, nil)
 		defer server.Stop()
 		defer conn.Close()
 		ctx, cancel := context.WithCancel(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}))
 		q, ended := queueing{ctx: ctx, queued: make(chan mem.BufferSlice, 100)}, make(chan error)
 		go func() {
-			ended <- server.countingStream(func(_ any, stream grpc.ServerStream) (err error) {
+			ended <- server.chargingStream("", func(_ any, stream grpc.ServerStream) (err error) {
 				for i := 0; i < cap(q.queued) && err == nil; i++ {
 					err = stream.SendMsg(&api.KeyValue{})
 				}

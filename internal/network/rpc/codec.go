@@ -3,6 +3,7 @@ package rpc
 import (
 	"fmt"
 	"runtime"
+	"sort"
 	"sync"
 
 	"google.golang.org/grpc/mem"
@@ -13,11 +14,13 @@ import (
 type Watched struct {
 	Message proto.Message
 	Conn    *CallerConn
+	// Encoded, unless nil, is told how many bytes gRPC keeps for it.
+	Encoded func(bytes int)
 	Freed   func()
 }
 
 // leastPooled is the capacity from which gRPC gives a buffer back to its pool.
-const leastPooled = 1<<10 + 1
+var leastPooled = sort.Search(MaxMessageBytes, func(size int) bool { return !mem.IsBelowBufferPoolingThreshold(size) })
 
 // onFree is a pool that only learns when its one buffer comes back.
 type onFree func()
@@ -31,11 +34,15 @@ func (w Watched) marshal() (mem.BufferSlice, error) {
 		w.Freed()
 		return nil, err
 	}
+	if w.Encoded != nil {
+		w.Encoded(len(data) + stateBytes)
+	}
 	// A connection that ends does not free the buffers that it had yet to write.
-	stop := w.Conn.AfterClose(w.Freed)
+	release := w.Freed // and not w, which would keep the message beside its encoding
+	stop := w.Conn.AfterClose(release)
 	freed := func() {
 		if stop() {
-			w.Freed()
+			release()
 		}
 	}
 	// Nor does gRPC free one that comes just as its call is cancelled. Only the collector can tell of that.

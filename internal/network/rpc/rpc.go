@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 // MaxMessageBytes bounds one message. It leaves room for a transaction of the largest size
@@ -51,10 +52,10 @@ type Options struct {
 	Cluster string
 	// RequestBytes tells a server the largest request of a method, or zero to leave that to its service.
 	RequestBytes func(method string) int
-	// ForClients tells a server the methods whose callers it does not trust to read their answers.
-	ForClients func(method string) bool
-	// Handshakes tells a server how many connections may be at their handshake.
-	Handshakes int
+	// Access tells a server who may call a method. Without it, all count as peers.
+	Access func(method string) Access
+	// Book has a server's accounts. Without one, it makes its own.
+	Book *account.Book
 }
 
 // Dial returns a connection to HOST:PORT without waiting for it. While the node is away, calls fail

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -23,6 +24,9 @@ const lingerTime = time.Second
 
 // callWorkers keep their stacks from one gRPC call to the next. Growing a new one costs more than a small call.
 const callWorkers = 8
+
+// maxCalls bounds the open calls of one gRPC connection, those that have yet to be charged included. Its caller keeps the rest waiting.
+const maxCalls = 10_000
 
 // MaxHeaderBytes bounds a call's metadata.
 const MaxHeaderBytes = 32 << 10
@@ -35,10 +39,8 @@ type Server struct {
 
 	limitOf   func(method string) int
 	largeCall chan struct{}
-	entrance  Entrance
-
-	forClients                func(method string) bool
-	unsent, unsentToStrangers *Lobby
+	accessTo  func(method string) Access
+	book      *account.Book
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -54,8 +56,13 @@ type streamService struct {
 // NewServer returns a server with no services.
 func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 	s := &Server{services: map[Kind]streamService{}, versions: o.Protocol.OrOwn()}
-	s.limitOf, s.largeCall, s.entrance = o.RequestBytes, make(chan struct{}, 1), NewEntrance(o.Handshakes)
-	s.forClients, s.unsent, s.unsentToStrangers = o.ForClients, NewLobby(unsentInAll), NewLobby(MaxStrangers)
+	s.limitOf, s.largeCall, s.accessTo, s.book = o.RequestBytes, make(chan struct{}, 1), o.Access, o.Book
+	if s.accessTo == nil {
+		s.accessTo = func(string) Access { return Access{Standing: account.Peer} }
+	}
+	if s.book == nil {
+		s.book = account.NewBook(account.Limits{}, nil)
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
@@ -65,6 +72,7 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 		grpc.ReadBufferSize(bufferBytes),
 		grpc.WriteBufferSize(bufferBytes),
 		grpc.MaxHeaderListSize(MaxHeaderBytes),
+		grpc.MaxConcurrentStreams(maxCalls),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveEvery, Timeout: keepaliveTimeout}),
@@ -84,6 +92,17 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 // received from it for between one and two times patience.
 func (s *Server) Handle(kind Kind, patience time.Duration, serve func(*Stream) error) {
 	s.services[kind] = streamService{serve: serve, patience: patience}
+}
+
+// Serve gives each connection an account, and serves it.
+func (s *Server) Serve(listener net.Listener) error { return s.Server.Serve(s.book.Listen(listener)) }
+
+// StandingOf returns that of a connection that has shown a role, and has yet to ask for anything.
+func StandingOf(role auth.Role) account.Standing {
+	if role < auth.Read {
+		return account.Stranger
+	}
+	return account.Operator
 }
 
 // Stop closes all connections, and waits for the handlers to return.
@@ -106,11 +125,10 @@ func (c sorter) Clone() credentials.TransportCredentials {
 }
 
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	s, socket := c.server, raw
-	defer context.AfterFunc(s.ctx, func() { _ = socket.Close() })()
-	arrival := s.entrance.Enter(raw)
+	s, own := c.server, raw.(*account.Account)
+	defer context.AfterFunc(s.ctx, func() { _ = own.Close() })()
 	if c.Info().SecurityProtocol == "tls" {
-		raw = auth.NewConn(arrival)
+		raw = auth.NewConn(own)
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
 	preface := make([]byte, prefaceBytes)
@@ -118,12 +136,11 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		_, err = io.ReadFull(conn, preface)
 	}
 	if err != nil {
-		arrival.Leave()
 		_ = raw.Close()
 		return nil, nil, err
 	}
 	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
-	arrival.Shows(auth.RoleOf(ctx))
+	own.Raise(StandingOf(auth.RoleOf(ctx)))
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
 		if watched, secure := raw.(*auth.Conn); secure {
@@ -131,17 +148,17 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 			watched.AfterRetired(parting.goAway)
 			conn = parting
 		}
-		return newCallerConn(conn, raw, preface, arrival.Leave), info, nil
+		return newCallerConn(conn, own, preface), info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.ctx.Err(); err != nil {
+		_ = raw.Close()
 		return nil, nil, err
 	}
-	s.streams.Go(func() {
-		defer arrival.Leave()
-		s.serveStream(newStream(ctx, conn, raw), rest[0], Kind(rest[1]))
-	})
+	stream := newStream(ctx, conn, raw)
+	stream.account = own
+	s.streams.Go(func() { s.serveStream(stream, rest[0], Kind(rest[1])) })
 	return nil, nil, credentials.ErrConnDispatched
 }
 
@@ -151,6 +168,9 @@ func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {
 	denied := auth.RoleOf(stream.ctx).Require(kind.role())
 	if denied == nil {
 		denied = s.checkPreface(stream, newest, kind)
+	}
+	if denied == nil {
+		denied = stream.takePlace(kind)
 	}
 	switch {
 	case denied != nil:
@@ -176,11 +196,27 @@ func (k Kind) role() auth.Role {
 // Role returns that of the caller who opened the stream.
 func (s *Stream) Role() auth.Role { return auth.RoleOf(s.ctx) }
 
+// Account returns that of a server's stream.
+func (s *Stream) Account() *account.Account { return s.account }
+
+func (s *Stream) takePlace(kind Kind) error {
+	standing := account.Peer
+	if kind == ClientRequests {
+		standing = account.Client
+	}
+	if placed := s.account.Raise(standing); !placed {
+		return account.ErrNoPlace
+	}
+	return nil
+}
+
+// closeWhenSilent ends a stream whose other end is gone. One that takes a large answer slowly is not, though its pings wait unread.
 func (s *Stream) closeWhenSilent(patience time.Duration) {
 	for {
+		steps := s.account.Steps()
 		select {
 		case <-time.After(patience):
-			if !s.heard.Swap(false) {
+			if heard := s.heard.Swap(false); !heard && s.account.Steps() == steps {
 				s.Close()
 			}
 		case <-s.ctx.Done():

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -38,13 +39,14 @@ const readBytes = 16 << 10
 // its callers write to and read from the socket themselves. One goroutine may send while another
 // receives. Every error is an *api.Error, and ends the stream.
 type Stream struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	conn   net.Conn
-	source progressReader
-	in     *bufio.Reader
-	large  *Frame      // holds the last frame, if that did not fit in's buffer
-	heard  atomic.Bool // since the server last looked
+	ctx     context.Context
+	cancel  context.CancelFunc
+	conn    net.Conn
+	account *account.Account // only in a server
+	source  progressReader
+	in      *bufio.Reader
+	large   *Frame      // holds the last frame, if that did not fit in's buffer
+	heard   atomic.Bool // since the server last looked
 }
 
 // newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.

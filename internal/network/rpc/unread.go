@@ -34,7 +34,10 @@ type Unread struct {
 
 // NextRequest reads the size of a handler's request. It takes the place of gRPC's own reading and decoding.
 func NextRequest(ctx context.Context) (Unread, error) {
-	stream := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+	if !ok {
+		return Unread{}, api.Errorf(api.Code_INTERNAL, "this program was built with gRPC %s, which cannot tell a request's size; use the version in go.mod", grpc.Version)
+	}
 	var header [5]byte // whether it is compressed, and its size
 	if err := stream.ReadMessageHeader(header[:]); errors.Is(err, io.EOF) {
 		return Unread{}, errNoRequest

@@ -13,6 +13,8 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Both ends of a gRPC call state their protocol versions in this header.
@@ -60,7 +62,7 @@ func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, con
 
 // versionsOf returns those in which the server answers a method.
 func (s *Server) versionsOf(method string) protocol.Versions {
-	if s.forClients != nil && s.forClients(method) {
+	if s.accessTo(method).Standing != account.Peer {
 		return s.versions.ForClients()
 	}
 	return s.versions
@@ -86,6 +88,10 @@ func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerI
 }
 
 func (s *Server) checkStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	// A handler of unknown services has not come through RegisterService.
+	if err := auth.RoleOf(stream.Context()).Require(s.accessTo(info.FullMethod).Role); err != nil {
+		return err
+	}
 	if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}

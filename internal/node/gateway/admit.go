@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -42,11 +43,27 @@ type holding struct {
 	held [admission.Classes]admission.Cost
 	// body is set if that is what the bytes are held for.
 	body *steadyBody
-	// answered, unless nil, gives back the room of a gRPC call's answer.
-	answered func()
+	// room, unless nil, is what its answer has of its connection's account. Whoever sends the answer releases that.
+	room *account.Hold
 }
 
 type holdingKey struct{}
+
+// holdingOf returns that of a gRPC call with one answer.
+func holdingOf(ctx context.Context) *holding { return ctx.Value(holdingKey{}).(*holding) }
+
+func (h *holding) answerRoom(ctx context.Context) *account.Hold {
+	if h.room == nil {
+		h.room = account.Of(ctx).Hold(account.Answer)
+	}
+	return h.room
+}
+
+func (h *holding) releaseRoom() {
+	if h.room != nil {
+		h.room.Release()
+	}
+}
 
 func (h *holding) release() {
 	if h.body != nil {
@@ -60,14 +77,14 @@ func (h *holding) release() {
 	clear(h.held[:])
 }
 
-// takeBytes waits until the node has room for some. Nothing takes more than half of the budget, so that the
-// largest request need not wait for all other work to end.
+// takeBytes waits until the node has room for a request that has yet to be read.
 func (h *holding) takeBytes(ctx context.Context, bytes int64) error {
-	err := h.take(ctx, admission.New, admission.Cost{Bytes: min(bytes, h.budget.Limit().Bytes/2)})
-	if err == nil {
-		h.admitted.Add(1)
-	}
-	return err
+	return h.take(ctx, admission.New, admission.Cost{Bytes: bytes}, rpc.UnreadBytes)
+}
+
+// takePages waits until the node has room for a scan's pages.
+func (h *holding) takePages(ctx context.Context) error {
+	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes}, 0)
 }
 
 func (h *holding) takeRows(ctx context.Context, rows int) error {
@@ -75,16 +92,19 @@ func (h *holding) takeRows(ctx context.Context, rows int) error {
 		return err
 	}
 	if cost := h.budget.RowsCost(rows); cost.Rows > 0 {
-		return h.take(ctx, admission.Finishing, cost)
+		return h.take(ctx, admission.Finishing, cost, rpc.UnreadBytes)
 	}
 	return nil
 }
 
-func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost) error {
+// take has the unread start of the request on its account while it waits. Nothing takes more than half of the
+// budget's bytes, so that the largest request need not wait for all other work to end.
+func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost, unread int) error {
+	cost.Bytes = min(cost.Bytes, h.budget.Limit().Bytes/2)
 	if !h.budget.TryAcquire(class, cost) {
-		// The start of a request that waits is in memory, so only so many may.
-		defer h.unread.Add(-rpc.UnreadBytes)
-		if h.unread.Add(rpc.UnreadBytes) > max(h.budget.Limit().Bytes/2, rpc.UnreadBytes) {
+		start := account.Of(ctx).Hold(account.Call)
+		defer start.Release()
+		if fits := start.Try(unread); !fits {
 			return errOverloaded
 		}
 		ctx, cancel := withDeadline(ctx)
@@ -113,26 +133,18 @@ func (s *service) admitting(desc grpc.ServiceDesc) *grpc.ServiceDesc {
 			h := holding{service: s}
 			defer h.release()
 			answer, err := method.Handler(server, context.WithValue(ctx, holdingKey{}, &h), func(into any) error { return h.receive(ctx, into.(proto.Message)) }, next)
-			if h.answered != nil {
-				answer = s.watched(rpc.ConnOf(ctx), answer.(proto.Message), h.answered)
+			if h.room == nil || err != nil {
+				h.releaseRoom()
+				return answer, err
 			}
-			return answer, err
+			message := answer.(proto.Message)
+			return rpc.Watched{Message: message, Conn: rpc.ConnOf(ctx), Encoded: h.room.Send, Freed: h.room.Release}, nil
 		}
 	}
 	for i, stream := range desc.Streams {
 		desc.Streams[i].Handler = func(server any, in grpc.ServerStream) error { return stream.Handler(server, admittingStream{in, s}) }
 	}
 	return &desc
-}
-
-// watched has an answer keep its room until it has been written. By then its call is over, so only its whole connection can give way.
-func (s *service) watched(conn *rpc.CallerConn, answer proto.Message, release func()) rpc.Watched {
-	transfer := s.budget.Answering(proto.Size(answer), conn.HangUp)
-	transfer.Follow(conn.Written)
-	return rpc.Watched{Message: answer, Conn: conn, Freed: func() {
-		transfer.End()
-		release()
-	}}
 }
 
 type admittingStream struct {

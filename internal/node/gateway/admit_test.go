@@ -21,9 +21,9 @@ func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })
 		}
 		synctest.Wait()
-		_, _, err := s.get(t.Context(), &api.GetRequest{Key: []byte("k")})
+		_, err := (&holding{service: s}).get(t.Context(), &api.GetRequest{Key: []byte("k")})
 		require.ErrorIs(t, err, errOverloaded)
-		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil, nil), errOverloaded)
+		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil), errOverloaded)
 		close(release)
 		calls.Wait()
 		require.NoError(t, s.admit(func() error { return nil }))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // briefBytes is enough for a span's two keys with every byte escaped.
 const briefBytes = 64 << 10
+
+// A body fails if nothing of it comes for stallLimit.
+const stallLimit = 10 * time.Second
 
 var errNotBrief = api.Errorf(api.Code_INVALID, "the request is over the limit of %d bytes of JSON; the limit is 4 KiB for a key", briefBytes)
 
@@ -95,32 +99,20 @@ func (b *steadyBody) end() {
 	}
 }
 
-// answer replies at a pace that is watched if the request holds room, or the answer does and so release is not nil.
-func (h *holding) answer(w http.ResponseWriter, status int, body apijson.Object, release func()) {
-	if release != nil {
-		defer release()
-	}
-	if h.held != ([admission.Classes]admission.Cost{}) {
-		w = watchedWriter{w, h.budget.Replying}
-	} else if release != nil {
-		w = watchedWriter{w, h.budget.Answering}
-	}
-	reply(w, status, body)
+// answer replies, and moves what the request holds from the node's budget to the connection's account meanwhile.
+func (h *holding) answer(w http.ResponseWriter, r *http.Request, status int, body apijson.Object) {
+	reply(chargedWriter{w, r.Context(), h}, status, body)
 }
 
-// watchedWriter judges a caller's pace only once the answer has been encoded.
-type watchedWriter struct {
+// chargedWriter takes an answer in one write, once that has been encoded.
+type chargedWriter struct {
 	http.ResponseWriter
-	watch func(size int, giveWay func()) *admission.Transfer
+	ctx     context.Context
+	holding *holding
 }
 
-func (w watchedWriter) Write(p []byte) (written int, err error) {
-	transfer := w.watch(len(p), func() { _ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now()) })
-	defer transfer.End()
-	for written < len(p) && err == nil {
-		var n int
-		n, err = w.ResponseWriter.Write(p[written:min(written+messageBytes, len(p))])
-		written, err = written+n, cmp.Or(err, transfer.Moved(n))
-	}
-	return written, err
+func (w chargedWriter) Write(p []byte) (int, error) {
+	w.holding.answerRoom(w.ctx).Send(heldCopies * len(p))
+	w.holding.release()
+	return w.ResponseWriter.Write(p)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -16,6 +15,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const (
@@ -28,18 +29,18 @@ const (
 var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
 
 func (s *service) Changes(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
-	return streaming(stream, func(send func(*api.ChangesResponse) error) error { return s.changes(stream.Context(), req, send, nil) })
+	return s.changes(stream.Context(), req, rpc.Writing[*api.ChangesResponse](stream))
 }
 
-func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
+func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
 	defer s.feeds.Add(-1)
 	if s.feeds.Add(1) > maxFeeds {
 		return errManyFeeds
 	}
-	return s.admit(func() error { return s.sendChanges(ctx, req, send, abort) })
+	return s.admit(func() error { return s.sendChanges(ctx, req, send) })
 }
 
-func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error, abort func()) error {
+func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow,
 		Resolving: req.Resolving, Cursor: req.Cursor, Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead,
@@ -61,11 +62,19 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 		}
 		// A page that a value has overrun is held in all those forms too, and the next may be another.
 		held := feedBytes + 4*max(resp.SizeVT()-feed.PageBytes, 0)
-		if err := s.await(ctx, startSending(held, func() error { return send(resp) }), abort); err != nil {
+		if err := sendCharged(ctx, held, send, resp); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// sendCharged has what a stream holds on its account until the caller has taken a message.
+func sendCharged[M any](ctx context.Context, bytes int, send func(M) error, message M) error {
+	hold := account.Of(ctx).Hold(account.Answer)
+	defer hold.Release()
+	hold.Send(bytes)
+	return send(message)
 }
 
 // httpChanges streams a version or a resolved time a line, and ends as a scan does.
@@ -92,7 +101,7 @@ func (h *holding) httpChanges(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		return conn.Flush()
-	}, func() { _ = conn.SetWriteDeadline(time.Now()) })
+	})
 	if !started {
 		return err
 	}
@@ -124,9 +133,9 @@ func writeChanges(out *bufio.Writer, resp *api.ChangesResponse, knowsCursors boo
 }
 
 // scanWithCursor takes the cursor before the rows, and sends it after them.
-func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
+func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
 	sendSmall := func(resp *api.ScanResponse) error {
-		return s.await(ctx, startSending(resp.SizeVT(), func() error { return send(resp) }), abort)
+		return sendCharged(ctx, resp.SizeVT(), send, resp)
 	}
 	pulse, last := newPulse(), &api.ScanResponse{}
 	alive := func(at hlc.Timestamp) error {
@@ -144,7 +153,7 @@ func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send
 	}
 	plain := req.CloneVT()
 	plain.AsOf, plain.WithCursor = last.ReadTimestamp, false
-	if err := s.scan(ctx, plain, send, abort); err != nil {
+	if err := s.scan(ctx, plain, send); err != nil {
 		return err
 	}
 	return sendSmall(last)

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -69,15 +71,20 @@ func TestPlainStubFollowsChanges(t *testing.T) {
 	require.Equal(t, committed.Timestamp, resp.Versions[0].Timestamp)
 }
 
-func TestFeedIsChargedToTheBudgetWhileItSends(t *testing.T) {
+func TestFeedIsChargedToItsAccountWhileItSends(t *testing.T) {
 	budget := admission.NewController(admission.Cost{})
 	handler, db, names := startWithRows(t, 3000, budget)
 	first, err := db.Get(t.Context(), keys.User([]byte(names[0])), 0)
 	require.NoError(t, err)
+	end, _ := net.Pipe()
+	book := account.NewBook(account.Limits{}, nil)
+	own := book.Open(end)
+	own.Raise(account.Client)
 	var held int64
-	w := hookedWriter{httptest.NewRecorder(), func() { held = max(held, budget.Usage()[admission.New].Held.Bytes) }}
-	handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/changes", strings.NewReader(fmt.Sprintf(`{"since":"%d"}`, first.Timestamp-1))))
+	w := hookedWriter{httptest.NewRecorder(), func() { held = max(held, book.Usage()[account.Client].Bytes) }}
+	handler.ServeHTTP(w, httptest.NewRequestWithContext(account.With(t.Context(), own), http.MethodPost, "/v1/changes", strings.NewReader(fmt.Sprintf(`{"since":"%d"}`, first.Timestamp-1))))
 	require.Equal(t, len(names)+2, strings.Count(w.Body.String(), "\n"))
 	require.True(t, 0 < held && held < 4<<20, held)
 	require.Zero(t, budget.Usage())
+	require.Zero(t, book.Usage()[account.Client].Bytes)
 }

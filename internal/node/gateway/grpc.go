@@ -6,15 +6,19 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // defaultTimeout bounds a call that has no deadline, and each page of a scan.
@@ -25,10 +29,6 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// unread is the bytes of the gRPC requests that wait for room, and stalled of the messages that wait for slow callers.
-	unread, stalled atomic.Int64
-	// admitted counts the times that bytes were.
-	admitted atomic.Int64
 }
 
 func newService(db *kv.DB, budget *admission.Controller) *service {
@@ -54,28 +54,29 @@ func bounded[T any](ctx context.Context, s *service, call func(context.Context) 
 	return answer, err
 }
 
-// inRoom is bounded for a call that may have a large answer. Unless release is nil, that holds room until it is called.
-func inRoom[T any](ctx context.Context, s *service, call func(ctx context.Context, room uint32) (T, error)) (answer T, release func(), err error) {
-	answer, err = bounded(ctx, s, func(ctx context.Context) (answer T, err error) {
+// inRoom is bounded for a call that may have a large answer.
+func inRoom[T any](ctx context.Context, h *holding, call func(ctx context.Context, room uint32) (T, error)) (T, error) {
+	return bounded(ctx, h.service, func(ctx context.Context) (answer T, err error) {
 		try := func(room uint32) (err error) {
 			answer, err = call(ctx, room)
 			return err
 		}
-		release, err = s.budget.MakeRoom(ctx, try(admission.SmallAnswer), try)
+		err = try(account.SmallAnswer)
+		if _, short := errors.AsType[wire.WantsRoom](err); short {
+			err = h.answerRoom(ctx).MakeRoom(ctx, err, try)
+		}
 		return answer, err
 	})
-	return answer, release, err
 }
 
-func (s *service) Get(ctx context.Context, req *api.GetRequest) (resp *api.GetResponse, err error) {
-	resp, ctx.Value(holdingKey{}).(*holding).answered, err = s.get(ctx, req)
-	return resp, err
+func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+	return holdingOf(ctx).get(ctx, req)
 }
 
 // get takes any read of the present for the first of a transaction, since the caller does not say.
-func (s *service) get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, func(), error) {
-	return inRoom(ctx, s, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
-		row, at, err := s.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
+func (h *holding) get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
+		row, at, err := h.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
 		if err != nil {
 			return nil, err
 		}
@@ -84,30 +85,36 @@ func (s *service) get(ctx context.Context, req *api.GetRequest) (*api.GetRespons
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
-	return streaming(stream, func(send func(*api.ScanResponse) error) error { return s.scan(stream.Context(), req, send, nil) })
+	return s.scan(stream.Context(), req, rpc.Writing[*api.ScanResponse](stream))
 }
 
-func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (resp *api.TxnResponse, err error) {
-	resp, ctx.Value(holdingKey{}).(*holding).answered, err = s.txn(ctx, req)
-	return resp, err
+func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	return holdingOf(ctx).txn(ctx, req)
 }
 
-func (s *service) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, func(), error) {
-	return inRoom(ctx, s, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
-		return s.db.ExecWithin(ctx, req, room)
+func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
+		return h.db.ExecWithin(ctx, req, room)
 	})
 }
 
 func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	return bounded(ctx, s, func(ctx context.Context) (*api.LockResponse, error) {
-		h := holding{service: s}
-		defer h.release()
+	return holdingOf(ctx).lock(ctx, req)
+}
+
+func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
+	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {
+		pages := holding{service: h.service}
+		defer pages.release()
 		if req.Scan != nil {
-			if err := h.takeBytes(ctx, pagesBytes); err != nil {
+			if err := h.answerRoom(ctx).Wait(ctx, pagesBytes); err != nil {
+				return nil, err
+			}
+			if err := pages.takePages(ctx); err != nil {
 				return nil, err
 			}
 		}
-		return s.db.Lock(ctx, req)
+		return h.db.Lock(ctx, req)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
@@ -69,6 +68,7 @@ func (s *service) post(handle handler, most int64) http.HandlerFunc {
 func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle handler, most int64) error {
 	h := holding{service: s}
 	defer h.release()
+	defer h.releaseRoom()
 	s.budget.AwaitCollector(callCost)
 	if err := h.admitBody(w, r, most); err != nil {
 		return err
@@ -119,7 +119,7 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, release, err := h.get(r.Context(), req)
+	resp, err := h.get(r.Context(), req)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if resp.Row.Absent {
 		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
 	}
-	h.answer(w, status, body.Time("read_timestamp", resp.ReadTimestamp), release)
+	h.answer(w, r, status, body.Time("read_timestamp", resp.ReadTimestamp))
 	return nil
 }
 
@@ -159,7 +159,7 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		return conn.Flush()
-	}, func() { _ = conn.SetWriteDeadline(time.Now()) })
+	})
 	if !started {
 		return err
 	}
@@ -180,9 +180,9 @@ func (h *holding) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, release, err := h.txn(r.Context(), req)
+	resp, err := h.txn(r.Context(), req)
 	if err == nil {
-		h.answer(w, http.StatusOK, apijson.TxnResult(resp), release)
+		h.answer(w, r, http.StatusOK, apijson.TxnResult(resp))
 	}
 	return err
 }
@@ -192,9 +192,9 @@ func (h *holding) httpLock(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.Lock(r.Context(), req)
+	resp, err := h.lock(r.Context(), req)
 	if err == nil {
-		h.answer(w, http.StatusOK, apijson.Locked(resp), nil)
+		h.answer(w, r, http.StatusOK, apijson.Locked(resp))
 	}
 	return err
 }

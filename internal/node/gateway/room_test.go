@@ -1,13 +1,11 @@
 package gateway_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/admission"
-	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 func TestRefusalQuotesLittleOfTheRequest(t *testing.T) {
@@ -73,9 +71,8 @@ func TestUnreadAnswerGivesUpItsRequestsRoom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			budget := admission.NewController(admission.Cost{})
 			handler, _, _ := startWithRows(t, 1, budget)
-			listener, server := rpc.NewListener(&net.TCPAddr{}), &http.Server{Handler: handler}
-			go server.Serve(listener) //nolint:errcheck // It ends with Close.
-			defer server.Close()
+			book := account.NewBook(account.Limits{}, nil)
+			listener := servePipes(t, handler, book)
 			near, far := net.Pipe()
 			defer near.Close()
 			listener.Hand(far)
@@ -87,11 +84,8 @@ func TestUnreadAnswerGivesUpItsRequestsRoom(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "HTTP/1.1 200", string(status))
 
-			free := sort.Search(int(budget.Limit().Bytes), func(n int) bool { return !budget.HasRoom(admission.New, admission.Cost{Bytes: int64(n + 1)}) })
-			budget.Charge(admission.New, admission.Cost{Bytes: int64(free)})
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			defer cancel()
-			require.NoError(t, budget.Acquire(ctx, admission.New, admission.Cost{Bytes: 64 << 10}))
+			require.Zero(t, budget.Usage())
+			require.Greater(t, book.Usage()[account.Client].Bytes, int64(len(keys)*4000))
 		})
 	}
 }

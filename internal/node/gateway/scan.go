@@ -7,10 +7,12 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 const (
@@ -19,10 +21,12 @@ const (
 	// A message takes no more rows once it has messageBytes.
 	messageBytes = 32 << 10
 	rowOverhead  = 24
-	// A caller who has not taken a message in slowAfter loses the rest of its page, which is read again later. One
-	// who has not in stallLimit loses its scan, but only if others need the room.
-	slowAfter  = 100 * time.Millisecond
-	stallLimit = 10 * time.Second
+	// A message that waits for its caller is held as rows, and encoded.
+	heldCopies = 2
+	// A caller who has not taken a message in slowAfter loses the rest of its page, which is read again later.
+	slowAfter = 100 * time.Millisecond
+	// A scan keeps the room of its next message only so long while it waits for a page's, which others may hold while they wait for that room.
+	keepRoom = 2 * time.Second
 )
 
 var (
@@ -41,24 +45,28 @@ type scan struct {
 	pulse  pulse
 
 	send func(*api.ScanResponse) error
+	// room is that of the message under way. The scan is held up by one that is not yet sent, or else by one that lacks so many bytes.
+	room    *account.Hold
+	sent    chan error
+	lacking int
 }
 
-// scan calls send at least once, unless it fails first. abort is as for await.
-func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error, abort func()) error {
+// scan calls send at least once, unless it fails first.
+func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api.ScanResponse) error) error {
 	if req.WithCursor {
-		return s.scanWithCursor(ctx, req, send, abort)
+		return s.scanWithCursor(ctx, req, send)
 	}
 	sc := &scan{
-		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(),
+		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true},
 	}
+	defer sc.room.Release()
 	return s.admit(func() error {
 		for !sc.done {
-			slow, err := sc.sendPages(ctx)
-			if slow != nil {
-				err = sc.await(ctx, slow, abort)
+			if err := sc.sendPages(ctx); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := sc.await(ctx); err != nil {
 				return err
 			}
 		}
@@ -66,12 +74,48 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 	})
 }
 
-// sendPages goes on from the scan's position until it is done, the caller proves slow, or others wait for room.
-func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
+// await waits, with no page in hand, for whatever holds the scan up.
+func (sc *scan) await(ctx context.Context) (err error) {
+	switch {
+	case sc.sent != nil:
+		err = <-sc.sent
+		sc.room.Release()
+	case sc.lacking > 0:
+		err = sc.room.Wait(ctx, sc.lacking)
+	}
+	sc.sent, sc.lacking = nil, 0
+	return err
+}
+
+// offer sends a message, and reports whether it had room and the caller took it at once.
+func (sc *scan) offer(resp *api.ScanResponse, bytes int) (taken bool, _ error) {
+	if fits := sc.room.Try(bytes); !fits {
+		sc.lacking = bytes
+		return false, nil
+	}
+	sc.room.Send(bytes)
+	sc.pass(resp)
+	sent := make(chan error, 1)
+	go func() { sent <- sc.send(resp) }()
+	select {
+	case err := <-sent:
+		sc.room.Release()
+		return err == nil, err
+	case <-time.After(slowAfter):
+		probeSlowScan.Hit()
+		sc.sent = sent
+		return false, nil
+	}
+}
+
+// sendPages goes on from the scan's position until it is done or held up, or others wait for the budget.
+func (sc *scan) sendPages(ctx context.Context) error {
 	h := holding{service: sc.service}
 	defer h.release()
-	if err := h.takeBytes(ctx, pagesBytes); err != nil {
-		return nil, err
+	giveBack := time.AfterFunc(keepRoom, sc.room.Release)
+	err := h.takePages(ctx)
+	if giveBack.Stop(); err != nil {
+		return err
 	}
 	options, read := sc.options, 0
 	strided := sc.stride > 0 && (options.Limit == 0 || sc.stride < options.Limit)
@@ -80,30 +124,22 @@ func (sc *scan) sendPages(ctx context.Context) (slow *sending, err error) {
 	}
 	for page, err := range sc.db.Pages(ctx, sc.rest, options) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for rows, more := page.Rows, sc.pulse.sends(sc.options.Begun && len(page.Rows) == 0); more; more = len(rows) > 0 {
 			resp, size := oneMessage(rows)
 			rows, resp.ReadTimestamp = rows[len(resp.Rows):], page.At
-			sc.pass(resp)
-			message := startSending(2*size, func() error { return sc.send(resp) }) // as rows, and encoded
-			select {
-			case err := <-message.sent:
-				if err != nil {
-					return nil, err
-				}
-			case <-time.After(slowAfter):
-				probeSlowScan.Hit()
+			if taken, err := sc.offer(resp, heldCopies*size); !taken {
 				sc.stride = 4 * max(len(resp.Rows), 1)
-				return message, nil
+				return err
 			}
 		}
-		if read += len(page.Rows); len(page.Rows) > 0 && sc.othersWait() {
-			return nil, nil
+		if read += len(page.Rows); len(page.Rows) > 0 && !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) {
+			return nil
 		}
 	}
 	sc.done = sc.done || !strided || read < options.Limit
-	return nil, nil
+	return nil
 }
 
 // pass moves the scan's position past a message.

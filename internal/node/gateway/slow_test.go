@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -105,13 +106,25 @@ func TestLargeBodyIsNotReadUntilThereIsRoom(t *testing.T) {
 	require.Zero(t, budget.Usage())
 }
 
+// servePipes serves the connections that its result is handed, each with an account.
+func servePipes(t *testing.T, handler http.Handler, book *account.Book) *rpc.Listener {
+	listener := rpc.NewListener(&net.TCPAddr{})
+	server := &http.Server{Handler: handler, ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+		own := conn.(*account.Account)
+		own.Raise(account.Client)
+		return account.With(ctx, own)
+	}}
+	go server.Serve(book.Listen(listener)) //nolint:errcheck // It ends with Close.
+	t.Cleanup(func() { server.Close() })
+	return listener
+}
+
 func TestUnreadScanLosesItsRoomOnlyToOthersWhoNeedIt(t *testing.T) {
 	budget := admission.NewController(admission.Cost{Bytes: 64 << 10})
 	handler, _, _ := startWithRows(t, 2000, budget)
 	// A pipe has no buffer, so a scan that holds a message has stalled for good, and was not merely slow for a moment.
-	listener, server := rpc.NewListener(&net.TCPAddr{}), &http.Server{Handler: handler}
-	go server.Serve(listener) //nolint:errcheck // It ends with Close.
-	defer server.Close()
+	book := account.NewBook(account.Limits{Bytes: 120 << 10}, nil)
+	listener := servePipes(t, handler, book)
 	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		listener.Hand(far)
@@ -125,7 +138,7 @@ func TestUnreadScanLosesItsRoomOnlyToOthersWhoNeedIt(t *testing.T) {
 	}
 	unread := scan()
 	defer unread.Body.Close()
-	require.Eventually(t, func() bool { return budget.Usage()[admission.New].Held.Bytes > 48<<10 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return book.Usage()[account.Client].Bytes > 48<<10 }, time.Minute, time.Millisecond)
 	second := scan()
 	defer second.Body.Close()
 	rows, err := io.ReadAll(second.Body)

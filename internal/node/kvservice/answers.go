@@ -5,12 +5,75 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
-// writeWithin is how long an answer keeps its room once it is in the outbox, which is charged for it too.
-const writeWithin = time.Second
+// drainPoll is how often the one read of a stream that waits for its outbox to drain looks at that.
+const drainPoll = 10 * time.Millisecond
+
+// answer queues a request's response. If that has rows for which the stream's account has no room, they are dropped, and
+// read again through resend once it has. Its router hears nothing of this, and the stream's other requests go on.
+func (st *stream) answer(req *wire.Request, held share, resend submitter, resp *wire.Response) {
+	resp.Id = req.Id
+	if added := st.out.add(resp, isRead(req), held); added {
+		return
+	}
+	probeOverflow.Hit()
+	held.release(st.server.admission)
+	call, size := st.out.account.Hold(account.Call), resp.SizeVT()
+	// A node's request waits for nothing (A2).
+	waits := st.fromClient && call.Try(account.CallBytes+req.SizeVT()) && st.server.tasks.Go(func(context.Context) {
+		defer call.Release()
+		room := st.out.account.Hold(account.Answer)
+		defer room.Release()
+		st.respond(req.Id, share{}, st.readWithRoom(req, size, room, resend))
+	})
+	if !waits {
+		call.Release()
+		st.respond(req.Id, share{}, wire.Failure(errOverflow))
+	}
+}
+
+func (st *stream) readWithRoom(req *wire.Request, size int, room *account.Hold, resend submitter) *wire.Response {
+	ctx, cancel := st.patienceOf(req.TimeoutMs)
+	defer cancel()
+	select {
+	case st.rereading <- struct{}{}:
+		defer func() { <-st.rereading }()
+	case <-ctx.Done():
+	}
+	for st.out.overflows(size) && ctx.Err() == nil {
+		pace.Sleep(ctx, drainPoll)
+	}
+	for ctx.Err() == nil {
+		// The rows may grow meanwhile.
+		allowed := size + size/8
+		if err := room.Wait(ctx, allowed); err != nil {
+			return wire.Failure(err)
+		}
+		resp := st.ask(req, resend)
+		if resp == nil {
+			return wire.Failure(errNotServing)
+		}
+		if size = resp.SizeVT(); size <= allowed {
+			return resp
+		}
+	}
+	return wire.Failure(errOverflow)
+}
+
+// ask returns nil if the server closes first.
+func (st *stream) ask(req *wire.Request, to submitter) *wire.Response {
+	answered := make(chan *wire.Response, 1)
+	to(req, func(resp *wire.Response) { answered <- resp })
+	select {
+	case resp := <-answered:
+		return resp
+	case <-st.server.tasks.Context().Done():
+		return nil
+	}
+}
 
 // withinRoom returns the done for a client's request. A commit's gets first have the room of a small answer. If
 // they need more, the commit has done nothing, and is sent again through resend once there is that much.
@@ -19,7 +82,7 @@ func (st *stream) withinRoom(req *wire.Request, resend submitter, done func(*wir
 	if !st.fromClient || len(txn.GetGets()) == 0 {
 		return done
 	}
-	txn.Room = admission.SmallAnswer
+	txn.Room = account.SmallAnswer
 	return func(resp *wire.Response) {
 		if resp.WantsRoom == 0 {
 			done(resp)
@@ -32,21 +95,14 @@ func (st *stream) withinRoom(req *wire.Request, resend submitter, done func(*wir
 func (st *stream) sendWithRoom(req *wire.Request, resp *wire.Response, resend submitter, done func(*wire.Response)) {
 	ctx, cancel := st.patienceOf(req.TimeoutMs)
 	defer cancel()
-	answered := make(chan *wire.Response, 1)
-	release, err := st.server.admission.MakeRoom(ctx, resp.Err(), func(room uint32) error {
-		// An outbox must take a commit's answer, however many wait there.
-		if st.out.congested() || !st.server.admission.HasRoom(admission.New, admission.Cost{Bytes: 1}) {
-			return errOverflow
-		}
+	hold := st.out.account.Hold(account.Answer)
+	defer hold.Release()
+	err := hold.MakeRoom(ctx, resp.Err(), func(room uint32) error {
 		req.Commit.Txn.Room = room
-		resend(req, func(resp *wire.Response) { answered <- resp })
-		select {
-		case resp = <-answered:
-			return resp.Err()
-		case <-st.server.tasks.Context().Done():
-			resp = nil
+		if resp = st.ask(req, resend); resp == nil {
 			return errNotServing
 		}
+		return resp.Err()
 	})
 	switch {
 	case resp == nil: // The stream ends with the server, which leaves its router in doubt.
@@ -54,13 +110,7 @@ func (st *stream) sendWithRoom(req *wire.Request, resp *wire.Response, resend su
 	case resp.WantsRoom != 0:
 		resp = wire.Failure(err)
 	}
-	if done(resp); release != nil {
-		// The next in turn would only be refused while this answer is being written.
-		for began := time.Now(); st.out.congested() && time.Since(began) < writeWithin && pace.Sleep(ctx, time.Millisecond); {
-			continue
-		}
-		release()
-	}
+	done(resp)
 }
 
 // patienceOf returns a context that ends with the stream, or once a request's caller has given up.

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
 	"github.com/tallowmere/waybill/test/bubble"
@@ -49,6 +50,7 @@ type node struct {
 	router   *route.Router
 	server   *kvservice.Server
 	budget   *admission.Controller
+	book     *account.Book
 	listener *pipeListener
 	kill     func()
 }
@@ -67,7 +69,8 @@ func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConf
 			n.router = route.NewNode(config)
 			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes, Rows: 100_000})
 			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget})
-			rpcServer := rpc.NewServer(rpc.Options{})
+			n.book = account.NewBook(account.Limits{Bytes: budgetBytes}, nil)
+			rpcServer := rpc.NewServer(rpc.Options{Book: n.book})
 			n.server.Register(rpcServer)
 			go func() { _ = rpcServer.Serve(n.listener) }()
 			n.kill = sync.OnceFunc(func() {

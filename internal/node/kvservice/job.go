@@ -91,7 +91,7 @@ func (j *job) start() {
 		return
 	}
 	for _, req := range j.requests {
-		st.respond(req.Id, false, st.shareOf(req), sentAway())
+		st.respond(req.Id, st.shareOf(req), sentAway())
 	}
 	if j.measured {
 		st.server.admission.Leave(j.entry, 0, false)

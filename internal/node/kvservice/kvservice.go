@@ -29,7 +29,6 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -114,7 +113,6 @@ type Server struct {
 	workers, bulk workers
 	offers        offers
 	turns         turns
-	stalled       *rpc.Lobby
 	commits       atomic.Int64 // those that have not been answered
 	// unbudgeted counts, as calls, what clients' requests hold outside the budget.
 	unbudgeted atomic.Int64
@@ -134,7 +132,6 @@ func Start(config Config) *Server {
 		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
 	s.turns.init(config.Admission)
-	s.stalled = newStalled(config.Admission.Limit().Bytes)
 	available := cores.Available()
 	s.peekers.New = func() any { return &peeker{} }
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -21,9 +22,11 @@ const (
 	// steadyHold after a steady batch came.
 	busyHold   = 2 * time.Millisecond
 	steadyHold = 5 * time.Millisecond
-	// A stream is congested once its unsent responses take this share of the node's bytes, or more than a frame
-	// while the node has no room. From overflowShare on, it gets no more large answers.
+	// A stream is congested once its unsent responses take this share of the node's bytes, or more than a step
+	// while its account has no room. From overflowShare on, it takes no more large answers.
 	streamShare, overflowShare = 128, 8
+	// The account is charged in whole steps, so that small answers seldom take the lock of the node's book.
+	stepBytes = 16 << 10
 )
 
 var errOverflow = api.Errorf(api.Code_OVERLOADED, "the client is not reading its responses")
@@ -31,9 +34,11 @@ var errOverflow = api.Errorf(api.Code_OVERLOADED, "the client is not reading its
 // outbox holds a stream's responses, encoded, until they have been written.
 type outbox struct {
 	wake chan struct{} // has the sender write
-	// bytes counts what is not yet written, and charged the whole frames of that, which the budget has been told of.
+	// bytes counts what is not yet written, and charged the whole steps of that, which are on the account.
 	bytes, charged atomic.Int64
 	budget         *admission.Controller
+	account        *account.Account
+	unsent         *account.Hold
 	// owed counts the requests that have no response yet.
 	owed atomic.Int64
 
@@ -52,7 +57,8 @@ type outbox struct {
 	timer        *time.Timer
 }
 
-func (o *outbox) init(budget *admission.Controller) {
+func (o *outbox) init(budget *admission.Controller, a *account.Account) {
+	o.account, o.unsent = a, a.Hold(account.Answer)
 	o.budget, o.wake = budget, make(chan struct{}, 1)
 	o.timer = time.AfterFunc(time.Hour, o.hurry)
 	o.timer.Stop()
@@ -64,7 +70,7 @@ func (o *outbox) hurry() { pace.Signal(o.wake) }
 // is not held back by those that do not.
 func (o *outbox) congested() bool {
 	bytes := o.bytes.Load()
-	return bytes > o.budget.Limit().Bytes/streamShare || bytes > frameBytes && !o.budget.HasRoom(admission.New, admission.Cost{Bytes: frameBytes})
+	return bytes > o.budget.Limit().Bytes/streamShare || bytes > stepBytes && o.account.Full()
 }
 
 // overflows reports whether a read's answer of some size must be dropped.
@@ -72,22 +78,40 @@ func (o *outbox) overflows(size int) bool {
 	return size > smallBytes && o.bytes.Load() > o.budget.Limit().Bytes/overflowShare
 }
 
-// add never waits for the network, since it may run on one of the store's loops. Many reads that were
-// waiting may be answered at once, far past congestion, and their rows are then exchanged for refusals.
-func (o *outbox) add(resp *wire.Response, read bool, held share) {
+// fits reports, under o.mu, whether the account has room for a read's answer. If so, the caller must grow the outbox.
+func (o *outbox) fits(size int) bool {
+	steps := wholeSteps(o.bytes.Load() + int64(size))
+	return steps <= o.charged.Load() || !o.overflows(size) && o.unsent.Try(int(steps))
+}
+
+func wholeSteps(bytes int64) int64 { return bytes / stepBytes * stepBytes }
+
+// reserve counts some bytes of answers before they are encoded, if they fit. The caller passes them to addFound.
+func (o *outbox) reserve(size int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ok := !o.closed && o.fits(size)
+	if ok {
+		o.grow(size)
+	}
+	return ok
+}
+
+// add never waits for the network, since it may run on one of the store's loops. If a response that can be made
+// again does not fit, it does nothing and returns false.
+func (o *outbox) add(resp *wire.Response, read bool, held share) bool {
 	size := resp.SizeVT()
-	last := o.owed.Add(-1) == 0
 	o.mu.Lock()
 	if o.closed {
 		o.mu.Unlock()
 		held.release(o.budget)
-		return
+		return true
 	}
-	if read && o.overflows(size) {
-		probeOverflow.Hit()
-		resp = &wire.Response{Id: resp.Id, Error: errOverflow}
-		size = resp.SizeVT()
+	if read && !o.fits(size) {
+		o.mu.Unlock()
+		return false
 	}
+	last := o.owed.Add(-1) == 0
 	f := o.open()
 	before := len(f.Bytes)
 	f.Bytes = wire.AppendResponseHeader(f.Bytes, size)
@@ -102,6 +126,7 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) {
 	if held.release(o.budget); now {
 		o.hurry()
 	}
+	return true
 }
 
 // hold reports whether late responses may wait, and then sees that they do not for long. Unless the router
@@ -132,28 +157,28 @@ func (o *outbox) expect(requests int, steady bool) {
 	}
 }
 
-// addFound takes over a frame with count answers, while the outbox is corked.
-func (o *outbox) addFound(found *rpc.Frame, count int) {
+// addFound takes over a frame with count answers, for which some bytes were reserved, while the outbox is corked.
+func (o *outbox) addFound(found *rpc.Frame, count, reserved int) {
 	defer found.Release()
+	o.shrink(int64(reserved - found.Size()))
 	o.owed.Add(-int64(count))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.closed && count > 0 {
 		f := o.open()
 		f.Bytes = append(f.Bytes, found.Payload()...)
-		o.grow(found.Size())
 		o.count += count
 	}
 }
 
-// addPassed adds another node's answer to a get, as a late response.
-func (o *outbox) addPassed(id uint64, found wire.Found) {
-	last := o.owed.Add(-1) == 0
+// addPassed adds another node's answer to a get, as a late response, if it fits.
+func (o *outbox) addPassed(id uint64, found wire.Found) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed {
-		return
+	if o.closed || !o.fits(len(found.Value)) {
+		return false
 	}
+	last := o.owed.Add(-1) == 0
 	f := o.open()
 	before := len(f.Bytes)
 	f.Bytes = found.AppendTo(f.Bytes, id)
@@ -161,6 +186,7 @@ func (o *outbox) addPassed(id uint64, found wire.Found) {
 	if o.count++; len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last) {
 		o.hurry()
 	}
+	return true
 }
 
 // open returns the frame that takes the next response.
@@ -173,9 +199,16 @@ func (o *outbox) open() *rpc.Frame {
 
 // grow counts bytes that have been added, under o.mu.
 func (o *outbox) grow(bytes int) {
-	if more := o.bytes.Add(int64(bytes))/frameBytes*frameBytes - o.charged.Load(); more > 0 {
-		o.charged.Add(more)
-		o.budget.Charge(admission.New, admission.Cost{Bytes: more})
+	if steps := wholeSteps(o.bytes.Add(int64(bytes))); steps > o.charged.Load() {
+		o.charge(steps)
+	}
+}
+
+func (o *outbox) charge(bytes int64) {
+	if o.charged.Store(bytes); bytes == 0 {
+		o.unsent.Release()
+	} else {
+		o.unsent.Send(int(bytes))
 	}
 }
 
@@ -185,10 +218,10 @@ func (o *outbox) shrink(bytes int64) {
 		return
 	}
 	o.mu.Lock()
-	less := max(o.charged.Load()-o.bytes.Load()/frameBytes*frameBytes, 0)
-	o.charged.Add(-less)
-	o.mu.Unlock()
-	o.budget.Release(admission.New, admission.Cost{Bytes: less})
+	defer o.mu.Unlock()
+	if steps := wholeSteps(max(o.bytes.Load(), 0)); steps < o.charged.Load() {
+		o.charge(steps)
+	}
 }
 
 func (o *outbox) cork() {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 // workers is how many a server has.
@@ -60,6 +61,7 @@ func (c *cluster) requireBudgetIsFree() {
 	time.Sleep(time.Second)
 	for _, n := range c.nodes {
 		require.Zero(c.t, n.budget.Usage())
+		require.Zero(c.t, n.book.Usage()[account.Client].Bytes)
 	}
 }
 
@@ -391,28 +393,6 @@ func TestRouterThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 	})
 }
 
-func TestOnlySoManyStreamsMayHaveStoppedReading(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		const fit, more = budgetBytes / (2 * (256 << 10)), 10
-		value := make([]byte, 200<<10)
-		c.intercept(1, func(_ *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
-			done(&wire.Response{Rows: []*wire.Row{{Value: value}}})
-		})
-		var streams []rawStream
-		for range fit + more {
-			stream := c.stream()
-			require.NoError(c.t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{get("a")}}))
-			streams = append(streams, stream)
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(2 * time.Second)
-		for i, stream := range streams {
-			_, err := stream.Recv()
-			require.Equal(c.t, i < more, err != nil, "stream %d: %v", i, err)
-		}
-	})
-}
-
 func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const asked = 100
@@ -426,17 +406,16 @@ func TestReadsAnsweredAllAtOnceCannotOutgrowTheBound(t *testing.T) {
 		}
 		require.NoError(c.t, stream.Send(batch))
 		time.Sleep(2 * time.Second)
-		refused := 0
+		require.Less(c.t, c.nodes[1].book.Usage()[account.Client].Bytes, int64(asked/4*len(value)))
 		for answered := 0; answered < asked; {
 			in, err := stream.Recv()
 			require.NoError(c.t, err)
 			for _, resp := range in.Responses {
-				if answered++; api.HasCode(resp.Err(), api.Code_OVERLOADED) {
-					refused++
-				}
+				require.Len(c.t, resp.Rows, 1)
+				answered++
 			}
 		}
-		require.Greater(c.t, refused, asked/3)
+		c.requireBudgetIsFree()
 	})
 }
 

@@ -14,6 +14,9 @@ import (
 // peekBatch is how many gets are answered between looks at a stream's congestion.
 const peekBatch = 64
 
+// Room for their answers is reserved at least reserveBytes at a time. One takes up to foundBytes more than its value.
+const reserveBytes, foundBytes = 8 << 10, 64
+
 // peeker answers plain gets from the store's memory, on the goroutine that read them. Such a get costs
 // less than refusing it would, so it takes no budget and no overload turns it away.
 type peeker struct {
@@ -22,6 +25,8 @@ type peeker struct {
 	answered [peekBatch]bool
 	found    *rpc.Frame
 	count    int
+	out      *outbox
+	reserved int
 }
 
 // peek answers what gets it can, and appends the others to requests.
@@ -42,9 +47,9 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 				n++
 			}
 		}
-		p.found, p.count = rpc.NewFrame(), 0
+		p.found, p.count, p.out, p.reserved = rpc.NewFrame(), 0, &st.out, 0
 		s.store.Peek(p.keys[:n], answer)
-		st.out.addFound(p.found, p.count)
+		st.out.addFound(p.found, p.count, p.reserved)
 		total += p.count
 		for i, get := range p.gets[:n] {
 			if !p.answered[i] {
@@ -63,7 +68,15 @@ func peekable(get wire.PlainGet) bool {
 	return get.Timestamp == 0 && len(get.Key) > 1 && len(get.Key) <= 1+api.MaxKeyBytes && keys.Users.Contains(get.Key)
 }
 
+// answer leaves a get unanswered if its value finds no room.
 func (p *peeker) answer(i int, v rows.Entry, at hlc.Timestamp) {
+	if lacking := p.found.Size() + len(v.Value) + foundBytes - p.reserved; lacking > 0 {
+		more := max(lacking, reserveBytes)
+		if ok := p.out.reserve(more); !ok {
+			return
+		}
+		p.reserved += more
+	}
 	found := wire.Found{ReadAt: at, Timestamp: v.Timestamp, Deleted: v.Deleted, Value: v.Value}
 	p.found.Bytes = found.AppendTo(p.found.Bytes, p.gets[i].ID)
 	p.answered[i] = true

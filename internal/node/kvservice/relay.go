@@ -24,32 +24,31 @@ func (st *stream) passedOn(encoded []byte) bool {
 	return peekable(wire.PlainGet{Key: get.Key}) && s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
 }
 
-// Passed implements [route.GetSource]. Without an answer, the client is sent to the holder itself.
+// Passed implements [route.GetSource]. Without an answer, or room for it, the client is sent to the holder itself.
 func (st *stream) Passed(id uint64, answer wire.Answer) {
-	if answer.IsFound && !st.out.overflows(len(answer.Bytes)) {
-		st.out.addPassed(id, answer.Found())
+	if answer.IsFound && st.out.addPassed(id, answer.Found()) {
 		return
 	}
 	resp := &wire.Response{}
-	switch {
-	case answer.IsFound:
-		resp.Error = errOverflow
-	case answer.Bytes == nil || resp.UnmarshalVT(answer.Bytes) != nil:
+	if answer.IsFound || answer.Bytes == nil || resp.UnmarshalVT(answer.Bytes) != nil {
 		resp = &wire.Response{Redirect: true}
 	}
-	st.respond(id, true, share{}, resp)
+	resp.Id = id
+	if added := st.out.add(resp, true, share{}); !added {
+		st.respond(id, share{}, &wire.Response{Redirect: true})
+	}
 }
 
 // relay passes on a request whose holder the stream's router cannot reach.
 func (st *stream) relay(req *wire.Request) {
 	if err := st.check(req); err != nil {
-		st.respond(req.Id, false, share{}, wire.Failure(err))
+		st.respond(req.Id, share{}, wire.Failure(err))
 		return
 	}
 	held := st.shareOf(req)
 	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
 	st.server.admission.Charge(admission.Finishing, held.finishingCost())
-	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.respond(req.Id, isRead(req), held, resp) }))
+	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.answer(req, held, st.passOn, resp) }))
 }
 
 func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
-// streamPatience ends the streams of routers that are gone or have stopped reading. Others ping sooner.
+// streamPatience ends the streams of routers that are gone, or neither send nor read. Others ping sooner.
 const streamPatience = 30 * time.Second
 
 // Register adds the request streams and the routing service to a server that is not yet serving.
@@ -36,9 +36,10 @@ func (st *stream) answeredAsLookup(req *wire.Request) bool {
 		return false
 	}
 	if err := checkBound(req.Key); err != nil {
-		st.respond(req.Id, false, share{}, wire.Failure(err))
+		st.respond(req.Id, share{}, wire.Failure(err))
 	} else {
-		st.respond(req.Id, true, share{}, st.server.Lookup(req))
+		again := func(req *wire.Request, done func(*wire.Response)) { done(st.server.Lookup(req)) }
+		st.answer(req, share{}, again, st.server.Lookup(req))
 	}
 	return true
 }

@@ -27,6 +27,7 @@ type stream struct {
 	server     *Server
 	conn       *rpc.Stream
 	fromClient bool
+	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
 	pinged     atomic.Bool
 	sent       chan struct{} // what was in the outbox has been written
@@ -45,7 +46,9 @@ type stream struct {
 	news    wire.ResponseBatch
 	moveSeq uint64
 	granted admission.Credit
-	stall   stall
+
+	// rereading has a token while a read waits for room for its answer. The others wait for that.
+	rereading chan struct{}
 
 	// deferred holds the reads that met congestion. They have given back their budget, so a router that
 	// has stopped reading holds up only itself: its stream is not read until they have started again.
@@ -57,7 +60,8 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
 	st := &stream{server: s, conn: conn, fromClient: fromClient, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	defer s.admission.AddSender()()
-	st.out.init(s.admission)
+	st.out.init(s.admission, conn.Account())
+	st.rereading, st.resubmit = make(chan struct{}, 1), s.Submit
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
@@ -165,14 +169,13 @@ func (st *stream) startedAsBulk(req *wire.Request) bool {
 	if !req.Bulk() {
 		return false
 	}
-	id, read := req.Id, req.Export != nil
-	st.server.Submit(req, func(resp *wire.Response) { st.respond(id, read, share{}, resp) })
+	st.server.Submit(req, func(resp *wire.Response) { st.answer(req, share{}, st.resubmit, resp) })
 	return true
 }
 
 // serve runs on a worker or on the stream's reader, with the request's share of the budget.
 func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
-	id, held, read := req.Id, st.shareOf(req), isRead(req)
+	held, read := st.shareOf(req), isRead(req)
 	if st.conn.Context().Err() != nil {
 		probeAbandoned.Hit()
 		held.release(st.server.admission)
@@ -186,18 +189,18 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 	done := func(resp *wire.Response) {
 		// A hot key's next turn waits for the vote.
 		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
-		st.respond(id, read, held, resp)
+		st.answer(req, held, st.resubmit, resp)
 	}
 	if err := st.check(req); err != nil {
 		done(wire.Failure(err))
 		return
 	}
-	st.server.submit(req, waited, to, st.withinRoom(req, st.server.Submit, done))
+	st.server.submit(req, waited, to, st.withinRoom(req, st.resubmit, done))
 }
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
 func isRead(req *wire.Request) bool {
-	return req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil
+	return req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Lookup != nil
 }
 
 func (st *stream) putOff(req *wire.Request) {
@@ -232,10 +235,10 @@ func (st *stream) resume() {
 	}
 }
 
-// respond queues a response. That to a read may be exchanged for a refusal, since it can be made again.
-func (st *stream) respond(id uint64, read bool, held share, resp *wire.Response) {
+// respond queues a response, whether or not it has room.
+func (st *stream) respond(id uint64, held share, resp *wire.Response) {
 	resp.Id = id
-	st.out.add(resp, read, held)
+	st.out.add(resp, false, held)
 }
 
 // send writes the responses that the reader has not.
@@ -270,10 +273,6 @@ func (st *stream) write() {
 	defer clear(st.frames)
 	if st.pinged.Swap(false) && len(st.frames) == 0 {
 		st.frames = append(st.frames, rpc.NewFrame())
-	}
-	if st.fromClient {
-		st.stall.begin(s.stalled, st.conn)
-		defer st.stall.end()
 	}
 	for _, f := range st.frames {
 		size, news := f.Size(), &st.news

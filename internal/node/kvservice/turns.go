@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 // A large transaction from another node cannot wait for the budget, which may all be held by work that waits for that
@@ -60,7 +61,7 @@ func (st *stream) setAside(encoded []byte, forwarded bool) bool {
 	st.out.owed.Add(1)
 	held := share{bytes: min(int64(len(encoded)), s.admission.Limit().Bytes/waitingShare)}
 	if !s.turns.waiting.TryAcquire(held.bytes) {
-		st.respond(txn.ID, false, share{}, wire.Failure(errNoTurn))
+		st.respond(txn.ID, share{}, wire.Failure(errNoTurn))
 		return true
 	}
 	s.admission.Charge(admission.Finishing, held.finishingCost())
@@ -79,7 +80,7 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 	err := stage.Acquire(ctx, weight)
 	s.turns.waiting.Release(waiting.bytes)
 	if err != nil {
-		st.respond(txn.ID, false, waiting, wire.Failure(errNoTurn))
+		st.respond(txn.ID, waiting, wire.Failure(errNoTurn))
 		return
 	}
 	s.admission.AwaitCollector(admission.Cost{Rows: weight})
@@ -92,7 +93,7 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 	waiting.release(s.admission)
 	done := func(resp *wire.Response) {
 		stage.Release(weight)
-		st.respond(txn.ID, false, held, resp)
+		st.respond(txn.ID, held, resp)
 	}
 	switch {
 	case err != nil:
@@ -111,7 +112,7 @@ func (s *Server) setAsideForResults(req *wire.Request, waited time.Duration, don
 	if txn == nil || req.Commit.Attempt != nil {
 		txn, stage = req.Prepare.GetTxn(), wire.Part
 	}
-	if txn.GetRoom() <= admission.SmallAnswer {
+	if txn.GetRoom() <= account.SmallAnswer {
 		return false
 	}
 	turns, weight, arrived := s.turns.results[stage], min(int64(txn.Room), s.admission.Limit().Bytes/resultsShare), s.mono()

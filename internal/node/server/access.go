@@ -12,7 +12,9 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // lesserMethods lists the gRPC methods that need less than their service's default.
@@ -49,6 +51,36 @@ func roleFor(method string) auth.Role {
 		return auth.Admin
 	}
 	return auth.Node
+}
+
+// accessTo goes by what is called, and not by who calls: without TLS all have every role, and many programs are given an administrator's.
+func accessTo(method string) rpc.Access {
+	access := rpc.Access{Role: roleFor(method)}
+	switch {
+	case access.Role == auth.Node:
+		access.Standing = account.Peer
+	case inService(method, api.KV_ServiceDesc) || inService(method, wire.Feed_ServiceDesc) || method == wire.Routing_Now_FullMethodName:
+		access.Standing = account.Client
+	}
+	return access
+}
+
+func inService(method string, service grpc.ServiceDesc) bool {
+	return strings.HasPrefix(method, "/"+service.ServiceName+"/")
+}
+
+// requestBytes returns the most that a method's request can need. The KV service admits its own by the
+// node's budget, and nodes are trusted.
+func requestBytes(method string) int {
+	switch needed := roleFor(method); {
+	case needed == auth.Node || inService(method, api.KV_ServiceDesc):
+		return 0
+	case method == api.Admin_SplitRanges_FullMethodName:
+		return 8 << 20
+	case needed == auth.Admin:
+		return 4 << 20
+	}
+	return rpc.UnreadBytes
 }
 
 // checkCall refuses a gRPC call whose caller expects another cluster. The answer to a public one names the node's.
@@ -91,7 +123,6 @@ func refuse(w http.ResponseWriter, status int, err error) {
 
 func (n *Node) grpcGuards() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.InTapHandle(newDoor().admit),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := n.checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err

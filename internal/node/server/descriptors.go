@@ -5,87 +5,43 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"net"
 	"runtime/debug"
-	"slices"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
 )
 
-// descriptors keeps callers from using up the process's file descriptors or memory, and has the store wait if the descriptors run out all the same.
+// descriptors has the store wait if the process's file descriptors run out.
 type descriptors struct {
 	log      *slog.Logger
 	complain rate.Sometimes
-	// fitting is how many connections the heap has room for.
-	fitting int
-
-	mu sync.Mutex
-	// accepted has the connections that were open when it was last pruned, and all since.
-	accepted []syscall.RawConn
-	pruned   time.Time
 }
 
 func newDescriptors(log *slog.Logger) *descriptors {
-	// A connection may hold its buffers, its headers and a small body before anything is charged. Peers always need some.
+	return &descriptors{log: log, complain: rate.Sometimes{Interval: complainEvery}}
+}
+
+// newBook keeps callers from using up the descriptors or the memory.
+func newBook(cfg *Config) *account.Book {
+	return account.NewBook(account.Limits{Bytes: cfg.Limits.Admission.Bytes, Places: placesWithin(debug.SetMemoryLimit(-1))}, cfg.Logger)
+}
+
+func placesWithin(heapBytes int64) func() int {
+	// A connection may hold its buffers, its headers and a small body by its place alone. Peers always need some.
 	const connectionBytes, fewest = 80 << 10, 2048
-	fitting := int(min(max(debug.SetMemoryLimit(-1)/connectionBytes, fewest), math.MaxInt32))
-	return &descriptors{log: log, complain: rate.Sometimes{Interval: complainEvery}, fitting: fitting}
+	fitting := int(min(max(heapBytes/connectionBytes, fewest), math.MaxInt32))
+	return func() int { return min(mostConnections(), fitting) }
 }
 
 // mostConnections leaves the tables their share, and an eighth to the log and the node's own calls.
 func mostConnections() int {
 	limit, tables := lsm.OpenFiles()
 	return limit - tables - limit/8
-}
-
-// admit reports whether there is room for a new connection.
-func (d *descriptors) admit(conn net.Conn) bool {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return true
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false
-	}
-	most := min(mostConnections(), d.fitting)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if since := time.Since(d.pruned); since > time.Second || len(d.accepted) >= most && since > time.Duration(most)*time.Microsecond {
-		d.accepted = slices.DeleteFunc(d.accepted, func(old syscall.RawConn) bool { return old.Control(func(uintptr) {}) != nil })
-		d.pruned = time.Now()
-	}
-	if len(d.accepted) >= most {
-		d.complain.Do(func() {
-			d.log.Warn("refusing connections: close idle clients, or give the node more open files and memory", "open", most)
-		})
-		return false
-	}
-	d.accepted = append(d.accepted, raw)
-	return true
-}
-
-// boundedListener closes the connections for which there is no room.
-type boundedListener struct {
-	net.Listener
-	*descriptors
-}
-
-func (l boundedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil || l.admit(conn) {
-			return conn, err
-		}
-		_ = conn.Close() // nothing was written
-	}
 }
 
 // patientFS opens a file once there is a descriptor for it, or fails when ctx has ended.

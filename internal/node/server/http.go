@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -63,13 +64,14 @@ func (n *Node) serveHTTP() {
 		mux.Handle(pattern, handler)
 	}
 	server := &http.Server{
-		Handler: fewHeaders(n.checkCluster(mux)), ReadHeaderTimeout: headTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
+		Handler: charged(n.checkCluster(mux)), ReadHeaderTimeout: headTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
 		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		ConnContext: withAccount,
 		ConnState:   watchConn,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 	}
 	auth.CloseRetired(server)
-	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), rpc.NewEntrance(n.mostHandshakes())}
+	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), n.book}
 	n.wg.Go(func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {
 			n.cfg.Logger.Error("the HTTP listener failed", "error", err)
@@ -90,6 +92,10 @@ func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
+	if placed := account.Of(r.Context()).Raise(account.Client); !placed {
+		turnAway(w, http.StatusTooManyRequests, account.ErrNoPlace)
+		return
+	}
 	s := n.standing.Load()
 	if s.incarnation != nil {
 		s.incarnation.api.ServeHTTP(w, r)

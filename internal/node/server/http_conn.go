@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,24 +13,19 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
-const (
-	// headTime is how long a caller has for its handshake, and for each request's headers.
-	headTime = 10 * time.Second
-	// Package http keeps about 100 bytes for each header, however short, so their size alone does not bound them.
-	maxHeaders = 200
-)
+// headTime is how long a caller has for its handshake, and for each request's headers.
+const headTime = 10 * time.Second
 
-var errManyHeaders = api.Errorf(api.Code_INVALID, "the request has over %d headers, which is the limit", maxHeaders)
-
-// httpListener serves TLS, unless config is nil, over connections that have come through an entrance.
+// httpListener serves TLS, unless config is nil, over connections that each have an account.
 type httpListener struct {
 	net.Listener
-	config   *tls.Config
-	entrance rpc.Entrance
+	config *tls.Config
+	book   *account.Book
 }
 
 func (l httpListener) Accept() (net.Conn, error) {
@@ -37,18 +33,19 @@ func (l httpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	limitUnsent(raw)
+	own := l.book.Open(raw)
 	if l.config == nil {
-		return &httpConn{Conn: raw}, nil
+		own.Raise(account.Operator)
+		return &httpConn{Conn: own, account: own}, nil
 	}
-	arrival := l.entrance.Enter(raw)
-	secure := tls.Server(auth.NewConn(arrival), l.config)
-	return secureConn{&httpConn{Conn: secure}, secure, arrival}, nil
+	secure := tls.Server(auth.NewConn(own), l.config)
+	return secureConn{&httpConn{Conn: secure, account: own}, secure}, nil
 }
 
 // httpConn refuses a request with too many headers while those are still coming.
 type httpConn struct {
 	net.Conn
+	account *account.Account
 	// active is set from the end of a request's headers to the end of its answer. lines counts those read at other times.
 	active atomic.Bool
 	lines  atomic.Int64
@@ -59,8 +56,8 @@ func (c *httpConn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	// The server reads on only if all that it has had are the request's line and headers.
-	if c.lines.Load() > 1+maxHeaders {
-		c.hangUp(c.Conn, "431 Request Header Fields Too Large", errManyHeaders.Message)
+	if c.lines.Load() > 1+account.MaxHeaders {
+		c.hangUp(c.Conn, "431 Request Header Fields Too Large", account.ErrManyHeaders.Message)
 		return 0, io.EOF
 	}
 	n, err := c.Conn.Read(p)
@@ -91,8 +88,7 @@ func (c *httpConn) enters(state http.ConnState) {
 // secureConn is an httpConn above TLS.
 type secureConn struct {
 	*httpConn
-	secure  *tls.Conn
-	arrival *rpc.Arrival
+	secure *tls.Conn
 }
 
 // NetConn returns the connection below TLS.
@@ -106,38 +102,46 @@ func (c secureConn) ConnectionState() tls.ConnectionState {
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		c.hangUp(plain.Conn, "400 Bad Request", "Client sent an HTTP request to an HTTPS server.")
 	}
-	return c.secure.ConnectionState()
-}
-
-func (c secureConn) enters(state http.ConnState) {
-	c.httpConn.enters(state)
-	if state == http.StateClosed {
-		c.arrival.Leave()
-	} else if state != http.StateNew {
-		c.arrival.Shows(auth.RoleOn(new(c.secure.ConnectionState())))
+	state := c.secure.ConnectionState()
+	if err == nil {
+		c.account.Raise(rpc.StandingOf(auth.RoleOn(&state)))
 	}
+	return state
 }
 
-// watchConn is the hook of a server on an httpListener.
-func watchConn(conn net.Conn, state http.ConnState) {
-	conn.(interface{ enters(http.ConnState) }).enters(state)
+// accepted is a connection of an httpListener.
+type accepted interface{ plain() *httpConn }
+
+func (c *httpConn) plain() *httpConn { return c }
+
+// watchConn and withAccount are the hooks of a server on an httpListener.
+func watchConn(conn net.Conn, state http.ConnState) { conn.(accepted).plain().enters(state) }
+
+func withAccount(ctx context.Context, conn net.Conn) context.Context {
+	return account.With(ctx, conn.(accepted).plain().account)
 }
 
-// fewHeaders refuses a request whose too many headers ended before its connection could notice.
-func fewHeaders(next http.Handler) http.Handler {
+// charged puts each request on its account. That also refuses one whose too many headers ended before its connection could notice.
+func charged(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		headers := 0
-		for _, values := range r.Header {
-			headers += len(values)
-		}
-		if headers <= maxHeaders {
+		call, err := account.Of(r.Context()).OpenCall(r.Header)
+		defer call.Release()
+		switch {
+		case api.HasCode(err, api.Code_INVALID):
+			turnAway(w, http.StatusRequestHeaderFieldsTooLarge, err)
+		case err != nil:
+			turnAway(w, http.StatusTooManyRequests, err)
+		default:
 			next.ServeHTTP(w, r)
-			return
 		}
-		conn := http.NewResponseController(w)
-		_ = conn.SetReadDeadline(time.Now()) // The server would keep them while it waits for the body.
-		_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
-		w.Header().Set("Connection", "close")
-		refuse(w, http.StatusRequestHeaderFieldsTooLarge, errManyHeaders)
 	})
+}
+
+// turnAway refuses a request, and ends its connection.
+func turnAway(w http.ResponseWriter, status int, err error) {
+	conn := http.NewResponseController(w)
+	_ = conn.SetReadDeadline(time.Now()) // The server would keep the headers while it waits for the body.
+	_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+	w.Header().Set("Connection", "close")
+	refuse(w, status, err)
 }

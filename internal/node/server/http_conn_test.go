@@ -14,15 +14,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 // serveEcho returns the address of a listener whose requests are answered once their bodies have come.
 func serveEcho(t *testing.T, config *tls.Config) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &http.Server{ConnState: watchConn, Handler: fewHeaders(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))}
-	go server.Serve(httpListener{listener, config, rpc.NewEntrance(0)}) //nolint:errcheck // It ends with Close.
+	server := &http.Server{ConnState: watchConn, ConnContext: withAccount, Handler: charged(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))}
+	go server.Serve(httpListener{listener, config, account.NewBook(account.Limits{}, nil)}) //nolint:errcheck // It ends with Close.
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
 }
@@ -53,7 +53,7 @@ func TestRequestOfManyHeadersIsRefusedBeforeItEnds(t *testing.T) {
 				conn = tls.Client(conn, &tls.Config{RootCAs: secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "127.0.0.1"})
 			}
 			for range 3 {
-				require.Equal(t, http.StatusOK, statusOf(t, conn, head(maxHeaders, 9000)+"\r\n"+strings.Repeat("\n", 9000)), "a body's lines do not count")
+				require.Equal(t, http.StatusOK, statusOf(t, conn, head(account.MaxHeaders, 9000)+"\r\n"+strings.Repeat("\n", 9000)), "a body's lines do not count")
 			}
 			require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, statusOf(t, conn, unfinished))
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -41,6 +42,7 @@ const (
 
 // Node is a running node.
 type Node struct {
+	book    *account.Book
 	cfg     Config
 	clock   *hlc.Clock
 	dir     *datadir.Dir
@@ -85,10 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	files := newDescriptors(cfg.Logger)
 	n.reads = &countedReads{FS: cfg.FS}
 	n.sectors = &sectors{FS: patientFS{n.reads, files, n.ctx}}
-	n.cfg.FS, n.cfg.Listener = n.sectors, boundedListener{cfg.Listener, files}
-	if cfg.HTTP != nil {
-		n.cfg.HTTP = boundedListener{cfg.HTTP, files}
-	}
+	n.cfg.FS, n.book = n.sectors, newBook(&cfg)
 	if err := n.begin(); err != nil {
 		n.shutDown(err)
 		return nil, err
