@@ -14,6 +14,9 @@ const (
 	stepEvents = 32
 	// So many outgoing messages are sent without waiting for more.
 	maxOutgoing = 1024
+	// stepBytes bounds the entries that are read or staged together, but for the last replica's. Each range has its own bound,
+	// but a store that catches up, or helps another to, has a backlog in all of them at once.
+	stepBytes = 8 << 20
 )
 
 // driver is a goroutine's means of running loops.
@@ -67,12 +70,21 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 	defer d.stopAtDamage(l)
 	var urgent bool
 	d.events, urgent, more = l.inbox.take(d.events, limit)
-	l.handle(d.events)
+	for rest := l.handle(d.events); len(rest) > 0 && d.store.ctx.Err() == nil; {
+		if d.settle(l, true); d.store.ctx.Err() == nil {
+			rest = l.handle(rest)
+		}
+	}
 	clear(d.events)
+	d.settle(l, urgent || last && !more && !d.patient)
+	return more
+}
+
+// settle brings a loop's dirty replicas to rest. Unless prompt, their mail may wait for more.
+func (d *driver) settle(l *loop, prompt bool) {
 	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
-		d.polled, l.dirty = l.dirty, d.polled[:0]
-		now := d.poll()
-		if urgent || last && !more && !d.patient || len(d.outgoing.Mail) >= maxOutgoing {
+		now := d.poll(l)
+		if prompt || len(d.outgoing.Mail) >= maxOutgoing {
 			d.flush(false)
 		}
 		if err := d.apply(l, now); err != nil {
@@ -81,7 +93,6 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 		}
 		clear(d.polled)
 	}
-	return more
 }
 
 // stopAtDamage stops the store if its log cannot give Raft an entry, which Raft can say only by a panic. Any other panic goes on.
@@ -95,13 +106,21 @@ func (d *driver) stopAtDamage(l *loop) {
 	}
 }
 
-// poll adds the replicas' messages to the outgoing ones.
-func (d *driver) poll() (now time.Duration) {
+// poll takes the dirty replicas, or the first that have stepBytes to apply, and adds their messages to the outgoing ones.
+func (d *driver) poll(l *loop) (now time.Duration) {
 	d.store.stirBy(fewRequests)
 	now = d.store.env.Mono()
-	for _, r := range d.polled {
+	d.polled, l.dirty = l.dirty, d.polled[:0]
+	room := stepBytes
+	for i, r := range d.polled {
+		if room <= 0 {
+			l.dirty = append(l.dirty, d.polled[i:]...)
+			d.polled = slices.Delete(d.polled, i, len(d.polled))
+			break
+		}
 		r.Schedule.Dirty = false
 		r.Poll(&d.outgoing, now)
+		room -= r.UnappliedBytes()
 	}
 	return now
 }

@@ -6,10 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 func TestLoopHandlesNoEventsAfterTheStepThatStoppedItsStore(t *testing.T) {
 	s := &Store{cfg: Config{Fatal: func(error) {}}}
+	s.cfg.Log = &raftlog.Log{}
 	s.ctx, s.cancel = context.WithCancel(t.Context())
 	l, handled := newLoop(s), false
 	l.inbox.urgent = []event{{run: func() { s.fatal(errors.New("a write failed")) }}}

@@ -118,9 +118,15 @@ func (l *loop) scheduleTick(r *replica.Replica, from time.Duration) {
 	}
 }
 
-func (l *loop) handle(events []event) {
+// handle stops once stepBytes have been read from the log, as for followers that lag, and returns the events that are left.
+func (l *loop) handle(events []event) (rest []event) {
 	prefetchEvents(events)
-	for _, e := range events {
+	log := l.store.cfg.Log
+	limit := log.BytesRead() + stepBytes
+	for i, e := range events {
+		if i > 0 && log.BytesRead() >= limit {
+			return events[i:]
+		}
 		switch {
 		case e.message != nil:
 			e.replica.Receive(e.from, e.message)
@@ -137,6 +143,7 @@ func (l *loop) handle(events []event) {
 			}
 		}
 	}
+	return nil
 }
 
 func (l *loop) tick() {

@@ -134,7 +134,9 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	for i := range fetches {
 		f := &fetches[i]
 		f.index, entries[i] = lo+uint64(i), &f.entry
-		err = cmp.Or(err, f.load())
+		if err = cmp.Or(err, f.load()); f.segment != nil || f.file != nil {
+			g.log.read.Add(uint64(len(f.entry.Data)))
+		}
 	}
 	if api.HasCode(err, api.Code_DAMAGED) || statefile.Unreadable(err) {
 		d := &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err)}
@@ -147,6 +149,9 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	return entries, nil
 }
+
+// BytesRead counts the data of the entries that have been read from the disk since Open.
+func (l *Log) BytesRead() uint64 { return l.read.Load() }
 
 // Damage is the error of a read that found entries missing, changed or unreadable. Its code is DAMAGED.
 type Damage struct {

@@ -82,6 +82,7 @@ type Log struct {
 	opts   Options
 	disk   *disk
 	synced atomic.Uint64
+	read   atomic.Uint64
 	damage atomic.Pointer[Damage]
 
 	wake        chan struct{}
