@@ -76,6 +76,8 @@ type Limits struct {
 	// CacheBytes, MemTableBytes and BulkBytes go to the engine.
 	CacheBytes, MemTableBytes int64
 	BulkBytes                 int
+	// SharedMemory does too.
+	SharedMemory bool
 	// SegmentBytes, LogKeepBytes and LogCacheBytes go to the Raft log.
 	SegmentBytes, LogKeepBytes, LogCacheBytes int64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.

@@ -48,7 +48,7 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 	engine, err := mvcc.Open(mvcc.Options{
 		FS:  disk.Reserving(map[vfs.DiskWriteCategory]diskspace.Limit{lsm.CompactionWrites: diskspace.Compacted, lsm.ReclaimWrites: diskspace.Reclaimed}),
 		Dir: paths.Engine, Disk: disk, Logger: log,
-		CacheBytes: limits.CacheBytes, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
+		CacheBytes: limits.CacheBytes, SharedMemory: limits.SharedMemory, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
 	})
 	if err != nil {
 		return storage{}, err

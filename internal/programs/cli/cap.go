@@ -11,18 +11,18 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
 
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 const (
-	// A default cache takes no more than this share of the cap, and admitted work of the heap.
+	// A default cache takes this share of the cap, and admitted work no more than that of the heap.
 	cacheShare, admittedShare = 4, 3
 	// The budget has a row for each heapPerRow bytes. Other nodes may each bring a transaction of twice its rows.
 	heapPerRow = 4 << 10
-	// This share of the cache lies outside the heap.
+	// At most this share of the cache lies outside the heap.
 	offHeapShare = 2
 )
 
@@ -65,7 +65,21 @@ func pieceBytes() int64 {
 	return piece
 }
 
-func defaultCacheBytes() uint64 { return uint64(min(server.DefaultCacheBytes, memoryCap()/cacheShare)) }
+// cacheBytes reads --cache. Half of the cap must be left for requests, write buffers and garbage.
+func cacheBytes(flag string, memoryCap int64) (int64, error) {
+	if flag == "" {
+		return memoryCap / cacheShare, nil
+	}
+	size, err := humanize.ParseBytes(flag)
+	if err != nil || size < 1<<20 {
+		return 0, usagef("--cache %q is not a size from 1MiB up, such as 512MiB or 8GiB", flag)
+	}
+	if size > uint64(memoryCap/2) {
+		return 0, usagef("--cache %s is over half of the %s of memory that this node may use: lower it, or leave it out for a quarter",
+			flag, humanize.IBytes(uint64(memoryCap)))
+	}
+	return int64(size), nil
+}
 
 // limitHeap has the collector keep the process under its cap, unless GOMEMLIMIT sets a limit, and returns a
 // budget for admission that fits the heap.

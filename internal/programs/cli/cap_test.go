@@ -47,3 +47,14 @@ func TestCollectorIsToldOfHoles(t *testing.T) {
 	yielding.Go(func() { yieldToHoles(ctx, limit) })
 	assert.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) < limit }, time.Minute, 10*time.Millisecond)
 }
+
+func TestTheCacheIsSizedFromTheMemoryAndMustFitIt(t *testing.T) {
+	const memory = 32 << 30
+	for flag, want := range map[string]int64{"": 8 << 30, "16GiB": 16 << 30} {
+		size, err := cacheBytes(flag, memory)
+		assert.NoError(t, err)
+		assert.Equal(t, want, size)
+	}
+	_, err := cacheBytes("40GB", memory)
+	assert.ErrorContains(t, err, "over half of the 32 GiB")
+}

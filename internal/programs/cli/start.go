@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill/api"
@@ -55,7 +54,7 @@ A node with an empty store waits for 'waybill init', or joins the cluster that -
 	flags.StringVar(&f.advertise, "advertise", "", "the address `A` at which others reach this node (default --listen)")
 	flags.StringVar(&f.zone, "zone", "", "the failure zone `Z`; a range's replicas go to different zones")
 	flags.StringVar(&f.http, "http", "", "the address `A` for the console, /ready, /metrics and the JSON API (default none)")
-	flags.StringVar(&f.cache, "cache", humanize.IBytes(defaultCacheBytes()), "the `SIZE` of the data caches")
+	flags.StringVar(&f.cache, "cache", "", "the `SIZE` of the data caches (default up to a quarter of the memory)")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least level to log: `debug|info|warn|error`")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
@@ -101,9 +100,9 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 }
 
 func (f *startFlags) config(a *app) (cfg server.Config, err error) {
-	cache, err := humanize.ParseBytes(f.cache)
-	if err != nil || cache < 1<<20 || cache > 1<<50 {
-		return cfg, usagef("--cache %q is not a size from 1MiB up, such as 512MiB or 8GiB", f.cache)
+	cache, err := cacheBytes(f.cache, memoryCap())
+	if err != nil {
+		return cfg, err
 	}
 	if f.store == "" {
 		return cfg, usagef("--store names no directory")
@@ -113,7 +112,7 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	}
 	cfg = server.Config{
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
-		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: int64(cache)},
+		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: cache, SharedMemory: f.cache == ""},
 	}
 	if cfg.Cluster, err = a.expectedCluster(); err != nil {
 		return cfg, err

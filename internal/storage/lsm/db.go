@@ -168,6 +168,9 @@ func (db *DB) Close() error {
 	return err
 }
 
+// ShrinkCache takes so many bytes off CacheBytes.
+func (db *DB) ShrinkCache(bytes int64) { db.cache.Shrink(bytes) }
+
 // BlockBytes returns the size of the tables' blocks.
 func (db *DB) BlockBytes() int { return int(min(db.opts.BufferBytes/256, 4<<10)) }
 

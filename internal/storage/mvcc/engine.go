@@ -54,6 +54,8 @@ type Options struct {
 	Dir string
 	// CacheBytes is shared by the tables' indexes and filters, and the cache of newest versions. The default is 512 MiB.
 	CacheBytes int64
+	// SharedMemory says that other nodes may count on the same memory, so a small store should leave most of CacheBytes alone.
+	SharedMemory bool
 	// MemTableBytes is how much is written between flushes. The default is 64 MiB.
 	MemTableBytes int64
 	// BulkBytes is the size from which an ingest, clear or collection brings on a flush, and a snapshot is
@@ -72,13 +74,10 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// newestShare is the part of Options.CacheBytes, as a divisor, that goes to newest versions.
-const newestShare = 2
-
 func (o Options) tree() lsm.Options {
 	return lsm.Options{
 		FS: o.FS, Dir: o.Dir, Disk: o.Disk, Logger: o.Logger,
-		CacheBytes: o.CacheBytes - o.CacheBytes/newestShare, BufferBytes: o.MemTableBytes,
+		CacheBytes: o.CacheBytes, BufferBytes: o.MemTableBytes,
 	}
 }
 
@@ -98,7 +97,9 @@ func Open(o Options) (*Engine, error) {
 	if e.db, err = lsm.Open(e.opts.tree()); err != nil {
 		return nil, diskError("opening the store in "+o.Dir, err)
 	}
-	if e.newest, err = newNewestCache(e.opts.CacheBytes / newestShare); err != nil {
+	newest := e.opts.newestBytes(e.db.Metrics().TableBytes)
+	e.db.ShrinkCache(newest)
+	if e.newest, err = newNewestCache(newest); err != nil {
 		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
 	}
 	e.recallDeadSpans()

@@ -42,6 +42,13 @@ func NewCache(bytes int64, openFiles int) *Cache {
 	return &Cache{pages: clock{room: bytes}, files: clock{room: int64(openFiles)}}
 }
 
+// Shrink lowers the bound on pages.
+func (c *Cache) Shrink(bytes int64) {
+	c.pages.mu.Lock()
+	defer c.pages.mu.Unlock()
+	c.pages.room -= bytes
+}
+
 // resident is something that a clock keeps. Its users find it without the clock, and only note that they did.
 type resident interface {
 	// wasUsed reports whether it has been used since the last call.
