@@ -97,6 +97,7 @@ func rootCommand() *cobra.Command {
 		})
 	}
 	root.AddCommand(
+		b.paymentsCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
 		b.chainCommand("weekchain", "Restores of a week of continuous backup, against those of 170 links", chains.Week, chains.Options{Links: 60_480, Times: 50, Repeats: 7}),
 	)

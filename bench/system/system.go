@@ -34,6 +34,8 @@ type Config struct {
 	Handles int
 	// Port is the first of a hundred that the peers may listen on.
 	Port int
+	// WaybillPort is the same for Waybill. Zero picks free ports.
+	WaybillPort int
 }
 
 // System is a running store.

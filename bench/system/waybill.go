@@ -26,7 +26,7 @@ func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybil
 		return nil, err
 	}
 	w.Cluster, err = dev.Start(ctx, dev.Config{
-		Binary: c.Waybill, Dir: w.dir, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable,
+		Binary: c.Waybill, Dir: w.dir, Port: c.WaybillPort, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable,
 	})
 	if err == nil {
 		w.DB, err = w.Cluster.Open(ctx)
