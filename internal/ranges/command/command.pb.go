@@ -1184,9 +1184,11 @@ type HeldLocks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// As in its claim.
-	Since         uint64       `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
-	Conflicts     uint32       `protobuf:"varint,3,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Spans         []*wire.Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	Since     uint64       `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	Conflicts uint32       `protobuf:"varint,3,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Spans     []*wire.Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	// How many microseconds the locks have left. Zero, before protocol 5, stands for their whole time.
+	LeftUs        uint32 `protobuf:"varint,5,opt,name=left_us,json=leftUs,proto3" json:"left_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1249,13 @@ func (x *HeldLocks) GetSpans() []*wire.Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *HeldLocks) GetLeftUs() uint32 {
+	if x != nil {
+		return x.LeftUs
+	}
+	return 0
 }
 
 // Acquire is a lease record.
@@ -1587,12 +1596,13 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06search\x18\x04 \x01(\bR\x06search\"7\n" +
 	"\x05Locks\x12.\n" +
-	"\x04held\x18\x01 \x03(\v2\x1a.waybill.command.HeldLocksR\x04held\"\x7f\n" +
+	"\x04held\x18\x01 \x03(\v2\x1a.waybill.command.HeldLocksR\x04held\"\x98\x01\n" +
 	"\tHeldLocks\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x1c\n" +
 	"\tconflicts\x18\x03 \x01(\rR\tconflicts\x12(\n" +
-	"\x05spans\x18\x04 \x03(\v2\x12.waybill.wire.SpanR\x05spans\"@\n" +
+	"\x05spans\x18\x04 \x03(\v2\x12.waybill.wire.SpanR\x05spans\x12\x17\n" +
+	"\aleft_us\x18\x05 \x01(\rR\x06leftUs\"@\n" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +

@@ -433,6 +433,7 @@ func (m *HeldLocks) CloneVT() *HeldLocks {
 	r.Owner = m.Owner
 	r.Since = m.Since
 	r.Conflicts = m.Conflicts
+	r.LeftUs = m.LeftUs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*wire.Span, len(rhs))
 		for k, v := range rhs {
@@ -1717,6 +1718,11 @@ func (m *HeldLocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Spans[iNdEx]).(interface {
@@ -2563,6 +2569,9 @@ func (m *HeldLocks) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeftUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5196,6 +5205,25 @@ func (m *HeldLocks) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftUs", wireType)
+			}
+			m.LeftUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8297,6 +8325,25 @@ func (m *HeldLocks) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftUs", wireType)
+			}
+			m.LeftUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

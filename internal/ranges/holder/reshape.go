@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -107,7 +108,7 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
-	locks := h.txns.Carried(h.env.Mono())
+	locks := h.txns.Carried(h.env.Mono(), h.has(protocol.LockTimes))
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to, Locks: locks}})
 	return waitFor(again)
@@ -149,3 +150,5 @@ func driveMerge(ctx context.Context, ask Ask, left *wire.Descriptor, intent *com
 		_, _ = send(left.Start, &wire.MergeStep{Step: wire.MergeStep_ABORT})
 	}
 }
+
+func (h *core) has(f protocol.Feature) bool { return h.env.Has == nil || h.env.Has(f) }

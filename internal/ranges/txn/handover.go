@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	carriedOwners = 4
 	carriedSpans  = 32
+	// carriedAfter is how many conflicts show that an owner's runs may be longer than the lease stays.
+	carriedAfter = 2
 )
 
 // Handover has the locks on the keys that a split or a handoff has moved. Its times are those of one store.
@@ -39,6 +42,8 @@ type held struct {
 	owner Owner
 	spans []*wire.Span
 	count int
+	// expires is when the last of them ends.
+	expires time.Duration
 	// first and last are the locks' least and greatest bounds. The last one counts as locked if it is a key.
 	first, last []byte
 	lastIsKey   bool
@@ -71,12 +76,13 @@ func (h *held) summary() *command.HeldLocks {
 	return &command.HeldLocks{Owner: h.owner.ID, Since: h.owner.Claim.GetSince(), Conflicts: h.owner.Claim.GetConflicts(), Spans: spans}
 }
 
-// Carried returns the locks that go with a handoff, or nil: those that are being renewed. Their owners' runs are so long
-// that each might meet a handoff, and none get through (X10).
-func (s *Scheduler) Carried(now time.Duration) *command.Locks {
+// Carried returns the locks that go with a handoff, or nil: those that are being renewed, or whose owners keep losing.
+// Each of their runs might meet a handoff, and none get through (X10). timed says that the next holder can be told how
+// long they have left.
+func (s *Scheduler) Carried(now time.Duration, timed bool) *command.Locks {
 	owners := map[uint64]*held{}
 	add := func(o *Owner, expires time.Duration, start, end []byte) {
-		if !o.renews || expires <= now {
+		if struggles := timed && o.Claim.GetConflicts() >= carriedAfter; !o.renews && !struggles || expires <= now {
 			return
 		}
 		h := owners[o.ID]
@@ -85,6 +91,7 @@ func (s *Scheduler) Carried(now time.Duration) *command.Locks {
 			owners[o.ID] = h
 		}
 		h.add(start, end)
+		h.expires = max(h.expires, expires)
 	}
 	for _, k := range s.Locks.locks.all() {
 		s.Locks.takeUpRenewal(k)
@@ -99,19 +106,25 @@ func (s *Scheduler) Carried(now time.Duration) *command.Locks {
 	carried := &command.Locks{}
 	oldest := slices.SortedFunc(maps.Values(owners), func(a, b *held) int { return a.owner.compare(b.owner) })
 	for _, h := range oldest[:min(len(oldest), carriedOwners)] {
-		carried.Held = append(carried.Held, h.summary())
+		summary := h.summary()
+		if timed {
+			summary.LeftUs = uint32(max(min(h.expires-now, h.owner.lockTime()).Microseconds(), 1))
+		}
+		carried.Held = append(carried.Held, summary)
 	}
 	return carried
 }
 
-// Received returns carried locks as locks on spans, which last as if they had been renewed at the time now.
+// Received returns carried locks as locks on spans. A handoff must not renew them, or a dead owner's would never end.
+// So those that come without their time go no further, unless their owner renews them here.
 func Received(carried *command.Locks, now time.Duration) *Handover {
 	h := &Handover{}
 	for _, held := range carried.GetHeld() {
-		o := Owner{ID: held.Owner, Claim: &wire.Claim{Since: held.Since, Conflicts: held.Conflicts}, renews: true}
+		o := Owner{ID: held.Owner, Claim: &wire.Claim{Since: held.Since, Conflicts: held.Conflicts}, renews: held.LeftUs != 0}
+		left := cmp.Or(time.Duration(held.LeftUs)*time.Microsecond, o.lockTime())
 		for _, keys := range held.Spans {
 			// The command's memory is used again.
-			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: now + o.lockTime()}
+			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: now + left}
 			h.spans.locks = append(h.spans.locks, lock)
 		}
 	}

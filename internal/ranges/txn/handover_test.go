@@ -13,7 +13,7 @@ import (
 
 func handOff(from *Scheduler, now time.Duration) *Scheduler {
 	to := &Scheduler{}
-	to.Inherit(Received(from.Carried(now), now))
+	to.Inherit(Received(from.Carried(now, true), now))
 	return to
 }
 
@@ -27,9 +27,9 @@ func TestHandoffCarriesOnlyRenewedLocks(t *testing.T) {
 	first.Locks.Acquire([]byte("a"), long, 0)
 	first.Spans.Acquire(span.Span{Start: []byte("k"), End: []byte("p")}, long, 0)
 	first.Locks.Acquire([]byte("c"), aged(3), 0)
-	require.Nil(t, first.Carried(0))
+	require.Nil(t, first.Carried(0, true))
 	first.Renew(long.ID, 0, 1)
-	require.Nil(t, first.Carried(1+LockTime), "expired")
+	require.Nil(t, first.Carried(1+LockTime, true), "expired")
 
 	third := handOff(handOff(&first, 1), 2)
 	for key, kept := range map[string]bool{"a": true, "b": false, "c": false, "l": true, "p": false} {
@@ -54,11 +54,25 @@ func TestHandoffCarriesLittleOfManyLocks(t *testing.T) {
 		}
 		s.Renew(o.ID, 0, 0)
 	}
-	carried := s.Carried(0).Held
+	carried := s.Carried(0, true).Held
 	require.Len(t, carried, carriedOwners)
 	require.Len(t, carried[0].Spans, 1)
 	next := handOff(&s, 0)
 	for key, kept := range map[string]bool{"0/099": false, "0/100": true, "0/150": true, "0/199": true, "0/1990": false} {
 		require.Equal(t, kept, keptFrom(next, aged(owners+1), key, 0), key)
+	}
+}
+
+func TestHandoffsDoNotRenewLocks(t *testing.T) {
+	for _, timed := range []bool{false, true} {
+		s, dead, now := &Scheduler{}, aged(1), time.Duration(0)
+		s.Locks.Acquire([]byte("a"), dead, 0)
+		s.Renew(dead.ID, 0, 0)
+		for ; now <= LockTime; now += LockTime / 4 {
+			carried := s.Carried(now, timed)
+			s = &Scheduler{}
+			s.Inherit(Received(carried, now))
+		}
+		require.False(t, keptFrom(s, aged(2), "a", now), "timed: %v", timed)
 	}
 }

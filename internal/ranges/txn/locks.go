@@ -37,7 +37,7 @@ type Owner struct {
 	Deadline time.Duration
 	// Leaves is when its call is sent back, if that is still waiting.
 	Leaves time.Duration
-	// renews says that the lock which has this owner has been renewed.
+	// renews says that the lock which has this owner has been renewed, or carried here.
 	renews bool
 }
 
