@@ -10,8 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
-	"time"
 )
 
 var (
@@ -34,9 +32,6 @@ func postJSON(ctx context.Context, node, path string, body object) (a answer, _ 
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node+"/v1/"+path, bytes.NewReader(text))
 	if err != nil {
 		return a, err
-	}
-	if deadline, ok := ctx.Deadline(); ok {
-		req.Header.Set("Waybill-Timeout-Ms", strconv.FormatInt(max(time.Until(deadline).Milliseconds(), 1), 10))
 	}
 	resp, err := httpClient.Do(req)
 	if err != nil {

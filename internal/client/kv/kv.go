@@ -33,6 +33,8 @@ type DB struct {
 
 	router  *route.Router
 	hot     hotKeys
+	crowded crowdedKeys
+	losers  losers
 	batches batches
 }
 

@@ -31,7 +31,7 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 		return nil, err
 	}
 	tx := db.Begin(ctx)
-	tx.lockOwner, tx.contested = req.Owner.Id, &contested{all: true}
+	tx.managed, tx.lockOwner, tx.contested = true, req.Owner.Id, &contested{all: true}
 	setClaim(&tx.claim, req.Owner)
 	tx.snapshot.at, tx.snapshot.reads = req.ReadTimestamp, reads
 	switch {
@@ -61,6 +61,10 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 
 // lockKeys is GetManyForUpdate without the values, for which the node may have no room.
 func (tx *Tx) lockKeys(wanted [][]byte) error {
+	tx.db.losers.excuse(wanted)
+	if err := tx.queueAlone(wanted); err != nil {
+		return err
+	}
 	spans := make([]span.Span, len(wanted))
 	for i, key := range wanted {
 		tx.willLock(key)
@@ -68,13 +72,8 @@ func (tx *Tx) lockKeys(wanted [][]byte) error {
 	}
 	var changed atomic.Bool
 	err := inParallel(tx.ctx, len(wanted), fanOut, func(ctx context.Context, i int) error {
-		req := tx.getRequest(wanted[i], tx.snapshot.at, hlc.Max, true)
-		req.Get.Room = 1
-		resp, err := tx.db.router.Do(ctx, req)
-		if errors.As(err, new(wire.WantsRoom)) {
-			return nil
-		}
-		if resp.GetUncertain() {
+		newer, err := tx.lockKey(ctx, wanted[i])
+		if newer {
 			changed.Store(true)
 		}
 		return err
@@ -87,6 +86,18 @@ func (tx *Tx) lockKeys(wanted [][]byte) error {
 		return err
 	}
 	return tx.moveUp(max(at, tx.snapshot.at))
+}
+
+// lockKey waits for a key's lock, and reports whether the key has a version above the snapshot.
+func (tx *Tx) lockKey(ctx context.Context, key []byte) (newer bool, _ error) {
+	req := tx.getRequest(key, tx.snapshot.at, hlc.Max, true)
+	req.Get.Room = 1
+	resp, err := tx.db.router.Do(ctx, req)
+	tx.db.crowded.noteQueue(key, resp)
+	if errors.As(err, new(wire.WantsRoom)) {
+		return false, nil
+	}
+	return resp.GetUncertain(), err
 }
 
 func (tx *Tx) lockScan(req *api.ScanRequest) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -56,6 +57,10 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		}
 		// Stale reads stay stale, and a caller's own ID stays aborted.
 		final := api.HasCode(err, api.Code_CONFLICT) && len(txn.Reads) > 0 || api.HasCode(err, api.Code_ABORTED) && req.Id != ""
+		if key := resp.GetHotKey(); final && req.LockOwner == nil && len(key) > 0 {
+			db.crowded.add(key)
+			db.losers.await(ctx, key, time.Duration(db.router.Time()-txn.ReadTimestamp))
+		}
 		if final || !mayRunAgain(err) {
 			return nil, err
 		}

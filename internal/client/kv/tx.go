@@ -23,7 +23,7 @@ type Tx struct {
 	db       *DB
 	ctx      context.Context
 	readOnly bool
-	// managed says that Update or View commits it.
+	// managed says that Commit is not what ends it, and that it knows of its earlier runs.
 	managed bool
 
 	snapshot snapshot
@@ -91,7 +91,7 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	if err := tx.confirm(); err != nil {
 		return nil, err
 	}
-	if lock = lock || tx.contested.has(key); lock {
+	if lock = lock || tx.queuesFor(key); lock {
 		tx.willLock(key)
 	}
 	read := &wire.Span{Start: key}
@@ -104,6 +104,7 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 		}
 		return nil, err
 	}
+	tx.db.crowded.noteQueue(key, resp)
 	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
 	return live(rowOf(key, resp))
 }
@@ -244,9 +245,13 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) || api.HasCode(err, api.Code_TOO_OLD) {
 		tx.early = nil // The run may have committed, so it must not be made again.
 	}
+	if key := resp.GetHotKey(); api.HasCode(err, api.Code_CONFLICT) && tx.writes.find(key) >= 0 {
+		tx.db.crowded.add(key)
+	}
 	if err != nil {
 		return 0, tx.uncovered(nil, err)
 	}
+	tx.forgetUnwritten()
 	if tx.locked, tx.scanned = nil, nil; tx.early != nil {
 		tx.early, tx.snapshot.at = nil, resp.Timestamp-1
 	}
@@ -255,6 +260,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 
 // Rollback ends the transaction without applying it. After Commit it does nothing.
 func (tx *Tx) Rollback() {
+	tx.forgetUnwritten()
 	tx.leaveBatch()
 	tx.renewal.end()
 	locked := slices.Concat(tx.locked, tx.scanned)

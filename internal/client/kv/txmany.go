@@ -36,7 +36,7 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 		if i := tx.writes.find(key); i >= 0 {
 			rows[place] = writtenRow(tx.writes.list[i])
 		} else {
-			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.contested.has(key)})
+			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.queuesFor(key)})
 		}
 	}
 	if len(reads) == 0 {
@@ -65,10 +65,17 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 // readTogether is Tx.read for several keys. It takes one round trip unless one of them changes meanwhile.
 func (tx *Tx) readTogether(reads []keyRead) error {
 	s := &tx.snapshot
+	var locks [][]byte
 	for _, read := range reads {
 		if read.lock {
-			tx.willLock(read.span.Start)
+			locks = append(locks, read.span.Start)
 		}
+	}
+	if err := tx.queueAlone(locks); err != nil {
+		return err
+	}
+	for _, key := range locks {
+		tx.willLock(key)
 	}
 	if s.at != 0 {
 		if err := tx.readSome(reads, func(read keyRead) *wire.Request {
@@ -123,6 +130,7 @@ func (tx *Tx) readSome(reads []keyRead, build func(keyRead) *wire.Request) error
 	}
 	responses, err := tx.db.doReads(tx.ctx, requests)
 	for i, resp := range responses {
+		tx.db.crowded.noteQueue(asked[i].span.Start, resp)
 		asked[i].resp, tx.urgent = resp, tx.urgent || resp.Contended
 	}
 	return err

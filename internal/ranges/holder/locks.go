@@ -1,6 +1,9 @@
 package holder
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -22,11 +25,19 @@ func (h *core) identify(c *Call, id uint64, claim *wire.Claim) {
 	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly(), Deadline: c.deadline(), Leaves: c.leaves()}
 }
 
+func ageOf(claim *wire.Claim, now hlc.Timestamp) time.Duration {
+	return time.Duration(now - min(cmp.Or(claim.GetSince(), now), now))
+}
+
 // lock lets a locking read go on once it has the lock and nothing is left that writes the key. An early one
 // is answered with what is left instead (X8).
 func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	key, get, mono := c.Request.Key, c.Request.Get, h.env.Mono()
 	h.identify(c, get.LockOwner, get.Claim)
+	// The call may have been sent back and forth. One with other locks has had its turn, and should not lose it here.
+	if !get.Claim.GetSeveral() {
+		c.party.Waited = ageOf(get.Claim, now)
+	}
 	if h.txns.Departed.Has(get.LockOwner, mono) {
 		return false, refuse(errDeparted)
 	}
@@ -82,9 +93,10 @@ func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
 	return h.describe()
 }
 
-func (h *reader) unlock(c *Call, _ hlc.Timestamp) verdict {
+func (h *reader) unlock(c *Call, now hlc.Timestamp) verdict {
 	req := c.Request.Unlock
 	if req.Gone {
+		h.txns.Locks.NoteQuit(c.Request.Key, ageOf(req.Claim, now), h.env.Mono())
 		h.txns.Depart(req.LockOwner, h.env.Mono())
 	}
 	h.txns.Locks.Release(c.Request.Key, txn.Owner{ID: req.LockOwner, Claim: req.Claim}, h.env.Mono())

@@ -110,6 +110,7 @@ func settlePart(part *command.Part, spared bool) Task {
 func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
 	plan.Anchor = req.Id.Anchor
+	stale := h.staleRead(c, plan)
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.txns.Intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
@@ -122,7 +123,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		if !plan.Within(h.bounds) {
 			return h.crossesRanges()
 		}
-		e, v = h.takeTurn(c, plan, now)
+		e, v = h.takeTurn(c, plan, stale, now)
 		return v
 	}); v.stops() {
 		return v
@@ -166,7 +167,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 }
 
 // takeTurn begins a prepare's evaluation, unless an older transaction goes first (X10).
-func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evaluation, verdict) {
+func (h *committer) takeTurn(c *Call, plan *txn.Plan, contested []byte, now hlc.Timestamp) (evaluation, verdict) {
 	req, mono := c.Request.Prepare, h.env.Mono()
 	underWay := req.Attempt
 	if req.Since != 0 {
@@ -184,7 +185,9 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, now hlc.Timestamp) (evalua
 		v.response.TooLate = true
 		return evaluation{}, v
 	}
-	contested := h.contested(c, req.Id, plan)
+	if contested == nil {
+		contested = h.contested(c, req.Id, plan)
+	}
 	if contested == nil {
 		if yields, turn := h.txns.GivesWay(&c.party, plan, req.Alone, mono); turn != nil {
 			return evaluation{}, await(turn)

@@ -89,8 +89,8 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 
 // passesOver goes by the transaction's age, since the call may have been sent back and forth.
 func (h *committer) passesOver(c *Call, plan *txn.Plan, place *txn.Queued, now hlc.Timestamp) bool {
-	mono, since := h.env.Mono(), min(cmp.Or(c.party.Claim.GetSince(), now), now)
-	return h.txns.PassesOver(&c.party, plan, place, max(time.Duration(now-since), mono-c.Began), mono)
+	mono := h.env.Mono()
+	return h.txns.PassesOver(&c.party, plan, place, max(ageOf(c.party.Claim, now), mono-c.Began), mono)
 }
 
 // contested returns a key on which a transaction is better off failing now, or nil. That is a guess, and another
@@ -101,6 +101,23 @@ func (h *committer) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
 		return nil
 	}
 	return h.txns.Contested(&c.party, plan, h.env.Mono())
+}
+
+// staleRead is what a part under a caller's own ID has in place of that guess: a key that it read, and that has a newer
+// stored version, or nil. Otherwise it would queue for the key's lock only to learn that it has lost.
+func (h *committer) staleRead(c *Call, plan *txn.Plan) []byte {
+	if c.Request.Prepare.Id.Born != 0 || len(plan.Txn.Reads) == 0 || !plan.Txn.Small() {
+		return nil
+	}
+	h.mu.Lock()
+	state, locked := h.state, !h.txns.Locks.Empty() && plan.Within(h.bounds)
+	h.mu.Unlock()
+	for _, read := range plan.Txn.Reads {
+		if locked && api.HasCode(h.unchanged(c.Brief, state, read, plan.Txn.ReadTimestamp, hlc.Max), api.Code_CONFLICT) {
+			return read.Start
+		}
+	}
+	return nil
 }
 
 // enqueue ends a trial.

@@ -37,6 +37,8 @@ type Owner struct {
 	Deadline time.Duration
 	// Leaves is when its call is sent back, if that is still waiting.
 	Leaves time.Duration
+	// Waited is how much of its caller's patience was gone when its call came.
+	Waited time.Duration
 	// renews says that the lock which has this owner has been renewed, or carried here.
 	renews bool
 }
@@ -96,6 +98,8 @@ type lock struct {
 	waiters []*waiter // oldest first
 	turns   admission.Turns
 	awaited bool
+	// quit is when a caller last went away, and patience how long it had waited.
+	quit, patience time.Duration
 }
 
 type waiter struct {
@@ -166,9 +170,7 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 	for len(k.waiters) > 0 {
 		next := k.waiters[0]
 		if next.expires > now {
-			next = k.waiters[max(0, slices.IndexFunc(k.waiters, func(w *waiter) bool {
-				return w.expires > now && !k.turns.TooLate(w.came, w.Deadline, now)
-			}))]
+			next = k.next(now)
 		}
 		k.waiters = without(k.waiters, next)
 		if next.granted.fire(); next.expires > now {
@@ -204,7 +206,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 	default:
 		i, found := k.search(o)
 		if !found {
-			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now})
+			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now - o.Waited})
 		}
 		// A call that has been sent back may never return. If it does, its age gives it its place again.
 		k.waiters[i].expires = o.Until(cmp.Or(o.Leaves, o.Stays(now)), 0)

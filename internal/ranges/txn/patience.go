@@ -1,0 +1,44 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file says who gets a lock whose queue is longer than its callers' patience (P10).
+
+// quitMemory is how long one caller's patience is taken to be that of the others.
+const quitMemory = time.Second
+
+// NoteQuit notes that a caller has gone away from a key's lock after some time.
+func (l *Locks) NoteQuit(key []byte, waited, now time.Duration) {
+	if k := l.find(key); k != nil && waited > 0 {
+		k.quit, k.patience = now, waited
+	}
+}
+
+// deadline returns when a waiter is expected to give up, or zero. Callers that cancel, as all do over HTTP, state no
+// such time. One that has outlasted the guess is shown to be more patient, so none starves by it.
+func (k *lock) deadline(w *waiter, now time.Duration) time.Duration {
+	guess := w.came + k.patience
+	if k.patience == 0 || now > k.quit+quitMemory || now > guess+k.patience/8 {
+		return w.Deadline
+	}
+	return min(guess, cmp.Or(w.Deadline, guess))
+}
+
+// next picks the oldest waiter, unless its time is nearly up. The oldest of the others would then be too late at its
+// next lock or at its commit, so it prefers one that has half its time left.
+func (k *lock) next(now time.Duration) *waiter {
+	timely := func(w *waiter) bool { return w.expires > now && !k.turns.TooLate(w.came, k.deadline(w, now), now) }
+	i := slices.IndexFunc(k.waiters, timely)
+	if i <= 0 {
+		return k.waiters[0]
+	}
+	ample := func(w *waiter) bool {
+		deadline := k.deadline(w, now)
+		return timely(w) && (deadline == 0 || deadline-now >= now-w.came)
+	}
+	return k.waiters[i+max(0, slices.IndexFunc(k.waiters[i:], ample))]
+}
