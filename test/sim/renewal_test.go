@@ -59,9 +59,18 @@ func TestLongUpdateGetsThroughWhileItsLeaseMoves(t *testing.T) {
 
 // A commit of very many keys takes seconds, so something is likely to happen during each.
 func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
+	disturbEachCommit(t, func(s stage, run int) error { return s.db.TransferLease(s.within(patience), []byte("b"), 1+run%2*2) })
+}
+
+func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
 	if known.Issue(t, "An Update of close to a million keys can starve") {
 		return
 	}
+	disturbEachCommit(t, func(s stage, run int) error { return s.db.Split(s.within(patience), fmt.Appendf(nil, "a%04d", run)) })
+}
+
+// disturbEachCommit has slow Updates of the keys b and z commit beside writers of b.
+func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
 	onStage(t, 3, func(s stage) {
 		s.spread("a", "z")
 		s.network.mu.Lock()
@@ -70,7 +79,7 @@ func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
 			s.network.distances[path{s.node(2).address, s.node(near).address}] = 300 * time.Millisecond
 		}
 		s.network.mu.Unlock()
-		keys := [][]byte{[]byte("a"), []byte("z")}
+		keys := [][]byte{[]byte("b"), []byte("z")}
 		defer s.crowd(8, func(ctx context.Context, _ int) error {
 			time.Sleep(20 * time.Millisecond)
 			_, err := s.db.Put(ctx, keys[0], number())
@@ -86,15 +95,16 @@ func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
 					return err
 				}
 				time.Sleep(2 * time.Second)
-				to := 1 + runs%2*2
+				run := runs
 				moves.Go(func() {
 					time.Sleep(30 * time.Millisecond)
-					_ = s.db.TransferLease(s.within(patience), keys[0], to)
+					_ = disturb(s, run)
 				})
 				return errors.Join(tx.Put(keys[0], nil), tx.Put(keys[1], nil))
 			})
 			require.NoError(s.t, err, "after %d runs in all", runs)
 		}
+		s.t.Logf("%d runs in all", runs)
 	})
 }
 

@@ -15,5 +15,6 @@ const Cursors Feature = V5
 
 // ExpectedHeads lets a restore name heads that its chain must have. An earlier owner of the job would ignore them.
 const ExpectedHeads Feature = V5
+
 // LockTimes has a handoff say how long the locks that it carries have left.
 const LockTimes Feature = V5
