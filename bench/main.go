@@ -99,6 +99,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		b.paymentsCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
+		b.chainCommand("heavychain", "Backup, restore, verification and expiry of a chain on storage as slow as S3, with their requests", chains.Heavy, chains.Options{Links: 170, Times: 1, Repeats: 3}),
 		b.chainCommand("weekchain", "Restores of a week of continuous backup, against those of 170 links", chains.Week, chains.Options{Links: 60_480, Times: 50, Repeats: 7}),
 	)
 	return root
@@ -118,10 +119,11 @@ func (b *bench) chainCommand(name, short string, run func(context.Context, chain
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Links, "links", o.Links, "the chain's length")
-	flags.Float64Var(&o.Churn, "churn", 1.5, "how many writes all the increments hold, for each of --rows")
+	flags.Float64Var(&o.Churn, "churn", 1.5, "how many times the full backup all the increments hold")
 	flags.IntVar(&o.Times, "times", o.Times, "how many random times to check")
 	flags.IntVar(&o.Repeats, "repeats", o.Repeats, "how often to time each step")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "check the random times by dry runs, as weekchain always does")
+	flags.StringVar(&o.Keep, "keep", "", "for heavychain: build the chain in this `directory` and stop, or restore the one that is there")
 	return cmd
 }
 

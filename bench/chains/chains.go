@@ -3,11 +3,13 @@
 package chains
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/bench/system"
 	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
@@ -17,15 +19,47 @@ const valueBytes = 256
 // Options sizes a chain and its checks.
 type Options struct {
 	system.Config
-	// Rows is how many the full backup has, and Churn how many writes all the increments hold for each of them.
+	// Rows is how many the full backup has, and Churn about how many times as much all the increments hold.
 	Rows  int
 	Churn float64
 	Links int
 	// Times is how many random times are checked, and Repeats how often each step is timed.
 	Times, Repeats int
-	// DryRun has [Long] check those times by the fingerprints of dry runs, and not row by row.
+	// DryRun checks those times by the fingerprints of dry runs, and not row by row.
 	DryRun bool
 	Seed   uint64
+	// Keep is a directory in which [Heavy] leaves its chain, or finds one.
+	Keep string
+}
+
+// inCluster calls use with a new cluster, and removes that afterwards.
+func (o Options) inCluster(ctx context.Context, use func(*system.Waybill) error) error {
+	cluster, err := o.StartWaybill(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return use(cluster)
+}
+
+// rowsIn returns a restore's cluster, unless that has no rows to compare.
+func (o Options) rowsIn(db *waybill.DB) *waybill.DB {
+	if o.DryRun {
+		return nil
+	}
+	return db
+}
+
+// backUpLastState makes one full backup of a chain's last state. A backup of its source would hold the history too.
+func (o Options) backUpLastState(ctx context.Context, from, to string) error {
+	return o.inCluster(ctx, func(cluster *system.Waybill) error {
+		if _, err := cluster.DB.Restore(ctx, from, waybill.RestoreOptions{AsOf: waybill.Latest}); err != nil {
+			return err
+		}
+		link, err := cluster.DB.Backup(ctx, to, waybill.BackupOptions{})
+		fmt.Printf("one full backup of the last state: %d MB\n", link.Bytes/1e6)
+		return err
+	})
 }
 
 func key(prefix string, row int32) []byte { return fmt.Appendf(nil, "%sshipment/%012d", prefix, row) }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/bench/system"
 	"github.com/tallowmere/waybill/internal/programs/workload/loadgen"
 )
 
@@ -22,20 +24,20 @@ func Long(ctx context.Context, o Options) error {
 	}
 	defer source.Close()
 	db, url := source.DB, source.Cluster.BackupURL()
-	h := newHistory(db, o)
-	if err := h.build(ctx, url); err != nil {
+	h := newHistory(o)
+	if err := h.load(ctx, db); err != nil {
 		return err
 	}
-	// A backup of the source would hold its history too. That of a restored copy holds the state alone.
-	single := strings.Replace(url, "?", "-single?", 1)
-	if err := o.inTarget(ctx, func(db *waybill.DB) error {
-		if _, err := db.Restore(ctx, url, waybill.RestoreOptions{AsOf: waybill.Latest}); err != nil {
-			return err
-		}
-		link, err := db.Backup(ctx, single, waybill.BackupOptions{})
-		fmt.Printf("one full backup of the last state: %d MB\n", link.Bytes/1e6)
+	full, err := db.Backup(ctx, url, waybill.BackupOptions{})
+	if err != nil {
 		return err
-	}); err != nil {
+	}
+	fmt.Printf("the full backup: %d MB\n", full.Bytes/1e6)
+	if err := h.extend(ctx, db, url); err != nil {
+		return err
+	}
+	single := strings.Replace(url, "?", "-single?", 1)
+	if err := o.backUpLastState(ctx, url, single); err != nil {
 		return err
 	}
 	if err := o.examine(ctx, h, url, single); err != nil {
@@ -50,21 +52,20 @@ func Long(ctx context.Context, o Options) error {
 	return o.examine(ctx, h, url, single)
 }
 
-// inTarget calls use with a new cluster, and removes that afterwards.
-func (o Options) inTarget(ctx context.Context, use func(*waybill.DB) error) error {
-	target, err := o.StartWaybill(ctx, false)
-	if err != nil {
-		return err
-	}
-	defer target.Close()
-	return use(target.DB)
-}
-
 func (o Options) examine(ctx context.Context, h *history, url, single string) error {
 	const restoresPerCluster = 25 // bounds the disk used
 	began := time.Now()
-	for times := range slices.Chunk(h.randomTimes(o.Times), restoresPerCluster) {
-		if err := o.inTarget(ctx, func(db *waybill.DB) error { return h.check(ctx, db, url, times) }); err != nil {
+	for times := range slices.Chunk(h.randomTimes(o.Times, rand.Uint64()), restoresPerCluster) {
+		if err := o.inCluster(ctx, func(target *system.Waybill) error {
+			return inParallel(ctx, len(times), 3, func(ctx context.Context, i int) error {
+				prefix := fmt.Sprintf("%03d/", i)
+				got, err := target.DB.Restore(ctx, url, waybill.RestoreOptions{AsOf: times[i], IntoPrefix: []byte(prefix), DryRun: o.DryRun})
+				if err == nil {
+					_, err = h.check(ctx, o.rowsIn(target.DB), times[i], prefix, got.Fingerprint)
+				}
+				return err
+			})
+		}); err != nil {
 			return err
 		}
 	}
@@ -81,20 +82,23 @@ func (o Options) compare(ctx context.Context, h *history, url, single string) er
 	}{
 		{name: "one full backup", url: single, asOf: waybill.Latest},
 		{name: "the chain's end", url: url, asOf: waybill.Latest},
-		{name: "just before its end", url: url, asOf: h.end - 1},
+		{name: "just before its end", url: url, asOf: h.End - 1},
 	}
-	want := h.fingerprint(h.end, "")
 	for i := range o.Repeats * len(cases) {
 		c := &cases[i%len(cases)]
-		err := o.inTarget(ctx, func(db *waybill.DB) error {
-			restore := func(dry bool) error {
-				got, err := db.Restore(ctx, c.url, waybill.RestoreOptions{AsOf: c.asOf, DryRun: dry})
-				if err == nil && got.Fingerprint != want {
-					err = fmt.Errorf("%s gave %v, not %v", c.name, got.Fingerprint, want)
+		err := o.inCluster(ctx, func(target *system.Waybill) error {
+			restore := func(took *loadgen.Latencies, dry bool) error {
+				var got waybill.Restored
+				err := timed(took, func() (err error) {
+					got, err = target.DB.Restore(ctx, c.url, waybill.RestoreOptions{AsOf: c.asOf, DryRun: dry})
+					return err
+				})
+				if err == nil {
+					_, err = h.check(ctx, nil, h.End, "", got.Fingerprint)
 				}
 				return err
 			}
-			return errors.Join(timed(&c.dry, func() error { return restore(true) }), timed(&c.real, func() error { return restore(false) }))
+			return errors.Join(restore(&c.dry, true), restore(&c.real, false))
 		})
 		if err != nil {
 			return err
