@@ -37,6 +37,30 @@ type Restored struct {
 	Fingerprint
 	// Timestamp is when the rows appeared. It is zero after a dry run.
 	Timestamp Timestamp
+	// Proven says that the backup has the cluster's own fingerprint of this very state, which the rows have matched.
+	Proven bool
+	// Setup is nil if the link is of a format before 4.
+	Setup *ClusterSetup
+}
+
+// ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it: see
+// [DB.SetSetting] and [DB.SetBackupSchedule].
+type ClusterSetup struct {
+	// Settings are those that were not left at their defaults.
+	Settings map[string]string
+	// Schedules have URLs that belong to that cluster, so another needs other paths.
+	Schedules []BackupSchedule
+}
+
+func publicSetup(s *api.ClusterSetup) *ClusterSetup {
+	if s == nil {
+		return nil
+	}
+	setup := &ClusterSetup{Settings: s.Settings}
+	for _, schedule := range s.Schedules {
+		setup.Schedules = append(setup.Schedules, newSchedule(schedule))
+	}
+	return setup
 }
 
 // Restore writes the state that a backup holds for one time, without its history, into key space that
@@ -76,5 +100,5 @@ func (db *DB) WaitRestore(ctx context.Context, id JobID, watch func(Job)) (Resto
 	if err := db.jobResult(ctx, id, watch, &r); err != nil {
 		return Restored{Job: id}, err
 	}
-	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp)}, nil
+	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp), r.Proven, publicSetup(r.Setup)}, nil
 }

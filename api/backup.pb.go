@@ -1278,7 +1278,11 @@ type RestoreResult struct {
 	// Of the rows as restored, with into_prefix before their keys.
 	Fingerprint string `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// When the rows appeared. Zero after a dry run.
-	Timestamp     uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The backup has a fingerprint of this very state, which the rows have matched.
+	Proven bool `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
+	// Not set if the link is of a format before 4.
+	Setup         *ClusterSetup `protobuf:"bytes,6,opt,name=setup,proto3" json:"setup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1343,74 @@ func (x *RestoreResult) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *RestoreResult) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *RestoreResult) GetSetup() *ClusterSetup {
+	if x != nil {
+		return x.Setup
+	}
+	return nil
+}
+
+// ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it.
+type ClusterSetup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that were not left at their defaults.
+	Settings      map[string]string `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Schedules     []*BackupSchedule `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterSetup) Reset() {
+	*x = ClusterSetup{}
+	mi := &file_api_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSetup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSetup) ProtoMessage() {}
+
+func (x *ClusterSetup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSetup.ProtoReflect.Descriptor instead.
+func (*ClusterSetup) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ClusterSetup) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ClusterSetup) GetSchedules() []*BackupSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
 }
 
 var File_api_backup_proto protoreflect.FileDescriptor
@@ -1446,12 +1518,20 @@ const file_api_backup_proto_rawDesc = "" +
 	"\vinto_prefix\x18\x05 \x01(\fR\n" +
 	"intoPrefix\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06expect\x18\a \x03(\tR\x06expect\"x\n" +
+	"\x06expect\x18\a \x03(\tR\x06expect\"\xc0\x01\n" +
 	"\rRestoreResult\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp2\xed\x04\n" +
+	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x16\n" +
+	"\x06proven\x18\x05 \x01(\bR\x06proven\x12.\n" +
+	"\x05setup\x18\x06 \x01(\v2\x18.waybill.v1.ClusterSetupR\x05setup\"\xc9\x01\n" +
+	"\fClusterSetup\x12B\n" +
+	"\bsettings\x18\x01 \x03(\v2&.waybill.v1.ClusterSetup.SettingsEntryR\bsettings\x128\n" +
+	"\tschedules\x18\x02 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xed\x04\n" +
 	"\aBackups\x12>\n" +
 	"\vStartBackup\x12\x1e.waybill.v1.StartBackupRequest\x1a\x0f.waybill.v1.Job\x12T\n" +
 	"\rReleaseBackup\x12 .waybill.v1.ReleaseBackupRequest\x1a!.waybill.v1.ReleaseBackupResponse\x12N\n" +
@@ -1476,7 +1556,7 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_backup_proto_goTypes = []any{
 	(*BackupSpan)(nil),             // 0: waybill.v1.BackupSpan
 	(*StartBackupRequest)(nil),     // 1: waybill.v1.StartBackupRequest
@@ -1496,45 +1576,50 @@ var file_api_backup_proto_goTypes = []any{
 	(*BackupLink)(nil),             // 15: waybill.v1.BackupLink
 	(*StartRestoreRequest)(nil),    // 16: waybill.v1.StartRestoreRequest
 	(*RestoreResult)(nil),          // 17: waybill.v1.RestoreResult
-	(*Job)(nil),                    // 18: waybill.v1.Job
-	(*Error)(nil),                  // 19: waybill.v1.Error
-	(*Window)(nil),                 // 20: waybill.v1.Window
+	(*ClusterSetup)(nil),           // 18: waybill.v1.ClusterSetup
+	nil,                            // 19: waybill.v1.ClusterSetup.SettingsEntry
+	(*Job)(nil),                    // 20: waybill.v1.Job
+	(*Error)(nil),                  // 21: waybill.v1.Error
+	(*Window)(nil),                 // 22: waybill.v1.Window
 }
 var file_api_backup_proto_depIdxs = []int32{
 	0,  // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
 	0,  // 1: waybill.v1.BackupSchedule.span:type_name -> waybill.v1.BackupSpan
-	18, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
-	19, // 3: waybill.v1.BackupSchedule.failure:type_name -> waybill.v1.Error
-	19, // 4: waybill.v1.BackupSchedule.upkeep_failure:type_name -> waybill.v1.Error
+	20, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
+	21, // 3: waybill.v1.BackupSchedule.failure:type_name -> waybill.v1.Error
+	21, // 4: waybill.v1.BackupSchedule.upkeep_failure:type_name -> waybill.v1.Error
 	6,  // 5: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
-	20, // 6: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
+	22, // 6: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
 	15, // 7: waybill.v1.ExpiryResult.base:type_name -> waybill.v1.BackupLink
 	0,  // 8: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
 	0,  // 9: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
 	0,  // 10: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
-	1,  // 11: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	2,  // 12: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
-	4,  // 13: waybill.v1.Backups.GetLastLink:input_type -> waybill.v1.GetLastLinkRequest
-	11, // 14: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
-	13, // 15: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
-	6,  // 16: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
-	7,  // 17: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
-	9,  // 18: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
-	16, // 19: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	18, // 20: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	3,  // 21: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
-	5,  // 22: waybill.v1.Backups.GetLastLink:output_type -> waybill.v1.GetLastLinkResponse
-	18, // 23: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
-	18, // 24: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
-	6,  // 25: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
-	8,  // 26: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
-	10, // 27: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
-	18, // 28: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 11: waybill.v1.RestoreResult.setup:type_name -> waybill.v1.ClusterSetup
+	19, // 12: waybill.v1.ClusterSetup.settings:type_name -> waybill.v1.ClusterSetup.SettingsEntry
+	6,  // 13: waybill.v1.ClusterSetup.schedules:type_name -> waybill.v1.BackupSchedule
+	1,  // 14: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
+	2,  // 15: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	4,  // 16: waybill.v1.Backups.GetLastLink:input_type -> waybill.v1.GetLastLinkRequest
+	11, // 17: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
+	13, // 18: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
+	6,  // 19: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
+	7,  // 20: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
+	9,  // 21: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
+	16, // 22: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	20, // 23: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3,  // 24: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	5,  // 25: waybill.v1.Backups.GetLastLink:output_type -> waybill.v1.GetLastLinkResponse
+	20, // 26: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
+	20, // 27: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
+	6,  // 28: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
+	8,  // 29: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
+	10, // 30: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
+	20, // 31: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -1551,7 +1636,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

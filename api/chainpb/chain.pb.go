@@ -68,7 +68,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -178,7 +178,12 @@ type Manifest struct {
 	LostFrom  uint64 `protobuf:"fixed64,32,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	LostUntil uint64 `protobuf:"fixed64,33,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// How far the stores' logs had come when the link was witnessed. It goes into the cursors that the link gives.
-	CursorProof   []byte `protobuf:"bytes,50,opt,name=cursor_proof,json=cursorProof,proto3" json:"cursor_proof,omitempty"`
+	CursorProof []byte `protobuf:"bytes,50,opt,name=cursor_proof,json=cursorProof,proto3" json:"cursor_proof,omitempty"`
+	// The version of the format, from 4 on.
+	Format uint32 `protobuf:"varint,60,opt,name=format,proto3" json:"format,omitempty"`
+	// If set, that of the users' rows in scope at end.
+	Fingerprint   *Fingerprint `protobuf:"bytes,61,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Setup         *Setup       `protobuf:"bytes,62,opt,name=setup,proto3" json:"setup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +421,272 @@ func (x *Manifest) GetCursorProof() []byte {
 	return nil
 }
 
+func (x *Manifest) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Manifest) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Manifest) GetSetup() *Setup {
+	if x != nil {
+		return x.Setup
+	}
+	return nil
+}
+
+// Fingerprint sums up a set of rows, as docs/fingerprint.md defines.
+type Fingerprint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	High          uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	Low           uint64                 `protobuf:"fixed64,3,opt,name=low,proto3" json:"low,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fingerprint) Reset() {
+	*x = Fingerprint{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprint) ProtoMessage() {}
+
+func (x *Fingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
+func (*Fingerprint) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fingerprint) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+// Setup is what operators had told the cluster when a link was made.
+type Setup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that were not left at their defaults, in order of name.
+	Settings      []*Setting  `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	Schedules     []*Schedule `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setup) Reset() {
+	*x = Setup{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setup) ProtoMessage() {}
+
+func (x *Setup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setup.ProtoReflect.Descriptor instead.
+func (*Setup) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Setup) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Setup) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+type Setting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Setting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// Schedule is one of backups. Its times are in nanoseconds.
+type Schedule struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Url       string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Every     int64                  `protobuf:"varint,2,opt,name=every,proto3" json:"every,omitempty"`
+	FullEvery int64                  `protobuf:"varint,3,opt,name=full_every,json=fullEvery,proto3" json:"full_every,omitempty"`
+	Keep      int64                  `protobuf:"varint,4,opt,name=keep,proto3" json:"keep,omitempty"`
+	// As the operator named it, with no tags. If not set, all keys.
+	Span          *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Schedule) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Schedule) GetEvery() int64 {
+	if x != nil {
+		return x.Every
+	}
+	return 0
+}
+
+func (x *Schedule) GetFullEvery() int64 {
+	if x != nil {
+		return x.FullEvery
+	}
+	return 0
+}
+
+func (x *Schedule) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+func (x *Schedule) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 // Tip says how far a chain had come at some moment.
 type Tip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +704,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +716,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +729,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tip) GetChain() uint32 {
@@ -518,13 +789,14 @@ type Merged struct {
 	Bytes         uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Writers       []string `protobuf:"bytes,8,rep,name=writers,proto3" json:"writers,omitempty"`
 	Signature     []byte   `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	Format        uint32   `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +808,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +821,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Merged) GetChain() uint32 {
@@ -615,6 +887,13 @@ func (x *Merged) GetSignature() []byte {
 	return nil
 }
 
+func (x *Merged) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // Expired records that a chain was given up, before any of its files is deleted.
 type Expired struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +910,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +922,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +935,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expired) GetJobs() []uint64 {
@@ -703,7 +982,7 @@ type Flaw struct {
 
 func (x *Flaw) Reset() {
 	*x = Flaw{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +994,7 @@ func (x *Flaw) String() string {
 func (*Flaw) ProtoMessage() {}
 
 func (x *Flaw) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1007,7 @@ func (x *Flaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flaw.ProtoReflect.Descriptor instead.
 func (*Flaw) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Flaw) GetJob() uint64 {
@@ -772,7 +1051,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1063,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1076,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -842,7 +1121,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1133,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1146,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -944,7 +1223,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1235,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1248,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -1052,7 +1331,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1343,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1356,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1098,7 +1377,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1389,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1402,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1143,7 +1422,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1434,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1447,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1192,15 +1471,19 @@ type Plan struct {
 	Chain uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	Link  []byte `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// As in that link's Manifest.
-	Cluster       string `protobuf:"bytes,30,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	OwnIdsFrom    uint64 `protobuf:"fixed64,31,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
+	Cluster    string `protobuf:"bytes,30,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	OwnIdsFrom uint64 `protobuf:"fixed64,31,opt,name=own_ids_from,json=ownIdsFrom,proto3" json:"own_ids_from,omitempty"`
+	Format     uint32 `protobuf:"varint,32,opt,name=format,proto3" json:"format,omitempty"`
+	Setup      *Setup `protobuf:"bytes,33,opt,name=setup,proto3" json:"setup,omitempty"`
+	// What the users' rows must come to, if the link says.
+	Fingerprint   *Fingerprint `protobuf:"bytes,34,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1495,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1508,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -1291,6 +1574,27 @@ func (x *Plan) GetOwnIdsFrom() uint64 {
 	return 0
 }
 
+func (x *Plan) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Plan) GetSetup() *Setup {
+	if x != nil {
+		return x.Setup
+	}
+	return nil
+}
+
+func (x *Plan) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
 // Layer is one link's part in a Plan.
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1608,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1620,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1633,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -1360,7 +1664,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd9\x06\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xdb\a\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1397,14 +1701,34 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\tlost_from\x18  \x01(\x06R\blostFrom\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18! \x01(\x06R\tlostUntil\x12!\n" +
-	"\fcursor_proof\x182 \x01(\fR\vcursorProof\"\x96\x01\n" +
+	"\fcursor_proof\x182 \x01(\fR\vcursorProof\x12\x16\n" +
+	"\x06format\x18< \x01(\rR\x06format\x12<\n" +
+	"\vfingerprint\x18= \x01(\v2\x1a.waybill.chain.FingerprintR\vfingerprint\x12*\n" +
+	"\x05setup\x18> \x01(\v2\x14.waybill.chain.SetupR\x05setup\"G\n" +
+	"\vFingerprint\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\"r\n" +
+	"\x05Setup\x122\n" +
+	"\bsettings\x18\x01 \x03(\v2\x16.waybill.chain.SettingR\bsettings\x125\n" +
+	"\tschedules\x18\x02 \x03(\v2\x17.waybill.chain.ScheduleR\tschedules\"3\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x8e\x01\n" +
+	"\bSchedule\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
+	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
+	"\n" +
+	"full_every\x18\x03 \x01(\x03R\tfullEvery\x12\x12\n" +
+	"\x04keep\x18\x04 \x01(\x03R\x04keep\x12'\n" +
+	"\x04span\x18\x05 \x01(\v2\x13.waybill.chain.SpanR\x04span\"\x96\x01\n" +
 	"\x03Tip\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x06R\x03end\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\rR\x05reach\x12)\n" +
-	"\x05scope\x18\x06 \x03(\v2\x13.waybill.chain.SpanR\x05scope\"\xe4\x01\n" +
+	"\x05scope\x18\x06 \x03(\v2\x13.waybill.chain.SpanR\x05scope\"\xfc\x01\n" +
 	"\x06Merged\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
@@ -1414,7 +1738,9 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04root\x18\x06 \x03(\v2\x12.waybill.chain.RefR\x04root\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\awriters\x18\b \x03(\tR\awriters\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"r\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12\x16\n" +
+	"\x06format\x18\n" +
+	" \x01(\rR\x06format\"r\n" +
 	"\aExpired\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x19\n" +
@@ -1463,7 +1789,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"!\n" +
 	"\x05Owner\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xbe\x02\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xc0\x03\n" +
 	"\x04Plan\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12.\n" +
@@ -1474,7 +1800,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04link\x18\a \x01(\fR\x04link\x12\x18\n" +
 	"\acluster\x18\x1e \x01(\tR\acluster\x12 \n" +
 	"\fown_ids_from\x18\x1f \x01(\x06R\n" +
-	"ownIdsFrom\"p\n" +
+	"ownIdsFrom\x12\x16\n" +
+	"\x06format\x18  \x01(\rR\x06format\x12*\n" +
+	"\x05setup\x18! \x01(\v2\x14.waybill.chain.SetupR\x05setup\x12<\n" +
+	"\vfingerprint\x18\" \x01(\v2\x1a.waybill.chain.FingerprintR\vfingerprint\"p\n" +
 	"\x05Layer\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12&\n" +
@@ -1493,46 +1822,57 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_chainpb_chain_proto_goTypes = []any{
-	(Ref_Codec)(0),   // 0: waybill.chain.Ref.Codec
-	(*Span)(nil),     // 1: waybill.chain.Span
-	(*Manifest)(nil), // 2: waybill.chain.Manifest
-	(*Tip)(nil),      // 3: waybill.chain.Tip
-	(*Merged)(nil),   // 4: waybill.chain.Merged
-	(*Expired)(nil),  // 5: waybill.chain.Expired
-	(*Flaw)(nil),     // 6: waybill.chain.Flaw
-	(*Pin)(nil),      // 7: waybill.chain.Pin
-	(*Outcome)(nil),  // 8: waybill.chain.Outcome
-	(*Ref)(nil),      // 9: waybill.chain.Ref
-	(*Index)(nil),    // 10: waybill.chain.Index
-	(*Head)(nil),     // 11: waybill.chain.Head
-	(*Owner)(nil),    // 12: waybill.chain.Owner
-	(*Plan)(nil),     // 13: waybill.chain.Plan
-	(*Layer)(nil),    // 14: waybill.chain.Layer
+	(Ref_Codec)(0),      // 0: waybill.chain.Ref.Codec
+	(*Span)(nil),        // 1: waybill.chain.Span
+	(*Manifest)(nil),    // 2: waybill.chain.Manifest
+	(*Fingerprint)(nil), // 3: waybill.chain.Fingerprint
+	(*Setup)(nil),       // 4: waybill.chain.Setup
+	(*Setting)(nil),     // 5: waybill.chain.Setting
+	(*Schedule)(nil),    // 6: waybill.chain.Schedule
+	(*Tip)(nil),         // 7: waybill.chain.Tip
+	(*Merged)(nil),      // 8: waybill.chain.Merged
+	(*Expired)(nil),     // 9: waybill.chain.Expired
+	(*Flaw)(nil),        // 10: waybill.chain.Flaw
+	(*Pin)(nil),         // 11: waybill.chain.Pin
+	(*Outcome)(nil),     // 12: waybill.chain.Outcome
+	(*Ref)(nil),         // 13: waybill.chain.Ref
+	(*Index)(nil),       // 14: waybill.chain.Index
+	(*Head)(nil),        // 15: waybill.chain.Head
+	(*Owner)(nil),       // 16: waybill.chain.Owner
+	(*Plan)(nil),        // 17: waybill.chain.Plan
+	(*Layer)(nil),       // 18: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	8,  // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	9,  // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	3,  // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
-	1,  // 5: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	9,  // 6: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	1,  // 7: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
-	0,  // 8: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	9,  // 9: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 10: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	8,  // 11: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	14, // 12: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	14, // 13: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	1,  // 14: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	9,  // 15: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	13, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	7,  // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
+	3,  // 5: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
+	4,  // 6: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
+	5,  // 7: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
+	6,  // 8: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
+	1,  // 9: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
+	1,  // 10: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	13, // 11: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 12: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 13: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	13, // 14: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 15: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	12, // 16: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	18, // 17: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	18, // 18: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	4,  // 19: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
+	3,  // 20: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
+	1,  // 21: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	13, // 22: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -1540,14 +1880,14 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
-	file_api_chainpb_chain_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

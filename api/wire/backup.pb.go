@@ -122,7 +122,9 @@ type ExportSpansRequest struct {
 	// In key order.
 	Spans []*ExportSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	// How many bytes of versions may come back in the receipts, and not be stored.
-	InlineBytes   uint32 `protobuf:"varint,6,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	InlineBytes uint32 `protobuf:"varint,6,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	// All spans are introduced, and the response is to have a fingerprint.
+	Fingerprint   bool `protobuf:"varint,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *ExportSpansRequest) GetInlineBytes() uint32 {
 	return 0
 }
 
+func (x *ExportSpansRequest) GetFingerprint() bool {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return false
+}
+
 type ExportSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *chainpb.Span          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -260,7 +269,9 @@ type ExportSpansResponse struct {
 	// As in the request.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The imports whose rows were exported, each with its commit timestamp.
-	Imports       map[uint64]uint64 `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Imports map[uint64]uint64 `protobuf:"bytes,4,rep,name=imports,proto3" json:"imports,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Of the users' rows that are live in the spans at the request's end.
+	Fingerprint   *chainpb.Fingerprint `protobuf:"bytes,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +330,13 @@ func (x *ExportSpansResponse) GetPrefix() string {
 func (x *ExportSpansResponse) GetImports() map[uint64]uint64 {
 	if x != nil {
 		return x.Imports
+	}
+	return nil
+}
+
+func (x *ExportSpansResponse) GetFingerprint() *chainpb.Fingerprint {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return nil
 }
@@ -809,7 +827,9 @@ type RestoreUnitRequest struct {
 	// Put before each key.
 	IntoPrefix []byte `protobuf:"bytes,3,opt,name=into_prefix,json=intoPrefix,proto3" json:"into_prefix,omitempty"`
 	// The import that takes the rows. Zero reads and checks them, and writes nothing.
-	Import        uint64 `protobuf:"fixed64,4,opt,name=import,proto3" json:"import,omitempty"`
+	Import uint64 `protobuf:"fixed64,4,opt,name=import,proto3" json:"import,omitempty"`
+	// The answer is to have an original.
+	SumOriginal   bool `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,12 +892,21 @@ func (x *RestoreUnitRequest) GetImport() uint64 {
 	return 0
 }
 
+func (x *RestoreUnitRequest) GetSumOriginal() bool {
+	if x != nil {
+		return x.SumOriginal
+	}
+	return false
+}
+
 // RestoreSum is a fingerprint.Sum.
 type RestoreSum struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	High          uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
-	Low           uint64                 `protobuf:"fixed64,3,opt,name=low,proto3" json:"low,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	High  uint64                 `protobuf:"fixed64,2,opt,name=high,proto3" json:"high,omitempty"`
+	Low   uint64                 `protobuf:"fixed64,3,opt,name=low,proto3" json:"low,omitempty"`
+	// The sum of the same rows without a prefix.
+	Original      *chainpb.Fingerprint `protobuf:"bytes,4,opt,name=original,proto3" json:"original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +962,13 @@ func (x *RestoreSum) GetLow() uint64 {
 	return 0
 }
 
+func (x *RestoreSum) GetOriginal() *chainpb.Fingerprint {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
 // RestoreCheckpoint is how far a restore has come.
 type RestoreCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -944,7 +980,10 @@ type RestoreCheckpoint struct {
 	Done []*chainpb.Span `protobuf:"bytes,4,rep,name=done,proto3" json:"done,omitempty"`
 	Sum  *RestoreSum     `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// As in the job's pin, which the storage may have refused.
-	Pin           *chainpb.Pin `protobuf:"bytes,10,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin *chainpb.Pin `protobuf:"bytes,10,opt,name=pin,proto3" json:"pin,omitempty"`
+	// As in the plan.
+	Expected      *chainpb.Fingerprint `protobuf:"bytes,11,opt,name=expected,proto3" json:"expected,omitempty"`
+	Setup         *chainpb.Setup       `protobuf:"bytes,12,opt,name=setup,proto3" json:"setup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1056,20 @@ func (x *RestoreCheckpoint) GetSum() *RestoreSum {
 func (x *RestoreCheckpoint) GetPin() *chainpb.Pin {
 	if x != nil {
 		return x.Pin
+	}
+	return nil
+}
+
+func (x *RestoreCheckpoint) GetExpected() *chainpb.Fingerprint {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *RestoreCheckpoint) GetSetup() *chainpb.Setup {
+	if x != nil {
+		return x.Setup
 	}
 	return nil
 }
@@ -1329,23 +1382,25 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x11TryStorageRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\"\x14\n" +
-	"\x12TryStorageResponse\"\xb9\x01\n" +
+	"\x12TryStorageResponse\"\xdb\x01\n" +
 	"\x12ExportSpansRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x06R\x03end\x12.\n" +
 	"\x05spans\x18\x05 \x03(\v2\x18.waybill.wire.ExportSpanR\x05spans\x12!\n" +
-	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\"S\n" +
+	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\x12 \n" +
+	"\vfingerprint\x18\a \x01(\bR\vfingerprint\"S\n" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
-	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"\x82\x02\n" +
+	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"\xc0\x02\n" +
 	"\x13ExportSpansResponse\x127\n" +
 	"\breceipts\x18\x01 \x03(\v2\x1b.waybill.wire.ExportReceiptR\breceipts\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12H\n" +
-	"\aimports\x18\x04 \x03(\v2..waybill.wire.ExportSpansResponse.ImportsEntryR\aimports\x1a:\n" +
+	"\aimports\x18\x04 \x03(\v2..waybill.wire.ExportSpansResponse.ImportsEntryR\aimports\x12<\n" +
+	"\vfingerprint\x18\x05 \x01(\v2\x1a.waybill.chain.FingerprintR\vfingerprint\x1a:\n" +
 	"\fImportsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"I\n" +
@@ -1395,18 +1450,20 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"introduced\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\n" +
 	"introduced\x12&\n" +
 	"\x04refs\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04refs\x12\x16\n" +
-	"\x06inline\x18\x04 \x01(\fR\x06inline\"\x88\x01\n" +
+	"\x06inline\x18\x04 \x01(\fR\x06inline\"\xab\x01\n" +
 	"\x12RestoreUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x1f\n" +
 	"\vinto_prefix\x18\x03 \x01(\fR\n" +
 	"intoPrefix\x12\x16\n" +
-	"\x06import\x18\x04 \x01(\x06R\x06import\"F\n" +
+	"\x06import\x18\x04 \x01(\x06R\x06import\x12!\n" +
+	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\"~\n" +
 	"\n" +
 	"RestoreSum\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x06R\x03low\"\xe2\x01\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\x126\n" +
+	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xc6\x02\n" +
 	"\x11RestoreCheckpoint\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
@@ -1414,7 +1471,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x03(\v2\x13.waybill.chain.SpanR\x04done\x12*\n" +
 	"\x03sum\x18\x05 \x01(\v2\x18.waybill.wire.RestoreSumR\x03sum\x12$\n" +
 	"\x03pin\x18\n" +
-	" \x01(\v2\x12.waybill.chain.PinR\x03pin\"\x8c\x03\n" +
+	" \x01(\v2\x12.waybill.chain.PinR\x03pin\x126\n" +
+	"\bexpected\x18\v \x01(\v2\x1a.waybill.chain.FingerprintR\bexpected\x12*\n" +
+	"\x05setup\x18\f \x01(\v2\x14.waybill.chain.SetupR\x05setup\"\x8c\x03\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1487,54 +1546,60 @@ var file_api_wire_backup_proto_goTypes = []any{
 	nil,                         // 18: waybill.wire.BackupCheckpoint.WithoutEntry
 	nil,                         // 19: waybill.wire.CompactCheckpoint.StagedEntry
 	(*chainpb.Span)(nil),        // 20: waybill.chain.Span
-	(*chainpb.Manifest)(nil),    // 21: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 22: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 23: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 24: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 25: waybill.chain.Ref
-	(*chainpb.Pin)(nil),         // 26: waybill.chain.Pin
-	(*chainpb.Tip)(nil),         // 27: waybill.chain.Tip
+	(*chainpb.Fingerprint)(nil), // 21: waybill.chain.Fingerprint
+	(*chainpb.Manifest)(nil),    // 22: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 23: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 24: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 25: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 26: waybill.chain.Ref
+	(*chainpb.Pin)(nil),         // 27: waybill.chain.Pin
+	(*chainpb.Setup)(nil),       // 28: waybill.chain.Setup
+	(*chainpb.Tip)(nil),         // 29: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
 	20, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	10, // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
 	17, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
-	4,  // 4: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	21, // 5: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	18, // 6: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
-	20, // 7: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	22, // 8: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	19, // 9: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	23, // 10: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	24, // 11: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	24, // 12: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	20, // 13: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	20, // 14: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	25, // 15: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
-	22, // 16: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	20, // 17: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	20, // 18: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	12, // 19: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	26, // 20: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	20, // 21: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	16, // 22: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	27, // 23: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	2,  // 24: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	7,  // 25: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	7,  // 26: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	0,  // 27: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
-	11, // 28: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	4,  // 29: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 30: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 31: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	1,  // 32: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
-	12, // 33: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
+	4,  // 5: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
+	22, // 6: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	18, // 7: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
+	20, // 8: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	23, // 9: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	19, // 10: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	24, // 11: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	25, // 12: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	25, // 13: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	20, // 14: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
+	20, // 15: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
+	26, // 16: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	23, // 17: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	21, // 18: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
+	20, // 19: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	20, // 20: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	12, // 21: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	27, // 22: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	21, // 23: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
+	28, // 24: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
+	20, // 25: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	16, // 26: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	29, // 27: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 28: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 29: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 30: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 31: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	11, // 32: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 33: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 34: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 35: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 36: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	12, // 37: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	33, // [33:38] is the sub-list for method output_type
+	28, // [28:33] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }

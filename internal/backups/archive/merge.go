@@ -91,7 +91,7 @@ func ReadAll(ctx context.Context, src pack.Source, plan *chainpb.Plan) error {
 func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
-			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted, Import: e.Import}, nil)
+			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted, Import: e.Import, Attributes: e.Attributes}, nil)
 		})
 		if err != nil {
 			yield(rows.Entry{}, err)

@@ -1,14 +1,12 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -17,9 +15,8 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 const (
@@ -125,6 +122,8 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 		}
 	}
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
+	// An untrue link has all its blocks, so it gets no note of a flaw.
+	untrue := make([]error, len(trees))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	readers := semaphore.NewWeighted(parallelReads)
@@ -134,7 +133,11 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 			continue
 		}
 		group.Go(func() (err error) {
-			if versions[i], err = t.verify(ctx, store, readers); err == nil {
+			var state fingerprint.Sum
+			if versions[i], state, err = t.verify(ctx, store, readers); err == nil {
+				if err := chain.CheckFingerprint(t.fingerprint(), state); err != nil {
+					untrue[i] = fmt.Errorf("%s: %w", t.name, err)
+				}
 				return nil
 			}
 			if damage[i] = fmt.Errorf("%s: %w", t.name, err); api.HasCode(err, api.Code_DAMAGED) {
@@ -147,7 +150,9 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 		return Report{}, err
 	}
 	for i, t := range trees {
-		if report.Versions += versions[i]; damage[i] == nil {
+		if report.Versions += versions[i]; untrue[i] != nil {
+			failures = append(failures, untrue[i])
+		} else if damage[i] == nil {
 			v.passed[t.manifest] = versions[i]
 		} else if f, ok := chain.ParseName(t.manifest); ok {
 			v.damaged[f] = errors.Unwrap(damage[i])
@@ -168,58 +173,4 @@ func verifyMarker(name string, file []byte, m chain.Message) error {
 		return fmt.Errorf("the file %s %w", name, err)
 	}
 	return nil
-}
-
-// tree is the blocks of a link, or of the merged link that stands in for several.
-type tree struct {
-	name, manifest string
-	root           []*chainpb.Ref
-	links          []chain.Link
-	// listed has the first link of the chain whose status table lists each import.
-	listed map[uint64]uint32
-}
-
-// verify reads a large tree in pieces, each of which takes one of readers.
-func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.Weighted) (uint64, error) {
-	scope := t.links[len(t.links)-1].Scope
-	plan := &chainpb.Plan{Spans: scope, Layers: []*chainpb.Layer{{Spans: scope, Root: t.root}}}
-	units, err := Units(ctx, src, plan, verifyUnitBytes)
-	if err != nil {
-		return 0, err
-	}
-	var introduced span.Set
-	for _, l := range t.links {
-		introduced = chain.Union(introduced, chainpb.Set(l.Introduced))
-	}
-	var total atomic.Uint64
-	group, ctx := errgroup.WithContext(ctx)
-	for _, unit := range units {
-		if err = readers.Acquire(ctx, 1); err != nil {
-			break
-		}
-		group.Go(func() error {
-			defer readers.Release(1)
-			versions, err := t.verifyPiece(ctx, src, chainpb.Set(chain.Clip(plan, unit.Span).Spans), introduced)
-			total.Add(versions)
-			return err
-		})
-	}
-	err = cmp.Or(group.Wait(), err)
-	return total.Load(), err
-}
-
-func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced span.Set) (versions uint64, err error) {
-	first, last := t.links[0], t.links[len(t.links)-1]
-	r := pack.NewReader(ctx, src, t.root, part, maxBatchBytes)
-	defer r.Close()
-	for ; r.Next(); versions++ {
-		e := r.Entry
-		if link, known := t.listed[e.Import]; e.Import != 0 && (!known || link > last.Link) {
-			return versions, api.Errorf(api.Code_DAMAGED, "it holds rows of import %d, which the import status table does not list", e.Import)
-		}
-		if e.Timestamp > last.End || e.Timestamp <= first.Start && !chain.Holds(introduced, e.Key) {
-			return versions, api.Errorf(api.Code_DAMAGED, "it holds a version from %d, outside its own times", e.Timestamp)
-		}
-	}
-	return versions, r.Err()
 }

@@ -19,7 +19,10 @@ import (
 
 // Version is the version of the backup format. It governs a link's blocks as well as its manifest.
 // Earlier versions have fewer kinds of files and fields, and are read alike.
-const Version = 3
+const Version = 4
+
+// sharedVersion is that of a file whose message names no format. Nodes of the last release read those during an upgrade.
+const sharedVersion = 3
 
 const (
 	magic = "WAYBILLB"
@@ -86,14 +89,17 @@ func Seal(m Message) []byte {
 	if err != nil {
 		panic(err) // the generated encoders have no failing path
 	}
-	return wrap(magic, body)
+	if versioned, ok := m.(interface{ GetFormat() uint32 }); ok {
+		return wrap(magic, max(versioned.GetFormat(), sharedVersion), body)
+	}
+	return wrap(magic, sharedVersion, body)
 }
 
 // SealEncrypted is Seal for what has been encrypted.
-func SealEncrypted(ciphertext []byte) []byte { return wrap(encryptedMagic, ciphertext) }
+func SealEncrypted(ciphertext []byte) []byte { return wrap(encryptedMagic, sharedVersion, ciphertext) }
 
-func wrap(kind string, body []byte) []byte {
-	file := append(binary.BigEndian.AppendUint32([]byte(kind), Version), body...)
+func wrap(kind string, version uint32, body []byte) []byte {
+	file := append(binary.BigEndian.AppendUint32([]byte(kind), version), body...)
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
 }

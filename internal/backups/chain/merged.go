@@ -142,5 +142,5 @@ func (c Chain) addIfMissing(runs []Run, run Run) []Run {
 // DraftMerged returns the place of a run's merged link, and the plan that gives its content.
 func (c Chain) DraftMerged(run Run) (*chainpb.Merged, *chainpb.Plan) {
 	last := c.link(run.Last)
-	return &chainpb.Merged{Chain: c.Number, First: run.First, Last: run.Last, Link: last.Hash}, c.plan(run, last.End, chainpb.Set(last.Scope))
+	return &chainpb.Merged{Chain: c.Number, First: run.First, Last: run.Last, Link: last.Hash, Format: last.Format}, c.plan(run, last.End, chainpb.Set(last.Scope))
 }

@@ -114,7 +114,10 @@ func (c Chain) plan(run Run, asOf hlc.Timestamp, want span.Set) *chainpb.Plan {
 	last, steps := c.link(run.Last), c.route(run, asOf)
 	p := &chainpb.Plan{
 		AsOf: asOf, Spans: chainpb.Spans(want), Ledger: StatusesOf(c.In(Run{0, run.Last})), Chain: c.Number, Link: last.Hash, Layers: c.layers(steps, want),
-		Cluster: last.Cluster, OwnIdsFrom: last.OwnIdsFrom,
+		Cluster: last.Cluster, OwnIdsFrom: last.OwnIdsFrom, Format: last.Format, Setup: last.Setup,
+	}
+	if asOf == last.End && len(Minus(UsersOf(chainpb.Set(last.Scope)), want)) == 0 {
+		p.Fingerprint = last.Fingerprint
 	}
 	if len(steps) < len(c.In(run)) {
 		c.Merged = nil

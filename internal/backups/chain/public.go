@@ -38,3 +38,22 @@ func bare(spans []*chainpb.Span) []*api.BackupSpan {
 	}
 	return public
 }
+
+// PublicSetup returns a link's setup as users see it, or nil if it has none.
+func PublicSetup(setup *chainpb.Setup) *api.ClusterSetup {
+	if setup == nil {
+		return nil
+	}
+	public := &api.ClusterSetup{Settings: map[string]string{}}
+	for _, s := range setup.Settings {
+		public.Settings[s.Name] = s.Value
+	}
+	for _, s := range setup.Schedules {
+		schedule := &api.BackupSchedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep}
+		if s.Span != nil {
+			schedule.Span = &api.BackupSpan{From: s.Span.Start, To: s.Span.End}
+		}
+		public.Schedules = append(public.Schedules, schedule)
+	}
+	return public
+}

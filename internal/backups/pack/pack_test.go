@@ -33,7 +33,8 @@ func TestAnySpansOfWhatWasWrittenReadBack(t *testing.T) {
 		return keys.User([]byte(rapid.StringMatching("[a\x00c]{1,2}").Draw(t, "key")))
 	})
 	version := rapid.Custom(func(t *rapid.T) rows.Entry {
-		return rows.Entry{Key: key.Draw(t, "key"), Timestamp: rapid.Uint64Range(1, 9).Draw(t, "at"), Value: make([]byte, rapid.IntRange(0, 90).Draw(t, "size"))}
+		return rows.Entry{Key: key.Draw(t, "key"), Timestamp: rapid.Uint64Range(1, 9).Draw(t, "at"), Value: make([]byte, rapid.IntRange(0, 90).Draw(t, "size")),
+			Attributes: rapid.Uint64().Draw(t, "author") &^ rows.FlagBits}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		store, entries := blobtest.NewMemory().Store(), rapid.SliceOfN(version, 0, 200).Draw(t, "entries")
@@ -82,6 +83,11 @@ func readAsBlock(t *testing.T, stored []byte, level uint32, codec chainpb.Ref_Co
 
 func TestUnknownCodecIsRefused(t *testing.T) {
 	_, err := readAsBlock(t, []byte("x"), 0, 9)
+	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
+}
+
+func TestUnknownFlagIsRefused(t *testing.T) {
+	_, err := readAsBlock(t, rows.Append(nil, rows.Entry{Key: []byte("\x04a"), Attributes: 0x80}), 0, chainpb.Ref_NONE)
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
 }
 

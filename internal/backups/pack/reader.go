@@ -7,10 +7,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
+
+// knownFlags are those of [rows.FlagBits] that this release's readers heed.
+const knownFlags = 0
 
 // Reader steps through one link's versions of some keys, fetching ahead of its caller.
 type Reader struct {
@@ -56,6 +60,10 @@ func (r *Reader) Next() bool {
 		e, rest, err := rows.Cut(r.rest)
 		if err != nil || r.Entry.Key != nil && Compare(r.Entry, e) >= 0 {
 			r.err = damaged(r.ref, "holds malformed or unordered versions")
+			return false
+		}
+		if e.Attributes&rows.FlagBits&^knownFlags != 0 {
+			r.err = api.Errorf(api.Code_REFUSED, "%s holds a version with flags that this program does not know: use a newer one", r.ref.Object)
 			return false
 		}
 		if first, last := r.Entry.Key == nil, len(rest) == 0; (first || last) && !r.ref.Span().Contains(e.Key) {

@@ -18,3 +18,5 @@ const ExpectedHeads Feature = V5
 
 // LockTimes has a handoff say how long the locks that it carries have left.
 const LockTimes Feature = V5
+// BackupFormat4 has links written in format 4, and lets them be restored. An earlier node could not read them.
+const BackupFormat4 Feature = V5

@@ -2,6 +2,7 @@
 //
 // A block is a sequence of entries. Each is four unsigned varints (the key's length; the value's
 // length times two, plus one for a deletion; the timestamp; the import), then the key and the value.
+// An entry that has attributes starts with the bytes 0x80 and 0, as no varint does, and a varint of those.
 package rows
 
 import (
@@ -21,7 +22,14 @@ type Entry struct {
 	Deleted bool
 	// Committed is when that job committed, if the stored version says so itself. A block does not hold it.
 	Committed hlc.Timestamp
+	// Attributes has flags in its low byte, and above that a number for the version's author. Zero takes no room.
+	Attributes uint64
 }
+
+// FlagBits are the attributes that may change what a version means, so a reader must refuse one that it does not know.
+const FlagBits = 0xff
+
+const attributesMark = "\x80\x00"
 
 // Dormant reports whether e is an import's row that does not show even if the import commits. An import
 // deletes nothing, so such a row has Deleted set, and keeps its value.
@@ -42,6 +50,9 @@ func Append(block []byte, e Entry) []byte {
 	size := uint64(len(e.Value)) << 1
 	if e.Deleted {
 		size |= 1
+	}
+	if e.Attributes != 0 {
+		block = binary.AppendUvarint(append(block, attributesMark...), e.Attributes)
 	}
 	block = binary.AppendUvarint(block, uint64(len(e.Key)))
 	block = binary.AppendUvarint(block, size)
@@ -65,6 +76,14 @@ var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")
 
 // Cut returns a block's first entry, which points into the block, and the entries after it.
 func Cut(block []byte) (first Entry, rest []byte, err error) {
+	var attributes uint64
+	if len(block) > len(attributesMark) && string(block[:len(attributesMark)]) == attributesMark {
+		var n int
+		if attributes, n = binary.Uvarint(block[len(attributesMark):]); n <= 0 {
+			return Entry{}, nil, errMalformed
+		}
+		block = block[len(attributesMark)+n:]
+	}
 	var head [4]uint64
 	for i := range head {
 		if len(block) > 0 && block[0] < 0x80 {
@@ -84,7 +103,7 @@ func Cut(block []byte) (first Entry, rest []byte, err error) {
 	end := keyEnd + valueSize
 	return Entry{
 		Key: block[:keyEnd:keyEnd], Value: block[keyEnd:end:end],
-		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0,
+		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0, Attributes: attributes,
 	}, block[end:], nil
 }
 

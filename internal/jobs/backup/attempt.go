@@ -62,6 +62,9 @@ func (r *run) write(ctx context.Context, catalog chain.Catalog) (*chainpb.Manife
 		before = chain.StatusesOf(c.Links)
 	}
 	a.link.Ledger = chain.Statuses(a.link.Ledger).Completed(before, met)
+	if err := a.describe(ctx, catalog); err != nil {
+		return nil, err
+	}
 	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
 }
 
@@ -123,6 +126,7 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
 		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
+		Fingerprint: a.link.Link == 0 && a.link.Format != 0,
 	})
 	if err != nil {
 		return err

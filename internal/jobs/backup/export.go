@@ -28,11 +28,15 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
 	resp := &wire.ExportSpansResponse{Prefix: req.Prefix, Imports: map[uint64]hlc.Timestamp{}}
 	room := int(req.InlineBytes)
+	var state *chain.StateSum
+	if req.Fingerprint {
+		state = &chain.StateSum{}
+	}
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
 			Start: req.Start, End: req.End, Witnessed: true, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
-		out := &spill{w: w, room: room, imports: resp.Imports}
+		out := &spill{w: w, room: room, imports: resp.Imports, state: state}
 		if err := c.copy(ctx, from, out); err != nil {
 			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), blameClocks(err, req.Start))
 		}
@@ -42,6 +46,9 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 		}
 		room -= len(out.inline)
 		resp.Receipts = append(resp.Receipts, &wire.ExportReceipt{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs, Inline: out.inline})
+	}
+	if state != nil {
+		resp.Fingerprint = chainpb.NewFingerprint(state.Sum)
 	}
 	var err error
 	if resp.Bytes, err = w.Close(ctx); err != nil {
@@ -65,6 +72,8 @@ type spill struct {
 	inline []byte
 	// imports gets those that the versions come from.
 	imports map[uint64]hlc.Timestamp
+	// state may be nil.
+	state *chain.StateSum
 }
 
 func (s *spill) add(ctx context.Context, e rows.Entry) error {
@@ -92,6 +101,9 @@ func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) err
 		}
 		if e.Import != 0 && e.Import != noted {
 			s.imports[e.Import], noted = e.Timestamp, e.Import
+		}
+		if s.state != nil {
+			s.state.Add(&e)
 		}
 		if err := s.add(ctx, e); err != nil {
 			return err

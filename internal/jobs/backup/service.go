@@ -96,6 +96,8 @@ type Config struct {
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
+	// ReadPolicy returns the cluster's settings.
+	ReadPolicy func(context.Context) (*wire.Policy, error)
 }
 
 // Service is one node's api.BackupsServer and wire.BackupWorkerServer.

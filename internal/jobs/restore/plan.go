@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
@@ -54,6 +55,9 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if plan, err = r.plan(catalog); err != nil {
 		return nil, nil, err
 	}
+	if err := r.checkFormat(ctx, plan); err != nil {
+		return nil, nil, err
+	}
 	stopRenewing, tooLate, err := r.pin(ctx, store, catalog.Find(plan.Chain).NextBase())
 	if err != nil {
 		return nil, nil, err
@@ -66,6 +70,17 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	return plan, stopRenewing, nil
+}
+
+// checkFormat fails if some node that may get a unit could not read it.
+func (r *run) checkFormat(ctx context.Context, plan *chainpb.Plan) error {
+	if plan.Format == 0 {
+		return nil
+	}
+	if has, err := r.Has(ctx, protocol.BackupFormat4); has || err != nil {
+		return err
+	}
+	return api.Errorf(api.Code_REFUSED, "the backup has format version %d, which not all nodes of this cluster read: finish their upgrade first", plan.Format)
 }
 
 // checkExpected fails unless the heads that the caller has kept vouch for the backup (B13). A later owner is bound to
@@ -124,7 +139,7 @@ func (r *run) plan(catalog chain.Catalog) (*chainpb.Plan, error) {
 	}
 	switch {
 	case !r.planned():
-		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link}
+		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link, Expected: plan.Fingerprint, Setup: plan.Setup}
 	case !catalog.Holds(r.saved.Plan):
 		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
 	}

@@ -50,11 +50,13 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		}
 	}
 	r.unpin(ctx, h)
-	sum := decodeSum(run.saved.Sum)
-	result := &api.RestoreResult{AsOf: run.saved.AsOf, Rows: sum.Rows, Fingerprint: sum.String()}
+	result, err := run.result()
+	if err != nil {
+		return nil, err
+	}
 	if !run.req.DryRun {
 		h.Report(api.PhaseCommitting, 0, 0, "")
-		if err := r.Protocol.Staged(ctx, h.ID(), sum.Rows); err != nil {
+		if err := r.Protocol.Staged(ctx, h.ID(), result.Rows); err != nil {
 			return nil, err
 		}
 		committed, err := r.Protocol.Commit(ctx, h.ID())

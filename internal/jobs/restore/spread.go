@@ -120,6 +120,7 @@ func (p *progress) report(bytes uint64) {
 
 func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, plan *chainpb.Plan, unit archive.Unit) error {
 	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: chain.Clip(plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
+	req.SumOriginal = p.sumsOriginal()
 	if !p.req.DryRun {
 		req.Import = p.handle.ID()
 	}
@@ -136,9 +137,10 @@ func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, pla
 func (p *progress) finish(unit archive.Unit, unitSum *wire.RestoreSum) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	sum := decodeSum(p.saved.Sum)
+	sum, original := decodeSum(p.saved.Sum), p.saved.Sum.GetOriginal().Plus(unitSum.Original)
 	sum.Merge(decodeSum(unitSum))
 	p.saved.Sum = encodeSum(sum)
+	p.saved.Sum.Original = original
 	p.saved.Done = chainpb.Spans(chain.Union(chainpb.Set(p.saved.Done), span.Set{unit.Span}))
 	p.report(unit.Weight)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -36,7 +37,7 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 
 // copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
 func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
-	var sum fingerprint.Sum
+	var sum, original fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
 	prefixEnd, replaced := len(key), lastReplacement(req.Plan)
 	for e, err := range archive.State(ctx, store, req.Plan) {
@@ -56,12 +57,16 @@ func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitReques
 			return nil, api.Errorf(api.Code_INVALID, "with the prefix, the key %.60q has %d bytes, and the limit is %d: use a shorter prefix",
 				keys.Bare(e.Key), len(keys.Bare(key)), api.MaxKeyBytes)
 		}
-		sum.Add(keys.Bare(key), e.Value)
+		if sum.Add(keys.Bare(key), e.Value); req.SumOriginal {
+			original.Add(keys.Bare(e.Key), e.Value)
+		}
 		if err := add(key, e.Value); err != nil {
 			return nil, err
 		}
 	}
-	return encodeSum(sum), nil
+	result := encodeSum(sum)
+	result.Original = chainpb.NewFingerprint(original)
+	return result, nil
 }
 
 func encodeSum(s fingerprint.Sum) *wire.RestoreSum {

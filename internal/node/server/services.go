@@ -40,11 +40,12 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterImportWorkerServer(inc.server, imports)
 	inc.background(imports.SweepRunSets)
 	archives := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys)
+	readPolicy := func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) }
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		Has:  inc.has,
+		Has:  inc.has, ReadPolicy: readPolicy,
 		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 			return inc.admin.InTurn(next)
 		},
@@ -60,7 +61,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
 		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling,
 		ReadHolds:  inc.readHolds,
-		ReadPolicy: func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) },
+		ReadPolicy: readPolicy,
 	})
 	inc.keeper = keeper
 	wire.RegisterMaintenanceServer(inc.server, keeper)

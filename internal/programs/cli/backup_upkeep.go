@@ -86,19 +86,25 @@ func showKeep(s waybill.BackupSchedule) string {
 	return either(s.Keep == 0, "everything", s.Keep.String())
 }
 
-func scheduleObject(s waybill.BackupSchedule) apijson.Object {
-	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String()).With("next", s.Next)
-	if o = o.With("overdue", s.Overdue); s.Covered != 0 {
-		o = o.With("covered", s.Covered)
-	}
+// scheduleOrders has what an operator has said of a schedule.
+func scheduleOrders(s waybill.BackupSchedule) apijson.Object {
+	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String())
 	if s.Keep != 0 {
 		o = o.With("keep", s.Keep.String())
 	}
-	if err := cmp.Or(s.Err, s.UpkeepErr); err != nil {
-		o = o.With("error", err.Error())
-	}
 	if s.Span != nil {
 		o = o.With("span", apijson.Span(s.Span.From, s.Span.To))
+	}
+	return o
+}
+
+func scheduleObject(s waybill.BackupSchedule) apijson.Object {
+	o := scheduleOrders(s).With("next", s.Next).With("overdue", s.Overdue)
+	if s.Covered != 0 {
+		o = o.With("covered", s.Covered)
+	}
+	if err := cmp.Or(s.Err, s.UpkeepErr); err != nil {
+		o = o.With("error", err.Error())
 	}
 	if s.Last != nil {
 		o = o.With("last", jobObject(*s.Last))

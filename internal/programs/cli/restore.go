@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,9 @@ func restoreCommand(a *app) *cobra.Command {
 All rows appear at once, or none does. Without a span, the chain's whole scope is restored.
 
 If the cluster that made the backup is lost, a chain that has also lost its last links looks like a shorter one.
-To rule that out, give --expect the last "head" that "backup create" or "backup list" printed.`,
+To rule that out, give --expect the last "head" that "backup create" or "backup list" printed.
+
+The restore shows the settings and backup schedules that the cluster had. It applies them only if asked, once the rows are in.`,
 		Example: `  waybill restore s3://backups/ledger --as-of latest
   waybill restore s3://backups/ledger --as-of 2027-01-05T09:30:00Z --prefix shipment/ --into-prefix audit/`,
 		Args: cobra.ExactArgs(1),
@@ -28,6 +31,7 @@ To rule that out, give --expect the last "head" that "backup create" or "backup 
 	dryRun := cmd.Flags().Bool("dry-run", false, "read and check everything, and write nothing")
 	expect := cmd.Flags().StringArray("expect", nil, "fail unless the backup has the link with this `HEAD`")
 	detach := addDetachFlag(cmd)
+	setup := addSetupFlags(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
 		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{
 			AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect,
@@ -44,8 +48,16 @@ To rule that out, give --expect the last "head" that "backup create" or "backup 
 		if *dryRun {
 			verb = "would restore"
 		}
-		return a.print(apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum),
-			"%s %d rows as of %s; fingerprint %s", verb, r.Rows, showTime(r.AsOf), r.Sum)
+		object := apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum).With("proven", r.Proven)
+		object, lines := withSetup(object, r.Setup)
+		if err := a.print(object, "%s %d rows as of %s; fingerprint %s%s%s",
+			verb, r.Rows, showTime(r.AsOf), r.Sum, either(r.Proven, "; they match the cluster's own record", ""), lines); err != nil {
+			return err
+		}
+		if err := setup.apply(ctx, a, db, r.Setup); err != nil {
+			return fmt.Errorf("the rows are restored, but not all settings and schedules are applied: %w", err)
+		}
+		return nil
 	})
 	return cmd
 }

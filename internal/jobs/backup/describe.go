@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// describe adds what a link of format 4 says beside its versions: the cluster's setup, and the state's fingerprint where
+// that takes no further reads.
+func (a *attempt) describe(ctx context.Context, catalog chain.Catalog) (err error) {
+	if a.link.Format == 0 {
+		return nil
+	}
+	if a.link.Link == 0 {
+		a.link.Fingerprint = fingerprintOf(a.progress.calls)
+	} else if c := catalog.Find(a.link.Chain); c != nil && len(a.link.Ledger) == 0 && !slices.ContainsFunc(a.progress.calls, hasChanges) {
+		a.link.Fingerprint = c.Last().Fingerprint
+	}
+	a.link.Setup, err = a.setup(ctx)
+	return err
+}
+
+// fingerprintOf returns nil unless all calls have one.
+func fingerprintOf(calls []*wire.ExportSpansResponse) (whole *chainpb.Fingerprint) {
+	for _, call := range calls {
+		if call.Fingerprint == nil {
+			return nil
+		}
+		whole = whole.Plus(call.Fingerprint)
+	}
+	return whole
+}
+
+func hasChanges(call *wire.ExportSpansResponse) bool {
+	return slices.ContainsFunc(call.Receipts, func(r *wire.ExportReceipt) bool { return len(r.Refs)+len(r.Inline)+len(r.Introduced) > 0 })
+}
+
+func (c Config) setup(ctx context.Context) (*chainpb.Setup, error) {
+	policy, err := c.ReadPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	setup := &chainpb.Setup{}
+	for _, name := range slices.Sorted(maps.Keys(policy.Settings)) {
+		setup.Settings = append(setup.Settings, &chainpb.Setting{Name: name, Value: policy.Settings[name]})
+	}
+	for stored, err := range c.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
+		row, err := systable.Decode[wire.ScheduleRow](stored, err, scheduleVersion)
+		if err != nil {
+			return nil, err
+		}
+		s := row.Schedule
+		kept := &chainpb.Schedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep}
+		if s.Span != nil {
+			kept.Span = &chainpb.Span{Start: s.Span.From, End: s.Span.To}
+		}
+		setup.Schedules = append(setup.Schedules, kept)
+	}
+	return setup, nil
+}
