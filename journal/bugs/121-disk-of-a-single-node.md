@@ -20,8 +20,8 @@ An operator's word that is kept on the disk was weighed, such as that of `init -
 **What remains, and why.** A node decides by its disk, its flags and what it hears. Take a disk that knows no other member, flags that name none, and silence. In one history
 that is a cluster of one that restarts, which must serve unattended. In the other the cluster has grown, and the disk was put back while the rest is off or cut off. Nothing differs.
 So it is for a copy of the only survivor of a recovery, and for a copy of a cluster of one that cannot reach its original, which is in every bit a store that has moved.
-Only the flags lie outside the disk. Refusing to grow until the first node is restarted with a list would break the documented way to add a node, and could not keep the list there.
-So `status` asks for one. Noting the files' inode numbers would tell a copy by `cp` from its original, but not from a store that has moved, and a volume's snapshot keeps them.
+Only the flags lie outside the disk. So a cluster [grows only under flags that name another node](327-member-with-nobody-to-ask.md).
+Noting the files' inode numbers would tell a copy by `cp` from its original, but not from a store that has moved, and a volume's snapshot keeps them.
 
 The check goes by positions, as for learners. If the copy was made within 250 ms of a crash of all the other nodes, and a range gained its second voter in that time, they may not remember.
 
@@ -29,4 +29,4 @@ The check goes by positions, as for learners. If the copy was made within 250 ms
 replica waits for all survivors. With nobody silent a restart takes no longer, since the node already waits 1.8 s for its old promises to lapse.
 
 **Tests.** `TestCopyFromBeforeTheClusterGrewServesNothingOld`, `TestCopyThatKnowsAnotherMemberServesNothingOld`, and those in `internal/node/server/inquiry_test.go`.
-`TestCopyOfALoneNodeWithNoJoinListServesNothingOld` is expected to fail.
+`TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld` is expected to fail.

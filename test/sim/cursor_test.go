@@ -459,8 +459,10 @@ func TestClusterOfOneThatWasPutBackRemembersItThoughItGrewAndLostADisk(t *testin
 		time.Sleep(5 * time.Second)
 		lost := s.requireResumed(s.written("lost"))
 		putBack()
-		for range 2 {
-			s.addMachine().start(0)
+		for i := range 2 {
+			if s.addMachine().start(0); i == 0 {
+				s.relistFirst()
+			}
 			time.Sleep(15 * time.Second) // so that their numbers are in order
 		}
 		s.node(2).crash()

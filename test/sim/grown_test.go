@@ -22,8 +22,10 @@ func (s stage) grow() (copies []*crashfs.FS) {
 	}
 	put("old")
 	copies = append(copies, s.node(1).copyDisk(s.dice))
-	for range 2 {
-		s.addMachine().start(0)
+	for i := range 2 {
+		if s.addMachine().start(0); i == 0 {
+			s.relistFirst()
+		}
 		for pause := 10 * time.Millisecond; pause < 10*time.Second; pause *= 2 {
 			time.Sleep(pause)
 			copies = append(copies, s.node(1).copyDisk(s.dice))
@@ -32,6 +34,15 @@ func (s stage) grow() (copies []*crashfs.FS) {
 	require.NoError(s.t, s.awaitHealth())
 	put("acknowledged")
 	return copies
+}
+
+// relistFirst restarts a cluster of one with a join list of all machines, so that it admits them.
+func (s stage) relistFirst() {
+	s.terminate(s.node(1))
+	s.node(1).start(0)
+	for ctx := s.within(patience); s.node(1).process.node.Ready() != nil; time.Sleep(time.Millisecond) {
+		require.NoError(s.t, ctx.Err())
+	}
 }
 
 // cutOffFirst parts the first node from the others, but not from clients.
@@ -65,12 +76,15 @@ func TestCopyFromBeforeTheClusterGrewServesNothingOld(t *testing.T) {
 	})
 }
 
-// P9: with no join list, the disk has only the members that it knows to ask.
+// P9: its join list names only a machine that knows of no cluster, so the disk has only the members that it knows to ask.
 func TestCopyThatKnowsAnotherMemberServesNothingOld(t *testing.T) {
 	onStage(t, 1, func(s stage) {
 		copies := s.grow()
 		defer s.cutOffFirst()()
-		s.node(1).unlisted = true
+		stranger := s.addMachine()
+		stranger.join = []string{string(stranger.address)}
+		stranger.start(0)
+		s.node(1).join = stranger.join
 		tried := 0
 		for _, copied := range copies {
 			if saved, _ := member.Load(copied, storeDir+"/data/members"); len(saved.Members) > 1 {
@@ -82,14 +96,26 @@ func TestCopyThatKnowsAnotherMemberServesNothingOld(t *testing.T) {
 	})
 }
 
-func TestCopyOfALoneNodeWithNoJoinListServesNothingOld(t *testing.T) {
-	if known.Issue(t, "A disk from a cluster of one node is trusted if no join list names the others") {
+// U7
+func TestLoneNodeWithNoJoinListDoesNotGrow(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		added := s.addMachine()
+		added.start(0)
+		time.Sleep(time.Minute)
+		require.Zero(t, added.process.node.Store())
+		require.Len(t, s.status().Nodes, 1)
+	})
+}
+
+func TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld(t *testing.T) {
+	if known.Issue(t, "An old disk that knows no living peer is trusted if its join list gives it nobody to ask") {
 		return
 	}
 	onStage(t, 1, func(s stage) {
+		flags := s.endpoints()
 		copies := s.grow()
 		defer s.cutOffFirst()()
-		s.node(1).unlisted = true
+		s.node(1).join = flags
 		s.requireNoRead(copies[0])
 	})
 }

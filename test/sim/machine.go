@@ -49,8 +49,8 @@ type machine struct {
 	process *process
 	// mayRejoin says that the disk was lost, and mustRejoin that the cluster has to notice.
 	mayRejoin, mustRejoin bool
-	// unlisted starts the node with no join list.
-	unlisted bool
+	// join is the node's join list, by default all machines.
+	join []string
 	// speaks, unless zero, is the protocol versions of its program.
 	speaks protocol.Versions
 	// emptied says that the operator knows of the loss.
@@ -95,8 +95,8 @@ func (m *machine) start(fuse int64) {
 	p.fuse.Store(fuse)
 	m.process = p
 	m.latest.Store(p)
-	var join []string
-	if !m.unlisted {
+	join := m.join
+	if join == nil {
 		join = w.endpoints()
 	}
 	var err error

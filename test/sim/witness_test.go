@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/protocol"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func (s stage) putAtFirst() (hlc.Timestamp, error) {
@@ -148,9 +147,6 @@ func TestThreeClocksAheadOfSevenLeaveNothingBehindThoughOneHasNoTableOfMembers(t
 }
 
 func TestThreeClocksAheadOfSevenLeaveNothingBehindThoughNoneHasATableOfMembers(t *testing.T) {
-	if known.Issue(t, "A few wrong clocks can leave a time in the future if their nodes ask no others") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		s.startThreeAhead(1, 2, 3)
 		s.requireRightTime()

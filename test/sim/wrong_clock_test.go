@@ -275,6 +275,7 @@ func TestOnlyVoterServesAfterARestartBesideALostLearner(t *testing.T) {
 	onStage(t, 1, func(s stage) {
 		added := s.addMachine()
 		added.start(0)
+		s.relistFirst()
 		for added.process.node.Store() == 0 {
 			time.Sleep(time.Millisecond)
 		}

@@ -141,11 +141,11 @@ func (f findings) judgeNodes(r report) {
 	}
 }
 
-// judgeUnguarded names the cases that P9 and U5 cannot cover.
+// judgeUnguarded names the nodes that an earlier release let into a larger cluster without a join list (U7).
 func (f findings) judgeUnguarded(r report) {
 	for _, n := range f.nodes {
 		if n.Unlisted && len(f.nodes) > 1 {
-			r.note("Node %d has no --join list that names another node. Restart it with one: with an empty or old disk, it could take itself for a cluster of its own.", n.Id)
+			r.note("Node %d has no --join list that names another node. Give it one, or this release will refuse to start there.", n.Id)
 		}
 	}
 }

@@ -90,7 +90,7 @@ type share struct {
 // all then sets its data aside (R4). This program is at hand on all the others, so it also raises the cluster
 // version (U3): only with that are imports checked from the survivors' start on (I8).
 func (s share) shutOutLost(disk vfs.FS) error {
-	known, err := member.Load(disk, s.store.Members)
+	known, err := s.store.LoadMembers(disk)
 	if err != nil {
 		return err
 	}

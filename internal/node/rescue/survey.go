@@ -92,7 +92,7 @@ func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
 
 func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
-	known, err := member.Load(disk, store.Members)
+	known, err := store.LoadMembers(disk)
 	if err != nil {
 		return nil, err
 	}

@@ -30,16 +30,18 @@ func within(t *testing.T, d time.Duration) context.Context {
 	return ctx
 }
 
-// U5: the first node has no join list, so only the others' calls can tell it that it had a cluster.
+// U5: the first node has lost its join list with its disk, so only the others' calls can tell it that it had a cluster.
 func TestInitIsRefusedAtAnAddressThatAClusterStillCalls(t *testing.T) {
 	t.Parallel()
+	forget := false
 	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
-		if cfg.Listener.Addr().String() == cfg.Join[0] {
+		if forget {
 			cfg.Join = nil
 		}
 	}))
 	c.put("kept")
-	c.awaitHealthy() // With no join list, init waited for no replicas.
+	c.awaitHealthy()
+	forget = true
 	c.Wipe(0)
 	c.Launch(0)
 	require.ErrorContains(t, c.Init(0), "still called by running nodes of cluster "+c.db.Cluster())

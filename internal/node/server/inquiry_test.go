@@ -80,7 +80,9 @@ func TestDiskFromBeforeTheClusterGrewWaitsAndRejoins(t *testing.T) {
 	c := start(t, 1)
 	c.put("old")
 	old := c.CopyDisk(0)
-	c.Restart(c.Add())
+	c.Launch(c.Add())
+	c.Restart(0) // with a join list that names the second
+	c.AwaitReady(1)
 	c.Restart(c.Add())
 	c.awaitHealthy()
 	c.put("v")

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // U5: the rest of its cluster may be off, on other machines, and it has nobody to ask.
@@ -48,22 +50,67 @@ func TestNodeWithNoJoinListFoundsNoClusterBesideTheStoresOfItsOwn(t *testing.T) 
 	require.NoError(t, c.Init(stranger), "no store knows its address")
 }
 
-func TestLoopbackNodeWithNoJoinListFoundsNoSecondCluster(t *testing.T) {
+// withOnlyItselfListed runs a test for each way to name no other node. The first node has such a list while *alone is true.
+func withOnlyItselfListed(t *testing.T, test func(t *testing.T, alone *bool, option func(*server.Config))) {
 	t.Parallel()
-	if known.Issue(t, "On loopback, init can found a second cluster") {
-		return
+	for name, list := range map[string]func(own string) []string{
+		"no list":          func(string) []string { return nil },
+		"its own address":  func(own string) []string { return []string{own} },
+		"another spelling": func(own string) []string { return []string{strings.Replace(own, "127.0.0.1", "localhost", 1)} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			alone := false
+			test(t, &alone, func(cfg *server.Config) {
+				if own := cfg.Listener.Addr().String(); alone && own == cfg.Join[0] {
+					cfg.Join = list(own)
+				}
+			})
+		})
 	}
-	alone := false
-	c := servertest.Start(t, 3, func(cfg *server.Config) {
-		if alone {
-			cfg.Join = nil
-		}
+}
+
+// U5, U7: a cluster grows only under flags that give an empty disk someone to ask.
+func TestClusterOfOneAdmitsNobodySoItsNodeFoundsNoSecondCluster(t *testing.T) {
+	withOnlyItselfListed(t, func(t *testing.T, alone *bool, option func(*server.Config)) {
+		*alone = true
+		c := servertest.Start(t, 1, option)
+		c.Launch(c.Add())
+		eventually(t, func(t *assert.CollectT) {
+			require.ErrorContains(t, c.Node(1).Ready(), "restart it with --join "+c.Endpoints()[1])
+		})
+		require.Zero(t, c.Node(1).Store())
+
+		*alone = false
+		c.Restart(0)
+		c.AwaitReady(1)
+		c.Stop(1)
+		c.Wipe(0)
+		c.Launch(0)
+		require.ErrorContains(t, c.Init(0), "no node answers at "+c.Endpoints()[1])
+		require.Zero(t, c.Node(0).Store())
 	})
-	for i := range 3 {
-		c.Stop(i)
-	}
-	alone = true
-	c.Wipe(0)
-	c.Launch(0)
-	require.Error(t, c.Init(0), "the rest of its cluster is only off")
+}
+
+// U7
+func TestStoreWithPeersDoesNotRunAsAClusterOfOne(t *testing.T) {
+	withOnlyItselfListed(t, func(t *testing.T, alone *bool, option func(*server.Config)) {
+		c := connect(t, servertest.Start(t, 3, option))
+		c.put("v")
+		c.Stop(0)
+		*alone = true
+		requireRefused := func() {
+			_, err := server.Start(c.Config(0))
+			require.True(t, api.HasCode(err, api.Code_REFUSED), err)
+			require.ErrorContains(t, err, "cluster of 3 nodes, but --join names none of the others")
+		}
+		requireRefused()
+		require.NoError(t, c.Disk(0).Remove(membersFile))
+		requireRefused()
+
+		*alone = false
+		c.Restart(0)
+		c.awaitLife(0, 0)
+		c.requireServedBy(0, "v")
+	})
 }

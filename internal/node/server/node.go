@@ -120,9 +120,12 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 	case identity.Displaced:
 		err = n.cfg.displaced(identity, "another has taken over")
 	case identity.Retired:
-		err = errRetired
+		err = cmp.Or(n.checkSavedPeers(identity), error(errRetired))
 	default:
 		if err = n.checkNoTwin(identity); err == nil {
+			err = n.checkSavedPeers(identity)
+		}
+		if err == nil {
 			err = n.upgrade(identity)
 		}
 		if err == nil {

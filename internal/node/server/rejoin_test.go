@@ -34,12 +34,12 @@ func TestRestartKeepsTheStore(t *testing.T) {
 
 // R4, R6: an intact majority recovers after a whole-cluster crash, from what its disks remember, once it is told
 // not to wait for the third node.
-func TestMajorityRecoversAfterAllCrashWithNoJoinList(t *testing.T) {
+func TestMajorityRecoversAfterAllCrashWithAnOutdatedJoinList(t *testing.T) {
 	t.Parallel()
 	forget := false
 	c := connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
 		if forget {
-			cfg.Join = nil
+			cfg.Join = cfg.Join[:1] // the node that stays off
 		}
 	}))
 	c.put("v")

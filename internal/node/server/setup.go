@@ -89,6 +89,9 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 	if inc == nil {
 		return nil, s.n.standing.Load().whyNotServing()
 	}
+	if err := s.n.checkMayAdmit(ctx, inc, req.Address); err != nil {
+		return nil, err
+	}
 	inc.abandonReplaced(ctx, req)
 	return enrol.Granter{
 		DB: inc.db, Members: inc.members, Dial: s.n.cfg.dial, Registered: inc.registered, CheckReplaceable: inc.admin.CheckReplaceable,

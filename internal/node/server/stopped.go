@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -53,6 +54,14 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 		return nil, errors.Join(err, stopped.Close())
 	}
 	return stopped, nil
+}
+
+// LoadMembers returns the member table or, if its file is lost, the log's roster.
+func (s *Stopped) LoadMembers(disk vfs.FS) (*wire.Gossip, error) {
+	if saved, err := member.Load(disk, s.Members); err != nil || len(saved.Members) > 0 {
+		return saved, err
+	}
+	return member.Roster(s.Log)
 }
 
 // Close makes all changes durable, and releases the directory.

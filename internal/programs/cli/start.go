@@ -42,7 +42,8 @@ func startCommands(a *app) []*cobra.Command {
 		Use:   "start --store D --listen A --join A,B,C",
 		Short: "Run one node",
 		Long: `Run one node until it is interrupted, and then hand its leases to other nodes.
-A node with an empty store waits for 'waybill init', or joins the cluster that --join leads to.`,
+A node with an empty store waits for 'waybill init', or joins the cluster that --join leads to.
+If --join names no other node, this one is a cluster of one: it admits nobody, and refuses a store that has peers.`,
 		Example: "  waybill start --store ./n1 --listen 127.0.0.1:7400 --join 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), a) },

@@ -29,7 +29,7 @@ type Config struct {
 	// Dir holds the stores, the blobs and the logs. If it has a cluster, that one is reopened.
 	Dir   string
 	Nodes int
-	// Spares is how many more nodes get ports and commands, but are left for the caller to start.
+	// Spares is how many more nodes get ports and commands, but are left for the caller to start. A cluster of one admits none.
 	Spares int
 	// Port is the first node's. Zero picks free ports.
 	Port int
