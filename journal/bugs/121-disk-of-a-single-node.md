@@ -1,4 +1,4 @@
-# Bug 121: a disk from when the cluster had one node was trusted (open in part)
+# Bug 121: a disk from when the cluster had one node was trusted
 
 **Seen as** a node that read an old value and acknowledged a write, which was gone once it reached its peers again. Its disk had been copied before the cluster grew
 to three, and was put back while it was cut off. Found by the second reader of this round's changed tests.
@@ -14,7 +14,7 @@ what it remembers of this disk, [on the stream that asks](129-store-left-behind.
 | A member | Start it, or `node abandon`. One that was abandoned, or named as lost in a recovery, is not waited for |
 | A listed address that no known member has | Start that node, or start this one without it in the list |
 
-After `recover` no listed address is waited for. At first only those of lost nodes were excused, and the runbook's drill hung on one that a lost node had left earlier.
+After a `recover` with several survivors no listed address is waited for. At first only those of lost nodes were excused, and the runbook's drill hung on one that a lost node had left earlier.
 An operator's word that is kept on the disk was weighed, such as that of `init --assume-new`. It would be copied with the disk, and be false by the time that the copy is used.
 
 **What remains, and why.** A node decides by its disk, its flags and what it hears. Take a disk that knows no other member, flags that name none, and silence. In one history

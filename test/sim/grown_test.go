@@ -108,7 +108,7 @@ func TestLoneNodeWithNoJoinListDoesNotGrow(t *testing.T) {
 }
 
 func TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld(t *testing.T) {
-	if known.Issue(t, "An old disk that knows no living peer is trusted if its join list gives it nobody to ask") {
+	if known.Assumption(t, "A node's join list is not put back with its disk") {
 		return
 	}
 	onStage(t, 1, func(s stage) {

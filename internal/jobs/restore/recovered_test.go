@@ -75,6 +75,9 @@ func (c *cluster) recoverBy(choose func(*rescue.Plan) error, lost ...int) *rescu
 	for _, i := range survivors {
 		require.NoError(c.t, plan.Apply(c.t.Context(), c.Disk(i), servertest.Dir))
 	}
+	if len(survivors) == 1 {
+		c.SetAlone(survivors[0])
+	}
 	for _, i := range survivors {
 		c.Launch(i)
 	}

@@ -126,7 +126,7 @@ func (f findings) judgeAwaited(r report) {
 	for _, n := range f.nodes {
 		if len(n.AwaitedAddresses) > 0 {
 			r.problem("Node %d has restarted, and its disk may date from before the cluster grew. It waits to hear from %s of its --join list. "+
-				"Start those nodes or, if they never were members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
+				"Start those nodes or, if they are lost for good or no members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
 		}
 		if n.Voucher != 0 && !runs(f.nodes, n.Voucher) {
 			r.problem("Node %d takes part in no range until node %d has confirmed that its disk is up to date. Start node %[2]d again%s.",

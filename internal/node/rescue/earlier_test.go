@@ -33,8 +33,9 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 
 	c.Wipe(1)
 	c.Wipe(2)
+	c.Admit(0, 1, 2)
 	for i := range 3 {
-		c.Restart(i)
+		c.AwaitReady(i)
 	}
 	c.awaitHealth()
 	c.put(key(1), "later")

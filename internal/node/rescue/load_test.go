@@ -246,8 +246,8 @@ func TestRecoveryUnderLoadLosesOnlyWhatItAdmits(t *testing.T) {
 
 	for _, i := range order[1:3] {
 		l.Wipe(i)
-		l.Launch(i)
 	}
+	l.Admit(order[1:3]...)
 	l.awaitHealth()
 	before := l.sum()
 	l.Stop(order[0])

@@ -86,6 +86,9 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 		require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
 		c.Crash(i)
 	}
+	if len(survivors) == 1 {
+		c.SetAlone(survivors[0])
+	}
 	for _, i := range survivors {
 		c.Launch(i)
 	}
@@ -121,8 +124,9 @@ func TestASurvivorThatWasInStepLosesNothing(t *testing.T) {
 	require.Equal(t, before, c.sum())
 	c.Wipe(1)
 	c.Wipe(2)
-	c.Restart(1)
-	c.Restart(2)
+	c.Admit(1, 2)
+	c.AwaitReady(1)
+	c.AwaitReady(2)
 	c.awaitHealth()
 	c.Stop(0)
 	require.Equal(t, before, c.sum())
@@ -159,8 +163,7 @@ func TestBackupsFollowASurvivorThatWasBehind(t *testing.T) {
 	require.Equal(t, whole, must(chain.Fingerprint(c.ctx, second.End, nil)))
 
 	// The two lost nodes were a majority, and must not be one again.
-	c.Launch(1)
-	c.Launch(2)
+	c.Admit(1, 2)
 	c.awaitHealth()
 	for _, n := range must(c.db.Nodes(c.ctx))[1:] {
 		require.Equal(t, 1, n.Life)

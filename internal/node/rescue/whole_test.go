@@ -67,6 +67,7 @@ func TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd(t *testing.T) {
 		}
 		close(seen)
 	}()
+	c.SetAlone(0)
 	c.Launch(0)
 	for {
 		if _, err := c.KV(0).Get(c.ctx, keys.User(later(0)), 0); api.HasCode(err, api.Code_NOT_FOUND) {

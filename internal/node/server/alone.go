@@ -50,10 +50,11 @@ func (n *Node) checkSavedPeers(identity *wire.Identity) error {
 	return n.checkMayRun(identity, saved)
 }
 
-// peersIn returns the other nodes of a table that have not been removed.
+// peersIn returns the other nodes of a table that have not been removed, nor given up by an abandonment or a recovery.
 func peersIn(table *wire.Gossip, own *wire.Identity) []*wire.Member {
 	return slices.DeleteFunc(slices.Clone(table.GetMembers()), func(m *wire.Member) bool {
 		node := wire.NodeOf(m.Store)
-		return node == wire.NodeOf(own.Store) || table.Policy.OrderFor(node).GetKind() == wire.Order_REMOVED
+		givenUp := m.Version == 0 && wire.LifeOf(m.Store) > 0
+		return node == wire.NodeOf(own.Store) || givenUp || table.Policy.OrderFor(node).GetKind() == wire.Order_REMOVED
 	})
 }

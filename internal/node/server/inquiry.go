@@ -24,10 +24,15 @@ const (
 // A range's only voter has nobody to vouch for it after a restart, and its disk may date from before the range had others (R6).
 // So it waits for an inquiry: every address of the join list must answer, and every member that this disk or an answer
 // names must check the disk (R4). The inquiry lasts for listenTime at least, in which members that nothing names may call.
+//
+// A listed address is excused only if a living member can speak for it. Otherwise even that of a lost node must answer,
+// since the cluster may have grown there again (U7).
 type inquiry struct {
 	inc *incarnation
-	// recovered says that an operator has named all survivors, so that no listed address is waited for: a lost node may have had it.
+	// recovered says that an operator has named all survivors, so that any listed address may be a lost node's.
 	recovered bool
+	// hasPeer says that some round has found a member to check the disk. If that one is then abandoned, the operator answers for it.
+	hasPeer bool
 	// open is what the last round of questions left.
 	open atomic.Pointer[unanswered]
 
@@ -38,7 +43,7 @@ type inquiry struct {
 
 type unanswered struct {
 	members []wire.StoreID
-	// listed are the addresses of the join list that no member has.
+	// listed are the addresses of the join list that no awaited member has.
 	listed []string
 }
 
@@ -149,8 +154,10 @@ func (q *inquiry) unanswered() *unanswered {
 			open.members = append(open.members, m.Store)
 		}
 	}
+	q.hasPeer = q.hasPeer || len(open.members)+len(q.checked) > 0
 	for _, address := range inc.cfg.Join {
-		if !q.answered[address] && !known[address] && !q.recovered {
+		excused := address == inc.cfg.Advertise || q.hasPeer && (known[address] || q.recovered)
+		if !q.answered[address] && !excused {
 			open.listed = append(open.listed, address)
 		}
 	}
@@ -170,7 +177,7 @@ func (u unanswered) explain() error {
 	switch {
 	case len(u.listed) > 0:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until %s of its --join list "+
-			"answers: start that node or, if it never was a member, start this one without it in the list", u.listed[0])
+			"answers: start that node or, if it is no member, start this one without it in the list", u.listed[0])
 	case len(u.members) > 0:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until node %d answers: "+
 			"see 'waybill status'", wire.NodeOf(u.members[0]))

@@ -60,8 +60,34 @@ func TestLoneNodeWaitsForAMemberUntilThatIsAbandoned(t *testing.T) {
 	c.awaitProblem("waybill node abandon 2")
 	require.NoError(t, c.db.Abandon(c.ctx, 2))
 	c.requireValue("v")
+	c.SetAlone(0)
 	c.Restart(0)
 	c.requireValue("v")
+}
+
+// U7: the copy knows every other address of its list as that of a node which is gone.
+func TestDiskThatKnowsOnlyDepartedNodesAsksAtTheirAddresses(t *testing.T) {
+	for name, departed := range map[string]*wire.Gossip{
+		"abandoned": {Members: []*wire.Member{{Store: wire.NewStoreID(2, 1)}}},
+		"removed": {
+			Members: []*wire.Member{{Store: 2, Version: 1}},
+			Policy:  &wire.Policy{Revision: 2, Orders: []*wire.Order{{Node: 2, Kind: wire.Order_REMOVED}}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1)
+			c.put("v")
+			c.Stop(0)
+			c.Add()
+			departed.Members[0].Address = c.Endpoints()[1]
+			require.NoError(t, member.Save(c.Disk(0), membersFile, departed))
+			c.Launch(0)
+			c.awaitProblem("waits to hear from " + c.Endpoints()[1])
+			c.SetAlone(0)
+			c.Restart(0)
+			c.requireValue("v")
+		})
+	}
 }
 
 // The copy has all its original's flags.

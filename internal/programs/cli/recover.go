@@ -102,7 +102,7 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		if err != nil {
 			return err
 		}
-		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are", "nothing was changed: add --yes, and --whole or --keep-partial"))
+		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are, or an only survivor without --join", "nothing was changed: add --yes, and --whole or --keep-partial"))
 		return a.printPlan(plan)
 	})
 	return cmd

@@ -3,6 +3,7 @@ package dev
 import (
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,18 @@ func (c *Cluster) leaveOutDecommissioned() {
 		}
 	}
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n *Node) bool { return removed[numbers[n]] })
+	if len(c.Nodes) == 1 {
+		c.Nodes[0].SetJoin(c.Nodes[0]) // It would wait for the others.
+	}
+}
+
+// SetJoin gives the node another join list, from its next start on.
+func (n *Node) SetJoin(nodes ...*Node) {
+	var addresses []string
+	for _, listed := range nodes {
+		addresses = append(addresses, listed.Address)
+	}
+	n.Command[slices.Index(n.Command, "--join")+1] = strings.Join(addresses, ",")
 }
 
 // peek returns what a store knows of itself. Whatever cannot be read is for its node to deal with.

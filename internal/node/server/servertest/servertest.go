@@ -39,6 +39,7 @@ type node struct {
 	disk        *crashfs.FS
 	dialOptions rpc.Options
 	running     *server.Node
+	alone       bool
 }
 
 // Start returns an initialised cluster of n nodes that are all ready. The options change each node's
@@ -108,7 +109,27 @@ func (c *Cluster) Config(i int) server.Config {
 	for _, option := range c.options {
 		option(&cfg)
 	}
+	if c.nodes[i].alone {
+		cfg.Join = c.Endpoints()[i : i+1]
+	}
 	return cfg
+}
+
+// SetAlone makes a node a cluster of one from its next start on, as the only survivor of a recovery is.
+func (c *Cluster) SetAlone(i int) { c.nodes[i].alone = true }
+
+// Admit launches stopped nodes. If a node is alone, it then restarts that with the whole join list, so that it admits them.
+func (c *Cluster) Admit(indexes ...int) {
+	c.t.Helper()
+	for _, i := range indexes {
+		c.Launch(i)
+	}
+	for i, n := range c.nodes {
+		if n.alone {
+			n.alone = false
+			c.Restart(i)
+		}
+	}
 }
 
 // Launch starts a stopped node, and does not wait for it.
