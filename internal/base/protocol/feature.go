@@ -20,5 +20,6 @@ const ExpectedHeads Feature = V5
 const LockTimes Feature = V5
 // BackupFormat4 has links written in format 4, and lets them be restored. An earlier node could not read them.
 const BackupFormat4 Feature = V5
+
 // Roster has each store keep the members in its log too.
 const Roster Feature = V5

@@ -36,7 +36,7 @@ type reverter struct {
 
 // run returns the time at which it has marked the record as done.
 func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
-	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.dropOutcomes, r.flush} {
+	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.dropOutcomes, r.flush, r.awaitOutcomes} {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}
@@ -106,6 +106,17 @@ func (r *reverter) dropOutcomes(ctx context.Context) error {
 		if err == nil && row.Timestamp > r.record.To {
 			err = r.add(ctx, &wire.Row{Key: bytes.Clone(row.Key), Deleted: true})
 		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitOutcomes returns once the outcomes' ranges have applied the deletions. Those are parts of transactions that another range
+// decides, and apply only after the commit has returned. A scan waits for such parts, but the look-up of an ID's outcome does not.
+func (r *reverter) awaitOutcomes(ctx context.Context) error {
+	for _, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
 		if err != nil {
 			return err
 		}
