@@ -21,6 +21,9 @@ import (
 // patience bounds each wait for a healed cluster to do something.
 const patience = 3 * time.Minute
 
+// betweenZones is the delay each way.
+const betweenZones = 750 * time.Microsecond
+
 // cluster is nodes and a blob server, each a process behind a proxy.
 type cluster struct {
 	members   []*member
@@ -47,6 +50,9 @@ func (c *cluster) start(ctx context.Context, o options) error {
 		if err := c.addMember(o, self, i); err != nil {
 			return err
 		}
+	}
+	if o.zones > 0 {
+		c.network.Slow(func(f proxy.Flow) bool { return betweenNodes(f) && int(f.From)%o.zones != int(f.To)%o.zones }, betweenZones)
 	}
 	for _, m := range c.members {
 		m.Command = append(m.Command, "--join", strings.Join(c.endpoints(), ","))
@@ -107,6 +113,10 @@ func (c *cluster) addMember(o options, self string, i int) error {
 	command := []string{o.binary, "start"}
 	if o.binary == "" {
 		command = []string{self, "node", "--party", strconv.Itoa(i), "--conditions", m.store + ".conditions", "--small=" + strconv.FormatBool(i%2 == 0)}
+	}
+	if o.zones > 0 {
+		m.zone = "zone" + strconv.Itoa(i%o.zones)
+		command = append(command, "--zone", m.zone)
 	}
 	m.Process = &dev.Process{
 		Command: append(command, "--store", m.store, "--listen", free[0], "--http", m.http, "--advertise", m.address),

@@ -41,6 +41,12 @@ type options struct {
 	flood, moves, handles int
 	continuous            bool
 	keep                  time.Duration
+	// zones, unless zero, is how many the nodes are dealt out to.
+	zones int
+	// drill names one to run in place of the rounds. The rest describes its traffic.
+	drill        string
+	ranges       int
+	rate, probes float64
 }
 
 func main() {
@@ -69,8 +75,13 @@ func main() {
 	flag.IntVar(&o.handles, "handles", 4, "how many connections to the cluster the clients share, from 4 up")
 	flag.BoolVar(&o.continuous, "continuous", false, "back up on a schedule, and so often that links are joined")
 	flag.DurationVar(&o.keep, "keep", 0, "with --continuous, have the schedule expire older times")
+	flag.IntVar(&o.zones, "zones", 0, "deal the nodes out to this many zones, with a round trip of 1.5 ms between them")
+	flag.StringVar(&o.drill, "drill", "", "cause only this harm, for --duration and under the ledger's traffic, and report latencies")
+	flag.IntVar(&o.ranges, "ranges", 900, "with --drill, how many ranges the ledger has")
+	flag.Float64Var(&o.rate, "rate", 1000, "with --drill, the ledger's requests a second")
+	flag.Float64Var(&o.probes, "probes", 20, "with --drill, how many writes a second go to random ranges, from 1 up")
 	flag.Parse()
-	if flag.NArg() > 0 || o.nodes < 3 || o.nodes > 30 || o.duration <= 0 || o.round <= 0 {
+	if flag.NArg() > 0 || o.nodes < 3 || o.nodes > 30 || o.duration <= 0 || o.round <= 0 || o.probes < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}

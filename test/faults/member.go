@@ -20,7 +20,7 @@ type member struct {
 	party         proxy.Party
 	id            int
 	address, http string
-	store         string
+	store, zone   string
 	// logged is how much of the log came before the present run.
 	logged int
 

@@ -54,7 +54,9 @@ func run(ctx context.Context, o options, out io.Writer) (_ *totals, err error) {
 	} else {
 		err = s.runLocal(ctx)
 	}
-	s.totals.print(out)
+	if o.drill == "" {
+		s.totals.print(out)
+	}
 	if err = errors.Join(err, s.totals.checkFailovers(o.failoverLimit)); err != nil {
 		return s.totals, fmt.Errorf("seed %d, with logs and evidence in %s: %w", o.seed, s.dir, err)
 	}
@@ -67,6 +69,9 @@ func (s *suite) runLocal(ctx context.Context) (err error) {
 	defer c.close()
 	if err := c.start(ctx, s.options); err != nil {
 		return err
+	}
+	if s.drill != "" {
+		return errors.Join(s.runDrill(ctx, c), c.crashed())
 	}
 	if s.nemesis, err = newNemesis(s, c); err != nil {
 		return err

@@ -91,6 +91,8 @@ func (d disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		used = 100 * percent
 	} else if c.NearlyFull {
 		used = 97 * percent
+	} else if c.Small {
+		return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: 95*percent - 2<<20, AvailBytes: 5*percent + 2<<20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: used, AvailBytes: 100*percent - used}, nil
 }

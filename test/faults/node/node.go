@@ -32,6 +32,8 @@ type Conditions struct {
 	Stalled   bool
 	// NearlyFull reports the disk as 97% used, and Full also fails whatever needs space.
 	NearlyFull, Full bool
+	// Small reports a disk with 2 MiB left before it refuses writes.
+	Small bool
 	// Broken fails every sync.
 	Broken bool
 	// TablesBroken fails the syncs of tables alone, and TablesStalled holds them.
@@ -96,6 +98,7 @@ func Run(args []string) (err error) {
 	flags := flag.NewFlagSet("node", flag.ContinueOnError)
 	flags.StringVar(&cfg.Dir, "store", "", "the store directory")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address at which others reach the node")
+	flags.StringVar(&cfg.Zone, "zone", "", "the failure zone")
 	flags.StringVar(&m.path, "conditions", "", "the file of conditions")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback")
 	listen, http, join := flags.String("listen", "", ""), flags.String("http", "", ""), flags.String("join", "", "")
