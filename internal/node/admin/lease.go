@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -144,11 +146,17 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 
 // Drain marks this node as draining, at which maintenance hands its leases to others. It returns when no
 // lease that is left has anywhere to go, or when ctx ends.
+// It also gives up once none has left for five seconds.
 func (s *Service) Drain(ctx context.Context) {
 	s.cfg.Members.Update(func(m *wire.Member) { m.State = wire.Member_DRAINING })
-	movable := func(d *wire.Descriptor) bool { return slices.ContainsFunc(voters(d), s.active) }
-	for slices.ContainsFunc(s.cfg.Held(), movable) {
-		if !pace.Sleep(ctx, pollTime) {
+	const stalled = 5 * time.Second
+	stays := func(d *wire.Descriptor) bool { return !slices.ContainsFunc(voters(d), s.active) }
+	for fewest, moved := math.MaxInt, time.Now(); time.Since(moved) < stalled; {
+		left := len(slices.DeleteFunc(s.cfg.Held(), stays))
+		if left < fewest {
+			fewest, moved = left, time.Now()
+		}
+		if left == 0 || !pace.Sleep(ctx, pollTime) {
 			return
 		}
 	}

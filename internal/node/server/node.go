@@ -34,6 +34,8 @@ var (
 )
 
 const (
+	// longestDrain leaves time to close within the 30 s that supervisors commonly allow.
+	longestDrain = 25 * time.Second
 	// lingerTime lets the requests that were sent before a drain get their redirects.
 	lingerTime = 100 * time.Millisecond
 	// farewellTime lets a decommissioned node save and spread that news, and finish its requests.
@@ -287,8 +289,10 @@ func (n *Node) Ready() error {
 	return cmp.Or(s.incarnation.inquiry.awaited().explain(), s.incarnation.ready(), s.incarnation.working())
 }
 
-// Drain hands the node's leases to other nodes, for as long as ctx allows. Close should follow.
+// Drain hands the node's leases to other nodes, for as long as they keep leaving and ctx allows. Close should follow.
 func (n *Node) Drain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, longestDrain)
+	defer cancel()
 	if inc := n.current(); inc != nil {
 		inc.admin.Drain(ctx)
 		pace.Sleep(ctx, lingerTime)

@@ -89,6 +89,8 @@ type Planner struct {
 	// busySince is when the store's work went above its share, or zero. shedding says that it acts on that.
 	busySince time.Duration
 	shedding  bool
+	// evacuating says that leases were leaving at the last plan, and that all must.
+	evacuating bool
 	// writingSince is when its writes went above its share, or zero.
 	writingSince time.Duration
 	// The cluster's ranges were last seen to multiply at grewAt, when a store had grownTo replicas on average.
@@ -118,6 +120,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	}
 	// In order of urgency, since they share the limits on moves.
 	r.drain()
+	p.evacuating = (r.self.Draining || r.self.Slow) && r.leaseMoves > 0
 	r.eachHeld(func(c *candidate) { r.repair(c, strained) })
 	r.shedFill()
 	calm := !strained && r.electing <= 2+r.replicas/50
@@ -137,6 +140,9 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	r.giveLeases()
 	return r.moves
 }
+
+// Evacuating reports whether the store is in the midst of giving all its leases away.
+func (p *Planner) Evacuating() bool { return p.evacuating }
 
 // growing reports whether the ranges of a large cluster are multiplying. That comes to its stores by turns, so
 // their counts say nothing yet.

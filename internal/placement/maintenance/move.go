@@ -75,11 +75,20 @@ func (m *mover) run(ctx context.Context, measured <-chan struct{}) {
 		changed := m.Members.Changed()
 		began := time.Now()
 		pause := m.runCycle(ctx)
-		m.wait(ctx, min(max(busyPeriod, restShare*time.Since(began)), period), pause, changed, measured)
+		m.wait(ctx, m.restAfter(time.Since(began)), pause, changed, measured)
 	}
 	for len(m.running) > 0 {
 		m.end(<-m.ended)
 	}
+}
+
+// restAfter returns the least time between a cycle and the next. A store that is handing all its leases off hardly rests,
+// since each cycle starts only a few of those moves, and the node may be waiting to stop.
+func (m *mover) restAfter(took time.Duration) time.Duration {
+	if !m.planner.Evacuating() {
+		took *= restShare
+	}
+	return min(max(busyPeriod, took), period)
 }
 
 // wait takes in the moves that end until the next cycle is due. News brings that forward.

@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// drainTimeout bounds how long a stopping node hands its leases off.
-	drainTimeout = 5 * time.Second
 	// A flush and a compaction would hold both threads of a two-core machine, and Go takes 10 ms to notice
 	// a request behind them. The kernel is quicker.
 	leastThreads = 4
@@ -93,9 +91,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	case <-node.Done():
 	case <-ctx.Done():
 		cfg.Logger.Info("handing leases off before stopping")
-		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-		defer cancel()
-		node.Drain(draining)
+		node.Drain(context.WithoutCancel(ctx))
 	}
 	return node.Close()
 }

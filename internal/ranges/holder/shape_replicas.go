@@ -13,6 +13,9 @@ import (
 const (
 	// learnerPatience is how long a learner stays after the last request that wanted it.
 	learnerPatience = 5 * time.Second
+	// readyPatience is that time for one that has caught up, which such a request would have made a voter at once.
+	// A split leaves one in the half that nobody asked about, where it holds up merges and repairs.
+	readyPatience = 500 * time.Millisecond
 	// heirPatience is how long a new holder waits for such a request, which follows the lease at once. It is
 	// short because a learner blocks repairs, and must go even if the lease keeps moving.
 	heirPatience = 250 * time.Millisecond
@@ -168,7 +171,7 @@ func (s *shaper) finishReplicaChange() move {
 	if s.state.Range.Joint() {
 		return s.leaveJoint()
 	}
-	if learner := s.learner(); learner != nil && s.now >= s.keepUntil {
+	if learner := s.learner(); learner != nil && (s.now >= s.keepUntil || s.now >= s.wanted+readyPatience && s.ready(learner.Store)) {
 		return s.dropLearner(learner.Store)
 	}
 	return move{}

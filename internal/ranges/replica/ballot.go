@@ -37,6 +37,13 @@ func (r *Replica) fresh(store wire.StoreID) bool {
 	return epoch != 0 && epoch == r.peer(store).Supported()
 }
 
+// ballotOutdated reports whether a store has come back since the last campaign, which may have failed only for want of it.
+func (r *Replica) ballotOutdated() bool {
+	return slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool {
+		return r.peer(other.Store).Supported() != 0 && !r.fresh(other.Store)
+	})
+}
+
 // electedBy reports whether a store has voted, in doubt, for the term that this replica leads.
 func (r *Replica) electedBy(store wire.StoreID) bool {
 	return r.fresh(store) && slices.ContainsFunc(r.ballot.votes, func(v vote) bool {

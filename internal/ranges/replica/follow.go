@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 var (
@@ -35,6 +36,8 @@ type election struct {
 	// due is when to campaign next, or zero if that has not been decided.
 	due     time.Duration
 	backoff time.Duration
+	// settled is when a voter that had just restarted at the first of these campaigns may vote (L3).
+	settled time.Duration
 	// ledTerm is the last term that this replica led, and resigned is when that ended.
 	ledTerm  uint64
 	resigned time.Duration
@@ -52,8 +55,14 @@ type election struct {
 }
 
 func (e *election) postpone(now, least time.Duration) {
+	if e.backoff == 0 {
+		e.settled = now + liveness.Period
+	}
 	e.backoff = max(min(e.backoff*3/2, longestBackoff), least)
 	e.due = now + e.backoff + rand.N(e.backoff/2)
+	if now < e.settled {
+		e.due = min(e.due, max(e.settled, now+least)+rand.N(least))
+	}
 }
 
 // awaitSuccessor leaves the range to the replica that this one has handed it off to.
@@ -203,6 +212,9 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if e.successor != 0 && r.peer(e.successor).Grant().Epoch != e.successorEpoch {
 		// It has restarted or been out of touch, and so has probably missed the order.
 		e.successor, e.due, e.releases.due = 0, now, now
+	}
+	if e.backoff > campaignGap && r.ballotOutdated() {
+		e.due, e.backoff = 0, 0
 	}
 	if e.due == 0 {
 		e.due = now + firstCampaign + time.Duration(r.rank())*campaignGap

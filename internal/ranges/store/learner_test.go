@@ -112,3 +112,17 @@ func TestMovesCountAsNoWrites(t *testing.T) {
 		require.Equal(t, before+1, writes())
 	})
 }
+
+// The request goes on with the half that has its key. The other cannot merge or be repaired while it has the learner.
+func TestLearnerThatASplitLeavesBehindGoesSoon(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Lag(4, 100*time.Millisecond)
+		change := c.Start(1, &wire.Request{Key: Key("x"), ChangeReplicas: &wire.ChangeReplicas{Add: 4, Remove: 2, Generation: c.Route("x").Range.Generation}})
+		time.Sleep(50 * time.Millisecond)
+		c.Split("m")
+		require.Len(t, c.Route("a").Range.Replicas, 4)
+		time.Sleep(2 * time.Second)
+		require.Len(t, c.Route("a").Range.Replicas, 3)
+		<-change
+	})
+}

@@ -149,9 +149,7 @@ func (m *machine) serve(cfg server.Config) error {
 	select {
 	case <-node.Done():
 	case <-ctx.Done():
-		draining, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-		defer cancel()
-		node.Drain(draining)
+		node.Drain(context.Background())
 	}
 	return node.Close()
 }
