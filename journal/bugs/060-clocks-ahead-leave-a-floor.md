@@ -7,7 +7,7 @@ of a range that never served after a restart beside a lost learner (17). Found b
 before a founder's first flush. Two wrong clocks also observed each other, and kept that time in memory. The other way round, a store that shared a range and heard nobody
 could never carry the bound over its downtime.
 
-**Fix.** One rule, T3, in `liveness/bound.go`. The agreed time runs on the monotonic clock, and moves only to where a majority of the store and its peers are.
+**Fix.** One rule, T3, in `clustertime/bound.go`. The agreed time runs on the monotonic clock, and moves only to where a majority of the store and its peers are.
 A clock observes nothing beyond it. A store trusts itself only as some range's sole voter, and after a restart only once it has had time to hear the peers that it knew.
 
 A majority of the peers that are *heard* was not enough: two wrong clocks that are cut off together are such a majority. A majority of *all* alone would stop healthy ranges

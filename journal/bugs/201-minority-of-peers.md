@@ -10,7 +10,7 @@ Heartbeats were ruled out by reading: they would have let a witness accept or re
 So that nobody waits for a node long dead, a silent witness stops counting, durably, after a minute beside a majority and after an hour beside fewer. Neither happens while the store's own clock is in question. `node abandon` is now allowed while a node with replicas waits for clocks; it was refused unless a range awaited the node's check.
 A clock over 10 s behind the majority no longer passes itself on as confirmed, since a store that started by it would have waited 10 s for the right time.
 
-**Test.** `TestThreeClocksAheadOfSevenThatShareRangesWithNoOtherLeaveNothingBehind`, and the others in `test/sim/witness_test.go` and `liveness/witness_test.go`.
+**Test.** `TestThreeClocksAheadOfSevenThatShareRangesWithNoOtherLeaveNothingBehind`, and the others in `test/sim/witness_test.go` and `clustertime`.
 
 **Cost.** Nodes that all restart while half of the members that they compare with have only just gone wait for those, even if they share no range with them: that is this bug's very picture.
 Fourteen idle nodes with almost no ranges, so with nine to eleven witnesses each, took 2.3% of a core each against 1.9% (one run on a loaded machine). A store with eleven peers pays nothing. Large clusters were not measured again.

@@ -15,6 +15,6 @@ A time source can slew the monotonic clocks of a whole sample too, and nothing w
 After a power cut, ranges wait for over half of all members, not only of the sample. Twenty nodes on four cores served 2.4 s after a start of all. Larger clusters were not measured.
 
 **Tests.** `TestSevenClocksOfFifteenThatJumpAheadLeaveNothingBehind` and `TestSevenClocksAheadOfFifteenThatStartFirstLeaveNothingBehind` fail without the fix. `TestNoMinorityOfAllMembersMovesTheTime` has up to 59 of 120,
-and `TestSampleThatIsSlewedAsOneIsFoundOut` the slew. On twenty real nodes, nine clocks that were 2 h ahead left nothing behind, whether they jumped or started first.
+and the scenario `sample-slewed-as-one` the slew. On twenty real nodes, nine clocks that were 2 h ahead left nothing behind, whether they jumped or started first.
 
 What is left is [bug 214](214-nodes-that-ask-no-others.md).

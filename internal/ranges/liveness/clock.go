@@ -1,120 +1,86 @@
 package liveness
 
 import (
-	"iter"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/clustertime"
 )
 
-// A clockSample says that a peer's wall clock read wall at some moment between sent and received.
-// These are monotonic times, so the sample stays true if this store's wall clock jumps.
-type clockSample struct {
-	wall           hlc.Timestamp
-	sent, received time.Duration
+// The bound must stay ahead for a tick and its write, or this does not compile.
+const _ = uint64(clustertime.Slack - 2*Tick)
+
+func (now instant) clocks() clustertime.Instant {
+	return clustertime.Instant{Mono: now.mono, Wall: now.wall, Clock: now.clock}
 }
 
-func (c clockSample) recent(now instant) bool { return c.wall != 0 && now.mono-c.received < Period }
+// timedStore is the machine as a clustertime.Store.
+type timedStore struct{ m *machine }
 
-// offset bounds how far the peer's wall clock is ahead of this store's.
-func (c clockSample) offset(now instant) (least, most time.Duration) {
-	ahead := time.Duration(c.wall - now.wall)
-	return ahead + now.mono - c.received, ahead + now.mono - c.sent
-}
+func (s timedStore) PeerCount() int                { return len(s.m.peers) }
+func (s timedStore) PeerAt(i int) clustertime.Peer { return s.m.peers[i].clock() }
+func (s timedStore) Solo() bool                    { return s.m.solo }
+func (s timedStore) Settled() bool                 { return s.m.settled }
 
-func (c clockSample) disagrees(now instant) bool {
-	least, most := c.offset(now)
-	return c.recent(now) && (least > hlc.MaxOffset || most < -hlc.MaxOffset)
-}
-
-// An otherClock is what a store knows of the clock of a peer or a witness.
-type otherClock struct {
-	store  wire.StoreID
-	sample clockSample
-	// ceiling is what the clock allows now, or zero if it has not been heard lately. confirmed says that a majority agrees.
-	ceiling   hlc.Timestamp
-	confirmed bool
-	// members is how many that store knew of then.
-	members uint32
-	// expected says that the clock counts even while it is not heard.
-	expected bool
-	// These are as in witness.
-	extra, roving bool
-}
-
-// otherClocks yields each store that has a say about the time, once. Heartbeats go before a witness's reading.
-func (m *machine) otherClocks(now instant) iter.Seq[otherClock] {
-	return func(yield func(otherClock) bool) {
-		for _, p := range m.peers {
-			if c, counts := p.clock(now); counts && !yield(c) {
-				return
-			}
-		}
-		ws := &m.bound.witnesses
-		for _, w := range ws.chosen {
-			if p := m.byID[w.id]; p != nil {
-				if _, counted := p.clock(now); counted {
-					continue
-				}
-			}
-			c := otherClock{store: w.id, sample: w.sample, extra: w.extra, roving: w.roving}
-			c.expected = !ws.absent[w.id] && (!w.roving || !ws.partial)
-			if w.sample.recent(now) {
-				c.ceiling, c.confirmed = hlc.Add(w.reading.Ceiling, now.mono-w.sample.received), w.reading.ClockConfirmed
-				c.members = w.reading.Members
-			}
-			if !yield(c) {
-				return
-			}
-		}
+func (s timedStore) Peer(id wire.StoreID) clustertime.Peer {
+	if p := s.m.byID[id]; p != nil {
+		return p.clock()
 	}
+	return clustertime.Peer{}
 }
 
-func (p *peer) clock(now instant) (c otherClock, counts bool) {
+func (p *peer) clock() clustertime.Peer {
 	s := &p.session
-	c = otherClock{store: p.id, sample: s.clock, expected: p.wanted && !p.lost}
-	if s.open && now.mono-s.receivedAt < Period {
-		c.ceiling, c.confirmed = hlc.Add(s.request.Ceiling, now.mono-s.receivedAt), s.request.ClockConfirmed
-		c.members = s.request.Members
-	}
-	return c, c.expected || c.ceiling != 0 || c.sample.recent(now)
+	return clustertime.Peer{Store: p.id, Wanted: p.wanted, Lost: p.lost, Sample: s.clock, Request: s.request, ReceivedAt: s.receivedAt}
 }
 
 func (m *machine) sampleClock(now instant, p *peer, sent time.Duration, wall hlc.Timestamp) {
 	c := &p.session.clock
-	if c.wall != 0 && sent <= c.sent {
+	if c.Wall != 0 && sent <= c.Sent {
 		return
 	}
-	*c = clockSample{wall: wall, sent: sent, received: now.mono}
-	if c.disagrees(now) == m.clockOK {
+	*c = clustertime.Sample{Wall: wall, Sent: sent, Received: now.mono}
+	if m.time.Contradicts(now.clocks(), *c) {
 		m.judgeClock(now)
 	}
 }
 
-// judgeClock applies T1.
 func (m *machine) judgeClock(now instant) {
-	group, against := 1, 0
-	for c := range m.otherClocks(now) {
-		if c.sample.recent(now) {
-			group++
-		}
-		if c.sample.disagrees(now) {
-			against++
-		}
-	}
-	if ok := 2*against <= group; ok != m.clockOK {
-		m.clockOK, m.out.changed = ok, true
+	changed := m.time.Judge(now.clocks())
+	m.out.changed = m.out.changed || changed
+}
+
+// catchUpBound asks for an early write if the bound has fallen behind.
+func (m *machine) catchUpBound(now instant) {
+	if !m.dirty {
+		m.dirty = m.time.Weigh(now.clocks())
 	}
 }
 
-func (m *machine) offsets(now instant) map[wire.StoreID]time.Duration {
-	offsets := map[wire.StoreID]time.Duration{}
-	for c := range m.otherClocks(now) {
-		if c.sample.recent(now) {
-			least, most := c.sample.offset(now)
-			offsets[c.store] = least + (most-least)/2
+// ChooseWitnesses is that of clustertime.Keeper.
+func (t *Table) ChooseWitnesses(members []wire.StoreID) (witnesses []wire.StoreID) {
+	t.step(func(now instant) { witnesses = t.machine.time.ChooseWitnesses(now.clocks(), members) })
+	return witnesses
+}
+
+// HearWitness takes a witness's ReadClock, which was asked for at sent on Mono.
+func (t *Table) HearWitness(id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
+	t.step(func(now instant) {
+		m := t.machine
+		if taken := m.time.HearWitness(now.clocks(), id, sent, r); taken {
+			m.judgeClock(now)
+			m.catchUpBound(now)
+			m.flush(now)
 		}
-	}
-	return offsets
+	})
+}
+
+// ReadClock answers a store that has this one for a witness.
+func (t *Table) ReadClock() *wire.ClockReading {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.now()
+	r := t.machine.time.OwnReading(now.clocks())
+	return &wire.ClockReading{Wall: now.wall, Ceiling: r.Ceiling, ClockConfirmed: r.Confirmed, SetBackFrom: r.SetBackFrom, Members: r.Members}
 }

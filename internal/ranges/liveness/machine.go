@@ -6,13 +6,14 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/clustertime"
 )
 
 const (
 	// Tick is how often a store writes to its disk and then asks for support.
 	Tick = 250 * time.Millisecond
 	// Period is how long a supporter is bound by one request, counted from its arrival.
-	Period = 1800 * time.Millisecond
+	Period = clustertime.Period
 	// usable is how long the requester relies on it, counted from its sending. The rest allows for
 	// monotonic clocks whose rates differ by up to 2%.
 	usable = Period - 40*time.Millisecond
@@ -55,7 +56,7 @@ type machine struct {
 	peers     []*peer // the others, in a fixed order
 	byID      map[wire.StoreID]*peer
 	lastEpoch uint64
-	bound     bound
+	time      *clustertime.Keeper
 	vouching  vouching
 	disk      diskHealth
 
@@ -70,7 +71,9 @@ type machine struct {
 	idle     bool
 	position uint64
 
-	settled, clockOK, stale bool
+	// solo says that the store is the only voter of some range.
+	solo           bool
+	settled, stale bool
 
 	out output
 }
@@ -107,7 +110,7 @@ type session struct {
 	receivedAt time.Duration
 	// lastAnswered is when the latest request that the peer has answered was sent.
 	lastAnswered time.Duration
-	clock        clockSample
+	clock        clustertime.Sample
 	// owed is an answer that waits to share a packet with the next request.
 	owed *wire.SupportAnswer
 }
@@ -119,7 +122,7 @@ func (p *peer) active(now instant) bool { return p.wanted || now.mono < p.wanted
 func (m *machine) peer(id wire.StoreID) *peer {
 	p := m.byID[id]
 	if p == nil {
-		p = &peer{id: id, lastAsked: -Period, support: support{ended: m.bound.atStart, ceiling: m.bound.atStart}}
+		p = &peer{id: id, lastAsked: -Period, support: support{ended: m.time.BoundAtStart(), ceiling: m.time.BoundAtStart()}}
 		m.byID[id] = p
 		m.peers = append(m.peers, p)
 	}

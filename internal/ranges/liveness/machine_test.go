@@ -247,12 +247,12 @@ func TestOnlyTheOddClockStops(t *testing.T) {
 		bad, good := w.stores[0], w.stores[1]
 		bad.skew = skew
 		w.run(2 * Tick)
-		require.Equal(t, []bool{false, true, true}, []bool{bad.m.clockOK, good.m.clockOK, w.stores[2].m.clockOK})
-		require.InDelta(t, skew, good.m.offsets(w.instant(good))[bad.id], float64(2*worldStep))
+		require.Equal(t, []bool{false, true, true}, []bool{bad.m.time.ClockOK(), good.m.time.ClockOK(), w.stores[2].m.time.ClockOK()})
+		require.InDelta(t, skew, good.m.time.Offsets(w.instant(good).clocks())[bad.id], float64(2*worldStep))
 
 		w.isolate(w.stores[2])
 		w.run(2 * Period)
-		require.True(t, good.m.clockOK, "one against one is no majority")
+		require.True(t, good.m.time.ClockOK(), "one against one is no majority")
 
 		w.heal()
 		bad.skew = 0
@@ -270,7 +270,7 @@ func TestSlowNetworkIsNotABadClock(t *testing.T) {
 	for range 100 {
 		w.run(Tick / 5)
 		for _, s := range w.stores {
-			require.True(t, s.m.clockOK)
+			require.True(t, s.m.time.ClockOK())
 		}
 	}
 }

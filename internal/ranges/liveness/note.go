@@ -1,13 +1,11 @@
 package liveness
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/clustertime"
 )
 
 const (
@@ -69,12 +67,8 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		checked:     promises.Checked,
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
-		clockOK:     true,
-		bound: bound{
-			atStart: promises.Bound, durable: promises.Bound, written: promises.Bound,
-			agreed: hlc.Add(promises.Bound, -slack), witnesses: witnesses{absent: map[wire.StoreID]bool{}},
-		},
 	}
+	m.time = clustertime.NewKeeper(self, timedStore{m}, clustertime.Kept{Bound: promises.Bound, Absent: promises.Absent})
 	if identity.Incarnation != 0 {
 		ends := append(identity.Lineage.GetEnds(), &wire.LogPosition{Incarnation: identity.Incarnation, Position: position})
 		m.lineage.Ends = trimLineage(ends, m.checked)
@@ -86,9 +80,6 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	m.self.session = session{stored: true, answered: true}
 	for _, k := range promises.Peers {
 		m.peer(k.Store).seen = newSeenPosition(k.Incarnation, k.Position)
-	}
-	for _, id := range promises.Absent {
-		m.bound.witnesses.absent[id] = true
 	}
 	if promises.Voucher != 0 {
 		m.vouching = vouching{voucher: m.peer(promises.Voucher), sealed: promises.Stopped == identity.Incarnation}
@@ -104,7 +95,7 @@ func (m *machine) flush(now instant) {
 	}
 	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}}
 	m.tickDue, m.dirty = false, false
-	m.bound.written = max(m.bound.written, hlc.Add(m.agreedCeiling(now), slack))
+	m.time.BeginWrite(now.clocks())
 	for _, p := range m.peers {
 		if p.session.open && !p.session.stored {
 			m.writing.meets[p] = p.seen
@@ -115,8 +106,8 @@ func (m *machine) flush(now instant) {
 }
 
 func (m *machine) promises() *wire.LivenessNote {
-	n := &wire.LivenessNote{Bound: m.bound.written, Checked: m.checked, Voucher: m.vouching.voucherID()}
-	n.Absent = slices.Sorted(maps.Keys(m.bound.witnesses.absent))
+	kept := m.time.Kept()
+	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID()}
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})
@@ -132,7 +123,8 @@ func (m *machine) synced(now instant) {
 	if m.stale {
 		return
 	}
-	m.started, m.written, m.bound.durable = true, w.began, m.bound.written
+	m.started, m.written = true, w.began
+	m.time.Synced()
 	m.disk.writeTime = now.mono - w.began
 	m.supportSelf(now, w.began)
 	for _, p := range m.peers {

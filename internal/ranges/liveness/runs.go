@@ -17,7 +17,7 @@ func (t *Table) Runs() (runs []*wire.LogPosition) {
 
 func (m *machine) runs(now instant) []*wire.LogPosition {
 	position := m.echoed
-	if m.bound.solo {
+	if m.solo {
 		position = now.position
 	}
 	if m.stale || position == 0 {

@@ -6,5 +6,5 @@ import "github.com/tallowmere/waybill/internal/base/hlc"
 func (t *Table) BoundAtStart() hlc.Timestamp {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.machine.bound.atStart
+	return t.machine.time.BoundAtStart()
 }

@@ -32,8 +32,8 @@ func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WeighsDoubt, r.WriteTime = true, int64(m.disk.writeTime)
-	r.Ceiling, r.ClockConfirmed, r.SetBackFrom = m.ownReading(now)
-	r.Members = m.bound.witnesses.members
+	own := m.time.OwnReading(now.clocks())
+	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
@@ -66,7 +66,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 		} else if s.stored {
 			m.answer(now, p)
 		}
-		if r.Ceiling > m.bound.durable {
+		if r.Ceiling > m.time.Bound() {
 			m.catchUpBound(now)
 		}
 	}
@@ -88,7 +88,7 @@ func (m *machine) answer(now instant, p *peer) {
 		s.epoch = m.lastEpoch
 	}
 	s.until = now.mono + Period
-	s.ceiling = max(s.ceiling, min(r.Ceiling, m.bound.durable))
+	s.ceiling = max(s.ceiling, min(r.Ceiling, m.time.Bound()))
 	m.touch(p, begins)
 	p.session.owed = &wire.SupportAnswer{Requester: p.seen.incarnation, Sent: r.Sent, Epoch: s.epoch, Ceiling: s.ceiling}
 	if begins || !r.Patient || !m.idle {
@@ -138,7 +138,7 @@ func (m *machine) extend(now instant, p *peer, g Grant) {
 // supportSelf renews the store's grant to itself after a write that began at the given time.
 func (m *machine) supportSelf(now instant, began time.Duration) {
 	s := &m.self.support
-	s.ceiling = max(s.ceiling, min(hlc.Add(now.clock, Period), m.bound.durable))
+	s.ceiling = max(s.ceiling, min(hlc.Add(now.clock, Period), m.time.Bound()))
 	m.extend(now, m.self, Grant{Epoch: s.epoch, Until: began + usable, Ceiling: s.ceiling})
 }
 

@@ -6,7 +6,7 @@
 // carries a timestamp ceiling that the supporter will still know after a crash (L4). The same
 // heartbeats catch a store that returns with an old disk (R4) and one whose wall clock is wrong (T1).
 // They also let one peer vouch for a store that was stopped cleanly (R6), and tell any store whether its disk is slow.
-// A store with few peers also reads the clocks of witnesses, which are other members.
+// Package clustertime decides what the clocks allow.
 //
 // All decisions are made by machine, which does no I/O. Table drives it, and publishes its results
 // for lock-free reading. All methods are safe for concurrent use.
@@ -174,11 +174,11 @@ func (t *Table) step(input func(instant)) {
 }
 
 func (t *Table) announce(out output) {
-	t.cfg.Clock.Agree(t.machine.bound.agreement(t.Mono()))
+	t.cfg.Clock.Agree(t.machine.time.Agreement(t.Mono()))
 	t.settled.Store(t.machine.settled)
 	t.resumed.Store(t.machine.vouching.resumed)
 	t.voucher.Store(t.machine.vouching.voucherID())
-	if ok := t.machine.clockOK; t.clockOK.Swap(ok) != ok {
+	if ok := t.machine.time.ClockOK(); t.clockOK.Swap(ok) != ok {
 		if ok {
 			t.cfg.Logger.Info("the clock agrees with other nodes again")
 		} else {
@@ -254,7 +254,7 @@ func (t *Table) HeedEcho(from wire.StoreID, echo *wire.LogPosition) {
 // only voter of some range.
 func (t *Table) Want(peers []wire.StoreID, solo bool) {
 	t.step(func(now instant) {
-		t.machine.bound.solo = solo
+		t.machine.solo = solo
 		t.machine.want(now, peers)
 	})
 }
@@ -305,30 +305,21 @@ func (t *Table) DiskChanged() <-chan struct{} { return t.diskChanged }
 func (t *Table) Offsets() map[wire.StoreID]time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.machine.offsets(t.now())
+	return t.machine.time.Offsets(t.now().clocks())
 }
 
 // Disagreeing returns the lately heard stores whose wall clocks surely differ from this store's by more than hlc.MaxOffset.
-func (t *Table) Disagreeing() (stores []wire.StoreID) {
+func (t *Table) Disagreeing() []wire.StoreID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := t.now()
-	for c := range t.machine.otherClocks(now) {
-		if c.sample.disagrees(now) {
-			stores = append(stores, c.store)
-		}
-	}
-	return stores
+	return t.machine.time.Disagreeing(t.now().clocks())
 }
 
 // FutureBound returns the highest ceiling that this store may have granted, if that lies far beyond its wall clock, or else zero.
 func (t *Table) FutureBound() hlc.Timestamp {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if bound := t.machine.bound.durable; bound > hlc.Add(t.cfg.Clock.Wall(), Period+slack+majorityLeap) {
-		return bound
-	}
-	return 0
+	return t.machine.time.FutureBound(t.cfg.Clock.Wall())
 }
 
 // Changed is signalled when an epoch starts or ends in either direction, when a grant runs out or

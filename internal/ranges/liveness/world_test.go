@@ -242,7 +242,7 @@ func (w *world) supports(supporter, holder *store) bool {
 
 func (w *world) requireHealthy() {
 	for _, a := range w.stores {
-		w.check(!a.stale && a.m.clockOK, a, "is stale or distrusts its clock")
+		w.check(!a.stale && a.m.time.ClockOK(), a, "is stale or distrusts its clock")
 		for _, b := range w.stores {
 			w.check(w.supports(b, a), a, "lacks support")
 		}

@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"cmp"
@@ -9,13 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
-
-// The stores that share ranges may be few, or none, and a minority of the cluster can be a majority of them (T3).
-// So a store makes up their number with witnesses, which are members that it asks only for the time. It has no session with
-// them, so nothing but the time depends on a witness.
-//
-// A minority of a large cluster can still be a majority of such a sample. So the sample only keeps a time that a majority of all
-// members has shown, and any doubt of that makes them all witnesses for as long as it lasts.
 
 const (
 	// compared is how many other clocks a store goes by, if the cluster has so many. That is the rest of a cell,
@@ -43,7 +36,7 @@ type witnesses struct {
 type witness struct {
 	id      wire.StoreID
 	reading *wire.ClockReading // the latest, or nil
-	sample  clockSample
+	sample  Sample
 	// silentSince is when it last answered, or was chosen.
 	silentSince time.Duration
 	// extra says that it is not of the sample, and roving that it is the one of those whose turn it is.
@@ -67,27 +60,29 @@ func inRingOrder(self wire.StoreID, members []wire.StoreID) []wire.StoreID {
 	return ring
 }
 
-func (m *machine) chooseWitnesses(now instant, members []wire.StoreID) (ids []wire.StoreID) {
-	ws := &m.bound.witnesses
-	m.noteAbsences(now)
+// ChooseWitnesses returns the members whose clocks must be read, more than once in each Period. They count from now on, heard or
+// not. It is to be called about as often.
+func (k *Keeper) ChooseWitnesses(now Instant, members []wire.StoreID) (ids []wire.StoreID) {
+	ws := &k.witnesses
+	k.noteAbsences(now)
 	lacking := compared
-	for _, p := range m.peers {
-		if p.wanted && !p.lost && p != m.self {
+	for i := range k.store.PeerCount() {
+		if p := k.store.PeerAt(i); p.Wanted && !p.Lost {
 			lacking--
 		}
 	}
-	ring := slices.DeleteFunc(inRingOrder(m.self.id, members), func(id wire.StoreID) bool { return m.byID[id] != nil && m.byID[id].wanted })
+	ring := slices.DeleteFunc(inRingOrder(k.self, members), func(id wire.StoreID) bool { return k.store.Peer(id).Wanted })
 	sampled := 0
 	for ; lacking > 0 && sampled < min(len(ring), mostWitnesses); sampled++ {
 		if !ws.absent[ring[sampled]] {
 			lacking--
 		}
 	}
-	rover, everyone := sampled+int(now.mono/roveEvery)%max(len(ring)-sampled, 1), m.doubtsSample(now)
+	rover, everyone := sampled+int(now.Mono/roveEvery)%max(len(ring)-sampled, 1), k.doubtsSample(now)
 	var chosen []*witness
 	for i, id := range ring {
 		if i < sampled || i == rover || everyone {
-			w := cmp.Or(ws.find(id), &witness{id: id, silentSince: now.mono})
+			w := cmp.Or(ws.find(id), &witness{id: id, silentSince: now.Mono})
 			w.extra, w.roving = i >= sampled, i == rover
 			chosen, ids = append(chosen, w), append(ids, id)
 		}
@@ -99,13 +94,13 @@ func (m *machine) chooseWitnesses(now instant, members []wire.StoreID) (ids []wi
 
 // doubtsSample reports whether all members must be asked: they have yet to tell this store the time, its clock has left
 // that time or is outvoted, or the rover or over a quarter of the sample disagree with it.
-func (m *machine) doubtsSample(now instant) bool {
-	b := &m.bound
-	if b.vetted == 0 || !m.clockOK || time.Duration(hlc.Add(now.clock, Period)-hlc.Add(b.vetted, now.mono)).Abs() > hlc.MaxOffset {
+func (k *Keeper) doubtsSample(now Instant) bool {
+	b := &k.bound
+	if b.vetted == 0 || !k.clockOK || time.Duration(hlc.Add(now.Clock, Period)-hlc.Add(b.vetted, now.Mono)).Abs() > hlc.MaxOffset {
 		return true
 	}
 	heard, against := 0, 0
-	for c := range m.otherClocks(now) {
+	for c := range k.otherClocks(now) {
 		if c.roving && c.sample.disagrees(now) {
 			return true
 		}
@@ -119,57 +114,34 @@ func (m *machine) doubtsSample(now instant) bool {
 }
 
 // noteAbsences counts nobody out while this store's own clock is in question.
-func (m *machine) noteAbsences(now instant) {
-	b := &m.bound
-	for c := range m.otherClocks(now) {
+func (k *Keeper) noteAbsences(now Instant) {
+	b := &k.bound
+	for c := range k.otherClocks(now) {
 		if c.ceiling != 0 {
-			delete(b.witnesses.absent, c.store)
+			delete(k.witnesses.absent, c.store)
 		}
 	}
-	heard, all := m.readings(now)
-	if len(heard) == 1 || !b.bridged || hlc.Add(now.clock, Period-hlc.MaxOffset) > b.at(now.mono) {
+	heard, all := k.readings(now)
+	if len(heard) == 1 || !b.bridged || hlc.Add(now.Clock, Period-hlc.MaxOffset) > b.at(now.Mono) {
 		return
 	}
 	patience := longSilence
 	if len(heard) > all/2 {
 		patience = shortSilence
 	}
-	for _, w := range b.witnesses.chosen {
-		if now.mono-w.silentSince >= patience {
-			b.witnesses.absent[w.id] = true
+	for _, w := range k.witnesses.chosen {
+		if now.Mono-w.silentSince >= patience {
+			k.witnesses.absent[w.id] = true
 		}
 	}
 }
 
-func (m *machine) hearWitness(now instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
-	w := m.bound.witnesses.find(id)
+// HearWitness takes a reading that was asked for at sent, unless the store is no longer a witness. Judge and Weigh should follow.
+func (k *Keeper) HearWitness(now Instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) (taken bool) {
+	w := k.witnesses.find(id)
 	if w == nil {
-		return
+		return false
 	}
-	w.reading, w.sample, w.silentSince = r, clockSample{wall: r.Wall, sent: sent, received: now.mono}, now.mono
-	m.judgeClock(now)
-	m.catchUpBound(now)
-	m.flush(now)
-}
-
-// ChooseWitnesses returns the members whose clocks must be read, more than once in each Period. They count from now on, heard or
-// not. It is to be called about as often.
-func (t *Table) ChooseWitnesses(members []wire.StoreID) (witnesses []wire.StoreID) {
-	t.step(func(now instant) { witnesses = t.machine.chooseWitnesses(now, members) })
-	return witnesses
-}
-
-// HearWitness takes a witness's ReadClock, which was asked for at sent on Mono.
-func (t *Table) HearWitness(id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
-	t.step(func(now instant) { t.machine.hearWitness(now, id, sent, r) })
-}
-
-// ReadClock answers a store that has this one for a witness.
-func (t *Table) ReadClock() *wire.ClockReading {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := t.now()
-	r := &wire.ClockReading{Wall: now.wall, Members: t.machine.bound.witnesses.members}
-	r.Ceiling, r.ClockConfirmed, r.SetBackFrom = t.machine.ownReading(now)
-	return r
+	w.reading, w.sample, w.silentSince = r, Sample{Wall: r.Wall, Sent: sent, Received: now.Mono}, now.Mono
+	return true
 }

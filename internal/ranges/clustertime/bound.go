@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"slices"
@@ -7,12 +7,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-const (
-	// slack keeps the bound ahead of requests until the next write has finished.
-	slack = 2 * Tick
-	// A majority's leap of up to majorityLeap is followed at once, and a larger one once it has lasted that long.
-	majorityLeap = 10 * time.Second
-)
+// A majority's leap of up to majorityLeap is followed at once, and a larger one once it has lasted that long.
+const majorityLeap = 10 * time.Second
 
 // bound is the one durable limit on all the ceilings that a store grants (L4).
 //
@@ -23,8 +19,6 @@ type bound struct {
 	durable hlc.Timestamp
 	written hlc.Timestamp // durable, or on its way
 
-	// solo says that the store is the only voter of some range, and so may have to go by its own clock alone.
-	solo bool
 	// agreed is the ceiling that the clocks allowed at agreedAt. It moves on with the monotonic clock.
 	agreed   hlc.Timestamp
 	agreedAt time.Duration
@@ -38,7 +32,6 @@ type bound struct {
 	peak hlc.Timestamp
 	// ofAll follows the majority of all the clocks, and ofHeard that of those which are heard.
 	ofAll, ofHeard leap
-	witnesses      witnesses
 }
 
 // A leap is a time beyond the agreed one, which some clocks have shown since a moment.
@@ -67,7 +60,9 @@ func (b *bound) confirmedAt(mono time.Duration) hlc.Timestamp {
 	return hlc.Add(b.confirmed, mono)
 }
 
-func (b *bound) agreement(mono time.Duration) hlc.Agreement {
+// Agreement is what the node's clock may go by.
+func (k *Keeper) Agreement(mono time.Duration) hlc.Agreement {
+	b := &k.bound
 	return hlc.Agreement{
 		Time: hlc.Add(b.at(mono), -Period), Limit: b.at(mono), Peak: b.peak, Stale: !b.bridged,
 		Confirmed: hlc.Add(b.confirmedAt(mono), -Period),
@@ -76,10 +71,10 @@ func (b *bound) agreement(mono time.Duration) hlc.Agreement {
 
 // readings returns, in order, the ceilings that this store's clock and the others that it hears allow now. It
 // also counts the stores that should be heard. Among those are the members that others know of, and this store does not yet.
-func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
-	heard = append(make([]hlc.Timestamp, 0, len(m.peers)+len(m.bound.witnesses.chosen)+1), hlc.Add(now.clock, Period))
+func (k *Keeper) readings(now Instant) (heard []hlc.Timestamp, all int) {
+	heard = append(make([]hlc.Timestamp, 0, k.store.PeerCount()+len(k.witnesses.chosen)+1), hlc.Add(now.Clock, Period))
 	var members uint32
-	for c := range m.otherClocks(now) {
+	for c := range k.otherClocks(now) {
 		if members = max(members, c.members); c.ceiling != 0 {
 			heard = append(heard, c.ceiling)
 		} else if c.expected {
@@ -88,13 +83,13 @@ func (m *machine) readings(now instant) (heard []hlc.Timestamp, all int) {
 	}
 	slices.Sort(heard)
 	all += len(heard)
-	unknown := int(members) - max(int(m.bound.witnesses.members), all)
+	unknown := int(members) - max(int(k.witnesses.members), all)
 	return heard, all + max(unknown, 0)
 }
 
 // confirmedByPeer returns the ceiling that some other clock allows now, if a majority has confirmed that clock.
-func (m *machine) confirmedByPeer(now instant) hlc.Timestamp {
-	for c := range m.otherClocks(now) {
+func (k *Keeper) confirmedByPeer(now Instant) hlc.Timestamp {
+	for c := range k.otherClocks(now) {
 		if c.confirmed {
 			return c.ceiling
 		}
@@ -102,67 +97,95 @@ func (m *machine) confirmedByPeer(now instant) hlc.Timestamp {
 	return 0
 }
 
-// ownReading is what this store tells others of its clock.
-func (m *machine) ownReading(now instant) (ceiling hlc.Timestamp, confirmed bool, setBackFrom hlc.Timestamp) {
-	if bound := m.bound.written; bound > hlc.Add(now.wall, Period+slack+2*hlc.MaxOffset) {
-		setBackFrom = bound
+// Reading is what a store tells others of its clock. The fields are those of wire.ClockReading.
+type Reading struct {
+	Ceiling, SetBackFrom hlc.Timestamp
+	Confirmed            bool
+	Members              uint32
+}
+
+// OwnReading returns this store's.
+func (k *Keeper) OwnReading(now Instant) Reading {
+	r := Reading{Ceiling: hlc.Add(now.Clock, Period), Members: k.witnesses.members}
+	if bound := k.bound.written; bound > hlc.Add(now.Wall, Period+Slack+2*hlc.MaxOffset) {
+		r.SetBackFrom = bound
 	}
-	ceiling = hlc.Add(now.clock, Period)
 	// A store that took its time from a clock far behind would have to wait out the leap to the right one.
-	ahead := time.Duration(ceiling) - time.Duration(m.bound.confirmedAt(now.mono))
-	return ceiling, -majorityLeap < ahead && ahead <= hlc.MaxOffset, setBackFrom
+	ahead := time.Duration(r.Ceiling) - time.Duration(k.bound.confirmedAt(now.Mono))
+	r.Confirmed = -majorityLeap < ahead && ahead <= hlc.MaxOffset
+	return r
 }
 
 // agreedCeiling returns the highest ceiling that both this store's clock and the others allow now.
 //
 // Ranges must serve while half of a store's peers are away. The rest are then believed once their leap has lasted as
 // long as it is large, so that it can do no more harm than it has done. The time for which the store was down is such a leap.
-func (m *machine) agreedCeiling(now instant) hlc.Timestamp {
-	b, own := &m.bound, hlc.Add(now.clock, Period)
-	agreed := b.at(now.mono)
-	heard, all := m.readings(now)
+func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
+	b, own := &k.bound, hlc.Add(now.Clock, Period)
+	agreed := b.at(now.Mono)
+	heard, all := k.readings(now)
 	// Until it has settled, a store may not have heard its peers, or even replayed the entries that name them.
-	credible := len(heard) > 1 || b.solo && (m.settled || len(m.peers) == 0)
+	credible := len(heard) > 1 || k.store.Solo() && (k.store.Settled() || k.store.PeerCount() == 0)
 	var ofAll, ofHeard hlc.Timestamp
 	if credible && len(heard) > all/2 {
 		ofAll, agreed = heard[len(heard)-1-all/2], min(agreed, heard[all/2])
 	} else if b.confirmed == 0 {
-		ofAll = m.confirmedByPeer(now)
+		ofAll = k.confirmedByPeer(now)
 	}
-	if b.witnesses.partial {
-		ofAll = min(ofAll, hlc.Add(b.vetted, now.mono+hlc.MaxOffset))
+	if k.witnesses.partial {
+		ofAll = min(ofAll, hlc.Add(b.vetted, now.Mono+hlc.MaxOffset))
 	}
-	if credible && m.settled {
+	if credible && k.store.Settled() {
 		ofHeard = heard[(len(heard)-1)/2]
 	}
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
-	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.mono) >= majorityLeap || !far || !b.bridged {
+	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.Mono) >= majorityLeap || !far || !b.bridged {
 		if agreed = max(agreed, ofAll); ofAll != 0 {
-			if b.confirmed = hlc.Add(ofAll, -now.mono); !b.witnesses.partial {
+			if b.confirmed = hlc.Add(ofAll, -now.Mono); !k.witnesses.partial {
 				b.vetted = b.confirmed
 			}
 		}
 	}
-	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.mono) >= size {
+	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.Mono) >= size {
 		agreed = max(agreed, ofHeard)
 	}
-	b.agreed, b.agreedAt, b.peak = agreed, now.mono, m.peakOfPeers()
+	b.agreed, b.agreedAt, b.peak = agreed, now.Mono, k.peakOfPeers()
 	b.bridged = b.bridged || ofAll != 0 || ofHeard != 0 && own < hlc.Add(agreed, Period)
 	return min(own, agreed)
 }
 
 // peakOfPeers tells of clocks that were set back while the store was away or cut off.
-func (m *machine) peakOfPeers() (peak hlc.Timestamp) {
-	for _, p := range m.peers {
-		peak = max(peak, p.session.request.GetSetBackFrom())
+func (k *Keeper) peakOfPeers() (peak hlc.Timestamp) {
+	for i := range k.store.PeerCount() {
+		peak = max(peak, k.store.PeerAt(i).Request.GetSetBackFrom())
 	}
-	for _, w := range m.bound.witnesses.chosen {
+	for _, w := range k.witnesses.chosen {
 		peak = max(peak, w.reading.GetSetBackFrom())
 	}
 	return peak
 }
 
-// catchUpBound asks for an early write if the bound has fallen behind, as after a restart.
-func (m *machine) catchUpBound(now instant) {
-	m.dirty = m.dirty || m.agreedCeiling(now) > m.bound.written
+// Weigh takes in what the clocks show now. It reports whether the bound has fallen behind that, as after a restart, and needs an early write.
+func (k *Keeper) Weigh(now Instant) (behind bool) { return k.agreedCeiling(now) > k.bound.written }
+
+// BeginWrite raises the bound as far as the clocks allow. The store then writes Kept, and calls Synced.
+func (k *Keeper) BeginWrite(now Instant) {
+	k.bound.written = max(k.bound.written, hlc.Add(k.agreedCeiling(now), Slack))
+}
+
+// Synced says that the last write is durable.
+func (k *Keeper) Synced() { k.bound.durable = k.bound.written }
+
+// Bound returns the highest ceiling that the store may grant.
+func (k *Keeper) Bound() hlc.Timestamp { return k.bound.durable }
+
+// BoundAtStart covers every ceiling that the store granted before it started.
+func (k *Keeper) BoundAtStart() hlc.Timestamp { return k.bound.atStart }
+
+// FutureBound returns Bound if that lies far beyond the wall clock, or else zero.
+func (k *Keeper) FutureBound(wall hlc.Timestamp) hlc.Timestamp {
+	if k.bound.durable > hlc.Add(wall, Period+Slack+majorityLeap) {
+		return k.bound.durable
+	}
+	return 0
 }
