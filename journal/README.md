@@ -13,8 +13,8 @@ Figures and names here are of their time: see [the vocabulary](vocabulary.md). C
 | Leases | [Read tracking](decisions/read-tracking.md), [liveness, ceilings and old disks](decisions/liveness.md), [vouching for a restarted disk](decisions/vouching.md), [fresh reads across ranges](decisions/fresh-reads.md), [failover](decisions/failover.md), [a node that returns](decisions/catching-up.md) |
 | Transactions | [Committing across ranges](decisions/commit-across-ranges.md), [stored outcomes](decisions/outcomes.md), [hot keys](decisions/hot-keys.md), [splitting the holder](decisions/holder.md), [a thin client's first read](decisions/first-reads.md) |
 | Storage | [A store of our own](decisions/own-store.md), [versions in Pebble](decisions/version-layout.md), [the shared log](decisions/shared-log.md), [what one entry costs](decisions/raft-cost.md), [steady replication](decisions/steady-replication.md), [where a store's CPU goes](decisions/store-cost.md), [cache misses](decisions/cache-misses.md), [what the engine costs](decisions/engine-cost.md) |
-| Network | [Routing](decisions/routing.md), [the directory](decisions/directory.md), [frames instead of gRPC](decisions/frames.md), [batching](decisions/batching.md), [the request path](decisions/request-path.md), [direct calls or relays](decisions/relays.md), [the client's tail](decisions/client-tail.md), [one beat](decisions/beat.md), [making CPU follow the load](decisions/pacing.md), [overload](decisions/overload.md), [bulk transfers](decisions/bulk-flow.md) |
-| The cluster | [Membership](decisions/membership.md), [cluster identity](decisions/cluster-identity.md), [placement](decisions/placement.md), [upkeep](decisions/upkeep.md), [storms](decisions/storms.md), [the idle node](decisions/idle.md), [merges](decisions/merges.md), [jobs](decisions/jobs.md), [a lost majority](decisions/lost-majority.md) |
+| Network | [Routing](decisions/routing.md), [the directory](decisions/directory.md), [frames instead of gRPC](decisions/frames.md), [batching](decisions/batching.md), [the request path](decisions/request-path.md), [direct calls or relays](decisions/relays.md), [the client's tail](decisions/client-tail.md), [one beat](decisions/beat.md), [making CPU follow the load](decisions/pacing.md), [overload](decisions/overload.md), [bulk transfers](decisions/bulk-flow.md), [an account for each connection](decisions/accounts.md) |
+| The cluster | [Membership](decisions/membership.md), [cluster identity](decisions/cluster-identity.md), [placement](decisions/placement.md), [upkeep](decisions/upkeep.md), [storms](decisions/storms.md), [the idle node](decisions/idle.md), [merges](decisions/merges.md), [jobs](decisions/jobs.md), [a lost majority](decisions/lost-majority.md), [the upgrade window](decisions/upgrade-window.md) |
 | Imports | [Sorting](decisions/imports.md), [stray quotes and joined files](decisions/import-files.md), [undecided rows](decisions/undecided-rows.md), [what an ingest costs](decisions/ingest-cost.md) |
 | Backups | [Restoring past an aborted import](decisions/chain-restore.md), [chain length](decisions/chain-length.md), [looking after chains](decisions/chain-upkeep.md), [what a backup costs](decisions/backup-cost.md), [proving that a link may extend its parent](decisions/chain-proof.md), [continuous backup](decisions/continuous-backup.md), [the change feed](decisions/change-feed.md) |
 | Tools | [The console](decisions/console.md), [the TypeScript client](decisions/typescript-client.md), [the blob server](decisions/blob-server.md), [trying the command line](decisions/command-line.md), [the vocabulary](vocabulary.md) |
