@@ -12,3 +12,6 @@ The contents of manifests, state files, tables and side files were safe: nothing
 A directory whose sync has failed needs only another: ext4, XFS and Btrfs shut down or turn read-only when they cannot store a name.
 
 **Test.** `TestWhatARestartFindsAfterAFailedSyncSurvivesPowerLoss`, for the log, the engine and the state files.
+
+**Cost.** Opening the log now writes, which takes room on a file system that copies on write. The first fix had a node exit if it started on such a disk
+when it was full, as the simulator's seeds 6 and 7 showed. It now waits for room.

@@ -90,11 +90,14 @@ func Start(cfg Config) (*Node, error) {
 	n.reads = &countedReads{FS: cfg.FS}
 	n.sectors = &sectors{FS: patientFS{n.reads, files, n.ctx}}
 	n.cfg.FS, n.book = n.sectors, newBook(&cfg)
-	if err := n.begin(); err != nil {
+	run := n.run
+	if err := n.begin(); api.HasCode(err, api.Code_DISK_FULL) {
+		run = n.runOnceThereIsRoom
+	} else if err != nil {
 		n.shutDown(err)
 		return nil, err
 	}
-	go func() { n.shutDown(n.run()) }()
+	go func() { n.shutDown(run()) }()
 	return n, nil
 }
 
@@ -182,6 +185,14 @@ func (n *Node) run() (err error) {
 		}
 	}
 	return err
+}
+
+// runOnceThereIsRoom is for a log that could not write its last frame again. That takes room where the file system copies on write.
+func (n *Node) runOnceThereIsRoom() error {
+	if err := n.withRoom(func() error { return n.startStore(n.dir.Identity()) }); err != nil && n.ctx.Err() == nil {
+		return err
+	}
+	return n.run()
 }
 
 // serve returns when the node is closed, or after the incarnation has ended.
