@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -39,8 +40,9 @@ import (
 
 // DB is a connection to a cluster. It is safe for concurrent use.
 type DB struct {
-	kv     *kv.DB
-	router *route.Router
+	kv      *kv.DB
+	router  *route.Router
+	starter *admission.Starter
 }
 
 // Option changes how [Open] connects.
@@ -96,7 +98,7 @@ func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{kv: kv.New(router), router: router}
+	db := &DB{kv: kv.New(router), router: router, starter: admission.NewStarter()}
 	db.kv.PageTimeout = o.pageTimeout
 	return db, nil
 }
@@ -107,6 +109,19 @@ func (db *DB) Cluster() string { return db.router.Cluster() }
 // Close ends the connections, and fails the calls in progress.
 func (db *DB) Close() error {
 	db.router.Close()
+	return nil
+}
+
+// Go runs fn on a new goroutine, once the program and the cluster have room for it. Use it in place of a go statement
+// for each request. It waits while the goroutines that it has started get no turn to run, and while 16,384 have yet to return.
+// So a backlog stays where the requests come from, and calls under the context that fn is given wait their turn
+// until that ends. Other calls may fail at once with [ErrOverloaded].
+//
+// If ctx ends first, Go returns its error and never runs fn. fn must not wait for a later call of Go, its own included.
+func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {
+	if started := db.starter.Go(ctx, fn); !started {
+		return ctx.Err()
+	}
 	return nil
 }
 

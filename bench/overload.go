@@ -30,7 +30,7 @@ func (b *bench) overload(ctx context.Context) error {
 	}
 	defer w.Close()
 	s := &refusalTimer{Waybill: w}
-	l, err := b.load(ctx, s, ledger.Config{Mix: mix("simple"), Ranges: peerRanges})
+	l, err := b.load(ctx, s, ledger.Config{Mix: mix("simple"), Ranges: peerRanges, NeverWaits: true})
 	if err != nil {
 		return err
 	}

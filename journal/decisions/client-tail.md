@@ -61,7 +61,7 @@ run queue, so few end and free a stack. It stops when the program's own bound is
 At `5da74b7`, one handle at 200,000 or 250,000 requests/s had such a backlog in five of six runs of a minute. What began them was not traced. Sixteen
 processes had none in three runs at 350,000.
 
-Letting callers read the socket themselves might. It was not built, since TLS offers no read that does not wait.
+Letting callers read the socket themselves is [a part of the cure](client-backlog.md).
 
 Ending a gap early for a burst, as follows a collection, gave p99 of 10.2 and 10.8 ms against 10.4 and 13.1. The time that late
 reads spent in gaps did not change, so it was dropped.

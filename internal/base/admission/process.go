@@ -26,6 +26,8 @@ const (
 //
 // The zero Process is ready, and safe for concurrent use.
 type Process struct {
+	Door Door
+
 	behind   atomic.Bool
 	behindAt atomic.Int64
 	waiting  atomic.Int64
@@ -41,7 +43,7 @@ func (p *Process) Behind() bool { return p.behind.Load() }
 // Check takes one lap, to see whether the process is behind. Call it every so often.
 func (p *Process) Check() {
 	began := time.Now()
-	runtime.Gosched()
+	p.Door.takeLap()
 	p.note(began)
 }
 

@@ -77,3 +77,22 @@ func TestCallThatWaitsOnlyForItsProcessIsNotShed(t *testing.T) {
 	shed, _ = w.Tick(Shedding)
 	require.Len(t, shed, 1, "the process cannot keep up")
 }
+
+func TestPacedCallsWaitOnlyForCreditAndAreNeverShed(t *testing.T) {
+	var now time.Duration
+	w, behind := NewWindow[numberedCall](OneCall, func() time.Duration { return now }), new(Process)
+	behind.behind.Store(true)
+	w.Within(behind)
+	require.Equal(t, Send, w.Offer(0, 1, Paced))
+	require.Equal(t, Wait, w.Offer(1, 1, Fresh))
+	require.Equal(t, Wait, w.Offer(2, 1, Paced))
+	now += standingAfter
+	shed, _ := w.Tick(Shedding)
+	require.Equal(t, []numberedCall{1}, shed)
+	require.Equal(t, Wait, w.Offer(3, 1, Paced))
+	for _, want := range []numberedCall{2, 3} {
+		w.Release(1)
+		next, _ := w.Next()
+		require.Equal(t, want, next)
+	}
+}

@@ -17,7 +17,7 @@ const (
 	wideFlush  = 8
 )
 
-// batcher tells a router's sessions when to send what they have queued.
+// batcher sends what a router's sessions have queued.
 //
 // They all send together, since only the router as a whole can tell that it is busy: among a hundred
 // nodes none ever has a crowd of its own, and callers that come straight back go to other nodes than before.
@@ -36,13 +36,13 @@ type batcher struct {
 }
 
 // add counts a call that s has queued, and that is its first since it last sent if first is set.
-func (r *batcher) add(s *session, first bool) {
+func (r *batcher) add(s *session, first bool, now time.Duration) {
 	if first {
 		r.mu.Lock()
 		r.due = append(r.due, s)
 		r.mu.Unlock()
 	}
-	r.lastAdded.Store(int64(s.link.router.mono()))
+	r.lastAdded.Store(int64(now))
 	r.pacer.Added(int(r.queued.Add(1)))
 }
 
@@ -73,7 +73,12 @@ func (r *batcher) run(ctx context.Context) {
 		r.relays.noteRound(now, last, gaps.Worthwhile(now))
 		r.steady.Store(wide || gap > 0)
 		for _, s := range due {
-			s.flush()
+			// So many writes in a row would make the last ones late.
+			if wide {
+				s.flushSoon()
+			} else {
+				s.flush()
+			}
 		}
 		r.pacer.Share(len(due), hold)
 		if gap > 0 && r.pacer.Pause(gap) {

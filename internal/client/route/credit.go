@@ -17,6 +17,8 @@ var (
 	probeShed   = probe.New("request_failed_for_overload")
 
 	errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and this client has more calls than it can serve in time; send fewer, or add nodes")
+
+	errSwamped = api.Errorf(api.Code_OVERLOADED, "this program starts more calls than its cores can run; start them with DB.Go, send fewer, or give it more cores")
 )
 
 // backlog is the state of all of a router's calls that wait for credit. The router's ticker owns it.
@@ -38,25 +40,39 @@ func (b *backlog) tick(now time.Duration, flow admission.Flow) {
 // AdmitTransaction fails with OVERLOADED while the transactions that have begun keep piling up. A transaction
 // asks for credit only where it first reads, which need not be the node that cannot keep up with its commits.
 func (r *Router) AdmitTransaction(ctx context.Context) error {
-	if r.backlog.stuck.Load() && !retry.IsLongWork(ctx) {
+	stage := stageOf(ctx)
+	if r.backlog.stuck.Load() && stage == admission.Fresh {
 		probeShed.Hit()
 		return errShed
 	}
-	return nil
+	return r.admit(stage)
 }
 
-// stage says how a copy of the call's request waits for credit. A job has been admitted as a whole.
+// stageOf returns the stage of new work. A job has been admitted as a whole.
+func stageOf(ctx context.Context) admission.Stage {
+	switch {
+	case retry.IsLongWork(ctx):
+		return admission.Begun
+	case admission.IsPaced(ctx):
+		return admission.Paced
+	}
+	return admission.Fresh
+}
+
+// stage says how a copy of the call's request waits for credit.
 func (c *call) stage(ctx context.Context) admission.Stage {
 	switch {
 	case c.req.Urgent || !c.req.UsesCredit():
 		return admission.Urgent
 	// One that is sent on to a new holder has had its turn.
-	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn || retry.IsLongWork(ctx):
+	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn:
 		return admission.Begun
-	case c.waited:
+	}
+	stage := stageOf(ctx)
+	if stage == admission.Fresh && c.waited {
 		return admission.Retried
 	}
-	return admission.Fresh
+	return stage
 }
 
 // weightOf returns how much credit a request of some size uses.
@@ -78,6 +94,17 @@ type credit struct {
 
 // process is shared by all the clients of a program, as its cores are. A node's own load limits its router.
 var process admission.Process
+
+// admit fails a client's new call, before it has cost anything more, if its process has no time for it (A1).
+func (r *Router) admit(stage admission.Stage) error {
+	if stage != admission.Fresh || r.node != nil {
+		return nil
+	}
+	if admitted := process.Door.Admit(); !admitted {
+		return errSwamped
+	}
+	return nil
+}
 
 func newCredit(r *Router, granted admission.Credit, resume func()) credit {
 	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), resume: time.AfterFunc(time.Hour, resume)}
@@ -164,5 +191,5 @@ func (s *session) admitted(calls int) {
 	s.queueMu.Lock()
 	s.credit.Admitted(calls)
 	s.queueMu.Unlock()
-	s.release(0, 0)
+	s.release(0)
 }

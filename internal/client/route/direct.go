@@ -28,8 +28,11 @@ func hopTo(s *session, hint table.Hint) hop {
 }
 
 func (c *call) runDirect(ctx context.Context, s *session, hint table.Hint) (*wire.Response, error) {
-	h := hopTo(s, hint)
-	w := c.router.newCopy(ctx, c.req, h.forward, c.stage(ctx))
+	h, stage := hopTo(s, hint), c.stage(ctx)
+	if err := c.router.admit(stage); err != nil {
+		return nil, err
+	}
+	w := c.router.newCopy(ctx, c.req, h.forward, stage)
 	w.to = destination{hint: hint, store: hint.Holder()}
 	return c.afterDirect(ctx, hint, h, c.send(ctx, s, w))
 }

@@ -6,13 +6,21 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
+	stage := stageOf(ctx)
+	if err := r.admit(stage); err != nil {
+		return wire.Found{}, err
+	}
+	return r.get(ctx, key, at, stage)
+}
+
+// get is apart from Get so that a call which is failed at once does not grow its goroutine's stack.
+func (r *Router) get(ctx context.Context, key []byte, at hlc.Timestamp, stage admission.Stage) (wire.Found, error) {
 	s, learns := r.detour(key)
 	if learns {
 		defer r.detours.learned()
@@ -21,10 +29,11 @@ func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Fo
 	if s == nil {
 		s, hint = r.direct(ctx, key, false, false)
 	}
-	if s == nil || retry.IsLongWork(ctx) {
+	if s == nil || stage == admission.Begun {
 		return r.getByMessage(ctx, key, at, hint, hop{}, nil)
 	}
 	w := r.newGet(key, at, timeoutOf(ctx), hint)
+	w.stage = stage
 	s.enqueue(w)
 	got := r.await(ctx, s, w)
 	if got.shed || got.left {

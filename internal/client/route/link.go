@@ -197,8 +197,6 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	if !ok {
 		return errors.New("its address is not known")
 	}
-	var sender sync.WaitGroup
-	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
@@ -213,7 +211,6 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	conn := &lazyConn{address: addr, options: l.router.rpc}
 	defer conn.close()
 	s := newSession(l, conn, stream, granted)
-	sender.Go(s.send)
 	l.session.Store(s)
 	l.router.lookups.newest.Store(l)
 	l.noteTried()
@@ -221,12 +218,12 @@ func (l *link) connect(ctx context.Context, tries int) error {
 }
 
 // greet opens a stream and checks who is at its other end.
-func (l *link) greet(ctx context.Context, addr string) (*rpc.Stream, admission.Credit, error) {
+func (l *link) greet(ctx context.Context, addr string) (*rpc.SharedStream, admission.Credit, error) {
 	kind := rpc.ClientRequests
 	if l.router.node != nil {
 		kind = rpc.NodeRequests
 	}
-	stream, err := rpc.OpenStream(ctx, addr, kind, l.router.rpc)
+	stream, err := rpc.OpenShared(ctx, addr, kind, l.router.rpc)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -22,14 +22,17 @@ const batchBytes = 256 << 10
 type session struct {
 	link     *link
 	conn     *lazyConn
-	stream   *rpc.Stream
-	wake     chan struct{} // the sender has something to do
-	ripe     atomic.Bool   // it should send the queue
+	stream   *rpc.SharedStream
+	sender   sender
+	ripe     atomic.Bool   // the queue is to be sent
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
 	ping     atomic.Bool
 	gap      atomic.Int64 // what the node last asked for
+	// queuedAt is when a client's queue got its first call, or zero. polledAt is when its answers were last looked for.
+	queuedAt, polledAt atomic.Int64
+	callers            callers
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
@@ -51,30 +54,44 @@ type session struct {
 	lag int
 }
 
-func newSession(l *link, conn *lazyConn, stream *rpc.Stream, granted admission.Credit) *session {
+func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admission.Credit) *session {
 	s := &session{
-		link: l, conn: conn, stream: stream, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
+		link: l, conn: conn, stream: stream, answered: make(chan struct{}, 1),
 		watchers: map[uint64]context.CancelFunc{},
 	}
-	s.credit = newCredit(l.router, granted, func() { s.release(0, 0) })
+	s.credit = newCredit(l.router, granted, func() { s.release(0) })
 	if l.router.node == nil {
 		s.credit.Within(&process)
 		s.credit.admitted = s.admitted
 	}
+	stream.Socket.OnDrained(s.send)
 	return s
 }
 
 // enqueue has a request sent in the router's next flush, or once it has credit.
 func (s *session) enqueue(w *waiter) {
-	if first, ok := s.push(&s.queue, w); ok {
-		s.link.router.batcher.add(s, first)
+	r := s.link.router
+	now, reads := r.mono(), w.reads
+	first, added := s.push(&s.queue, w)
+	if added {
+		if first {
+			s.queuedAt.Store(int64(now))
+		}
+		r.batcher.add(s, first, now)
+	}
+	if r.node == nil {
+		s.noteCall(reads, now)
 	}
 }
 
 // hurry has requests sent at once. They must be urgent, or use no credit.
 func (s *session) hurry(waiters ...*waiter) {
 	s.push(&s.urgent, waiters...)
-	pace.Signal(s.wake)
+	if s.link.router.node == nil {
+		s.send()
+	} else {
+		s.sendSoon() // A node's caller may be an event loop.
+	}
 }
 
 // hurryIfCredit is hurry for the reads of one call, which fail unless there is credit to begin it.
@@ -107,56 +124,22 @@ func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, added bool)
 	return before == 0, len(*queue) > before
 }
 
-// release gives back credit, takes any that is newly granted, and sends what was waiting for it.
-func (s *session) release(weight int, granted admission.Credit) {
+// release gives back credit, and sends what was waiting for it.
+func (s *session) release(weight int) {
+	if freed := s.free(weight, 0); freed {
+		s.flushSoon()
+	}
+}
+
+// free is release, except that it takes any credit that is newly granted, and only reports whether the queue is now to be sent.
+func (s *session) free(weight int, granted admission.Credit) bool {
 	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
 	s.credit.Grant(granted)
 	s.credit.Release(weight)
 	before := len(s.queue)
 	s.queue = s.credit.ready(s.queue)
-	added := len(s.queue) > before
-	s.queueMu.Unlock()
-	if added {
-		s.flush()
-	}
-}
-
-// flush has the queue sent.
-func (s *session) flush() {
-	s.ripe.Store(true)
-	pace.Signal(s.wake)
-}
-
-// send writes batches until the stream ends.
-func (s *session) send() {
-	var urgent, queue []*waiter
-	var frames []*rpc.Frame
-	for {
-		select {
-		case <-s.wake:
-		case <-s.stream.Context().Done():
-			return
-		}
-		urgent, frames = s.takeBatches(&s.urgent, urgent, frames[:0])
-		if !s.write(frames) {
-			return
-		}
-		if s.ripe.Swap(false) {
-			if queue, frames = s.takeBatches(&s.queue, queue, frames[:0]); !s.write(frames) {
-				return
-			}
-		}
-	}
-}
-
-func (s *session) write(frames []*rpc.Frame) (ok bool) {
-	defer clear(frames)
-	for _, f := range frames {
-		if s.stream.SendFrame(f) != nil {
-			return false
-		}
-	}
-	return true
+	return len(s.queue) > before
 }
 
 func (s *session) unanswered() int {
@@ -222,7 +205,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		frames = append(frames, f)
 	}
 	if unused > 0 {
-		s.release(unused, 0)
+		s.release(unused)
 	}
 	clear(taken)
 	return taken, frames
@@ -234,23 +217,24 @@ func (s *session) receive() error {
 	var waiters []*waiter
 	news := &wire.ResponseBatch{}
 	s.stream.OnProgress(func(int) { s.heard.Store(true) })
-	for {
-		frame, err := s.stream.RecvFrame()
-		if err != nil {
-			return err
-		}
+	return s.stream.Receive(func(frame []byte) (err error) {
 		news.Moves, news.Credit, news.GapUs, news.Crowded = nil, 0, 0, false
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		s.silent.Store(false)
+		s.polledAt.Store(int64(s.link.router.mono()))
 		s.link.hear(news)
 		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
 		if news.Crowded {
 			s.link.router.relays.crowded.Store(true)
 		}
-		waiters = s.claim(answers, admission.Credit(news.Credit), waiters[:0])
+		var weight int
+		waiters, weight = s.claim(answers, waiters[:0])
+		if freed := s.free(weight, admission.Credit(news.Credit)); freed {
+			s.flush()
+		}
 		for i, w := range waiters {
 			if w != nil {
 				w.deliver(answers[i])
@@ -259,11 +243,12 @@ func (s *session) receive() error {
 		clear(answers)
 		clear(waiters)
 		pace.Signal(s.answered)
-	}
+		return nil
+	})
 }
 
-// claim appends each answer's waiter, or nil if that was given up.
-func (s *session) claim(answers []wire.Answer, granted admission.Credit, waiters []*waiter) []*waiter {
+// claim appends each answer's waiter, or nil if that was given up. It also returns the credit that they used.
+func (s *session) claim(answers []wire.Answer, waiters []*waiter) ([]*waiter, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	weight := 0
@@ -273,8 +258,7 @@ func (s *session) claim(answers []wire.Answer, granted admission.Credit, waiters
 			weight, s.lag = weight+w.weight, min(s.lag, s.ticks-w.sentAt)
 		}
 	}
-	s.release(weight, granted)
-	return waiters
+	return waiters, weight
 }
 
 // end fails the waiting calls, and all later ones.
@@ -298,7 +282,7 @@ func (s *session) failSent(failure reply, match func(*waiter) bool) {
 			w.end(failure)
 		}
 	}
-	s.release(weight, 0)
+	s.release(weight)
 }
 
 // failQueue fails the calls that are known not to have been sent.

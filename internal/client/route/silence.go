@@ -124,7 +124,7 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	case calls || s.idle >= s.pingEvery():
 		s.quiet = 1
 		s.ping.Store(true)
-		s.flush()
+		s.flushSoon()
 	default:
 		s.idle += passed
 	}
@@ -174,7 +174,7 @@ func (s *session) tickCredit(order admission.Order) admission.Flow {
 			weight, w.weight = weight+w.weight, 0
 		}
 	}
-	s.release(weight, 0)
+	s.release(weight)
 	return flow
 }
 

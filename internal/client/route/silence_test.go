@@ -1,6 +1,7 @@
 package route
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +9,9 @@ import (
 
 // A pause that passed for distance would slow the next failover, at each hop.
 func TestUnusedLinkSoonForgetsAPause(t *testing.T) {
-	s := &session{link: &link{router: &Router{}}, wake: make(chan struct{}, 1), unused: unusedTicks + 1, quiet: 25}
+	s := unattendedSession(t, io.Discard)
+	s.unused, s.quiet = unusedTicks+1, 25
+	s.sender.asked.Store(1) // The test takes the pings itself.
 	s.heard.Store(true)
 	s.tick(1)
 	require.Equal(t, mostLag, s.lag)

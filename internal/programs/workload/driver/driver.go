@@ -15,12 +15,18 @@ import (
 )
 
 // New returns the store in which each request is one call to the public client.
-func New(db *waybill.DB) ledger.Store { return driver{func() (*waybill.DB, error) { return db, nil }} }
+func New(db *waybill.DB) ledger.Store {
+	return driver{db, func() (*waybill.DB, error) { return db, nil }}
+}
 
-// driver asks for its handle at each call, since that may be replaced.
 var afterOverload = retry.Policy{First: 100 * time.Millisecond, Max: 2 * time.Second}
 
-type driver struct{ handle func() (*waybill.DB, error) }
+// driver asks for its handle at each call, since that may be replaced. The first handle goes on starting the
+// goroutines, or the schedule would stop while the next one is opened.
+type driver struct {
+	ledger.Starter
+	handle func() (*waybill.DB, error)
+}
 
 // Load waits out an overload, which many loading clients bring about.
 func (d driver) Load(ctx context.Context, rows []ledger.Row) (err error) {

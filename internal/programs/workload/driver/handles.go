@@ -13,6 +13,7 @@ import (
 type Handles struct {
 	open    func(context.Context) (*waybill.DB, error)
 	handles []atomic.Pointer[opening]
+	first   []*waybill.DB
 
 	// opened includes those that were replaced, which stay open for the calls that they have begun.
 	mu     sync.Mutex
@@ -33,10 +34,12 @@ func OpenHandles(ctx context.Context, n int, open func(context.Context) (*waybil
 	h := &Handles{open: open, handles: make([]atomic.Pointer[opening], n)}
 	h.Reopen(ctx)
 	for i := range h.handles {
-		if _, err := (*h.handles[i].Load())(); err != nil {
+		db, err := (*h.handles[i].Load())()
+		if err != nil {
 			h.Close()
 			return nil, err
 		}
+		h.first = append(h.first, db)
 	}
 	return h, nil
 }
@@ -64,7 +67,7 @@ func (h *Handles) Close() {
 // Stores returns a store for each handle.
 func (h *Handles) Stores() (stores []ledger.Store) {
 	for i := range h.handles {
-		stores = append(stores, driver{func() (*waybill.DB, error) { return (*h.handles[i].Load())() }})
+		stores = append(stores, driver{h.first[i], func() (*waybill.DB, error) { return (*h.handles[i].Load())() }})
 	}
 	return stores
 }

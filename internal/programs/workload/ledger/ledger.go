@@ -35,6 +35,8 @@ func Mixes() []Mix {
 
 // Config describes a run's data.
 type Config struct {
+	// NeverWaits starts each request with a go statement, even for a [Starter], so that an overload shows as refusals.
+	NeverWaits bool
 	// Prefix starts every key. It ends with a slash, and the store holds nothing under it.
 	Prefix    string
 	Seed      uint64

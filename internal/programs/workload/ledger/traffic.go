@@ -139,14 +139,26 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.drainTo(ln.perLane - 1)
 		}
 		ln.inFlight++
-		go ln.send(ctx, r, random.IntN(len(ln.ledger.clients)))
+		ln.start(ctx, r, ln.ledger.clients[random.IntN(len(ln.ledger.clients))])
 	}
 }
 
-func (ln *lane) send(ctx context.Context, r request, handle int) {
+func (ln *lane) start(ctx context.Context, r request, store Store) {
+	starter, ok := store.(Starter)
+	if !ok || ln.ledger.config.NeverWaits {
+		go ln.send(ctx, r, store)
+		return
+	}
+	if err := starter.Go(ctx, func(ctx context.Context) { ln.send(ctx, r, store) }); err != nil {
+		ln.inFlight--
+		ln.count(ln.outcomeOf(r, err))
+	}
+}
+
+func (ln *lane) send(ctx context.Context, r request, store Store) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := client{Ledger: ln.ledger, store: ln.ledger.clients[handle]}
+	c := client{Ledger: ln.ledger, store: store}
 	ended := ln.outcomeOf(r, c.do(ctx, r))
 	ln.mu.Lock()
 	defer ln.mu.Unlock()

@@ -1,0 +1,54 @@
+# A client that is short of cores
+
+## The problem
+
+[One pause grew into seconds](client-tail.md), or never ended. `bench/backlog` shows it with an ordinary program: a goroutine and a deadline for each request.
+On one core of a shared machine, `72cf4eef`'s client collapsed at 75% of its top rate before it was even paused, to 400 answers a second with 1.2 GB.
+
+Go has no priorities. A handle's goroutines wait behind all callers, and sockets are looked at only every 10 ms while any goroutine can run.
+The client then held new calls back, which saved nothing: each had its stack already, and now kept it.
+
+## What was chosen
+
+| Part | Why |
+|---|---|
+| Any goroutine may write a connection, or take in what has come, without waiting (`network/socket`) | Callers are the only goroutines that are sure to run. TLS keeps its state over a temporary error from below, so it needs nothing more. We had thought that it could not be done |
+| A swamped process fails a new call at the library's door | It has no waiter yet, and its stack has not grown |
+| `DB.Go` waits until the last 64 goroutines have begun | That follows the cores with no number to tune. A fixed bound of a few thousand would fill up with calls for one dead node within a tenth of a second |
+
+Earlier trials showed that helping alone and not holding back alone each gain nothing. Both together recovered at 50% of the top rate, and not at 75%.
+
+## How much to serve while swamped
+
+Two cores were offered 1.5 times their top rate for 8 s. Four such clusters shared a 32-core machine whose host was busy. Three runs each:
+
+| Swamped after | Served in each lap | Answers, as a share of the top rate |
+|---|---|---|
+| 1 s | 2 ms, and 256 calls a core | 31, 32, 35% |
+| 0.5 s | The same | 38, 41, 70% |
+| **1 s** | **10 ms, and 1,024** | **44, 47, 53%** |
+| 0.5 s | The same | 42, 46, 75% |
+
+The second half-second costs little, and gives a small backlog time to go by itself. A first version had only the time. A lap often begins
+with the program's own loop, which used all of that up, so 3% were served.
+
+## What limits it
+
+A failed call is not free. The program has made a goroutine, a context and a timer, and once 10,000 of those queue, each is cold in the caches. We expected 2 µs, and it was 3.5 to 6,
+against 7 to 10 for a call that is served. So at 1.5 times the rate, the calls that fail take half of the cores, and no library can help that. A cold queue also runs at only about 70% of the top rate.
+At 75%, each collection after the pause can therefore start a new backlog, which is failed in turn. Only waiting before the goroutine avoids both.
+
+## Holding back stays, for dear calls
+
+The first version held nothing back. It passed `bench/backlog` and failed `test/overload`, whose 200 handles send half transactions, with a packet for nearly every call.
+Such a call costs ten times as much to serve as to park. Laps grew until goroutines piled up on their parent context's mutex. Go 1.26 walks all of a mutex's
+waiters whenever it shrinks the stack of one, so `runtime.adjustsudogs` took half of the CPU. Single runs, with two cores for the clients:
+
+| Three times the load | Prompt transactions a second | 5 s later |
+|---|---|---|
+| `72cf4eef`'s client | 4,900 | The old rate |
+| Nothing held back, and every caller helps | 650 | Nothing |
+| Every 32nd helps, and a process that is behind stays swamped | 410 | The old rate |
+| **That, and dear calls are held back as before** | **6,500** | The old rate |
+
+Telling them by their rate alone was not enough. Four handles that share the nodes' cores then kept 800 prompt transactions a second, against 3,100 before. So the share of reads counts too.
