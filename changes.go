@@ -43,8 +43,11 @@ type FeedOptions struct {
 }
 
 // Feed yields a span's versions, deletions included, and ends with a resolved time unless it follows. An error is the last thing it yields.
+// A DB's followers share their requests, so a program may have thousands.
 func (db *DB) Feed(ctx context.Context, s Span, o FeedOptions) iter.Seq2[Event, error] {
-	return events(feed.Read(ctx, db.kv, o.of(s)))
+	options := o.of(s)
+	options.Pool = &db.followers
+	return events(feed.Read(ctx, db.kv, options))
 }
 
 func (o FeedOptions) of(s Span) feed.Options {

@@ -32,6 +32,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -40,9 +41,10 @@ import (
 
 // DB is a connection to a cluster. It is safe for concurrent use.
 type DB struct {
-	kv      *kv.DB
-	router  *route.Router
-	starter *admission.Starter
+	kv        *kv.DB
+	router    *route.Router
+	starter   *admission.Starter
+	followers feed.Pool
 }
 
 // Option changes how [Open] connects.

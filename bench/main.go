@@ -86,6 +86,7 @@ func rootCommand() *cobra.Command {
 		{"lone", "One client's latency through the Go client, plain gRPC and the command line", b.lone},
 		{"tail", "The ledger mix alone, during backups and during imports", b.tail},
 		{"follow", "The delay and the CPU time of following all changes, under the ledger mix and with no writes", b.follow},
+		{"followers", "The cost of 10,000 followers of one key each, and of one follower of them all", b.followers},
 		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
 		{"recovery", "How soon the ledger mix's transactions are timely again after a node is killed", b.recovery},
 		{"overload", "Timely answers and refusals at the highest rate, and at twice that", b.overload},

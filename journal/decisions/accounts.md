@@ -22,6 +22,15 @@ and two of them were made by earlier fixes.
 - **The kernel keeps only 128 KiB for a caller.** With its default of megabytes, a slow reader's progress does not show for many seconds.
 - **Streams of frames are charged in steps of 16 KiB,** so small answers seldom take the book's one lock.
 
+## Figures
+
+One run each on four cores of a busy machine. Those before are from the bugs' reports.
+
+| Scene | Before | After |
+|---|---|---|
+| 900 gets of 1 MB, each read at 100 KB/s, from a node capped at 1 GiB | The node died in 6 s | 579 MB at most. 578 gets had ended after 60 s |
+| A node restarts beside 3,400 idle connections to each peer | Out until they left | Healthy in 0.4 s |
+
 ## What went wrong
 
 - A refusal at first closed stalled accounts until a quarter of the room was free, even if the refused request then waited and so said what it needed. Now those who wait set the amount.
@@ -29,4 +38,4 @@ and two of them were made by earlier fixes.
 
 ## Cost
 
-A large answer is read twice on a node that is short of room. The rooms come on top of the budget's bytes. Large requests on their way in are still judged by the budget's own rule of pace.
+A large answer is read twice on a node that is short of room. An answer keeps all its room until its frame has been written, so slow readers are served in waves. The rooms come on top of the budget's bytes. Large requests on their way in are still judged by the budget's own rule of pace.

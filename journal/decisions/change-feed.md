@@ -14,6 +14,7 @@ a slow consumer.
 | Read one period after another with the backups' export | Chosen. The export already is a tracked read that waits for prepared parts and promised imports, so its end is a resolved time for free. Moves and failovers are retries. The price is the delay of half a period |
 
 The feed runs in the client. Had it run in a node, the loss of that node would have made the Go client repeat a part of a period.
+[Cursors](cursors.md) say where it goes on, and [one program's followers](shared-followers.md) share their requests.
 
 ## Idle ranges
 

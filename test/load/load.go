@@ -183,6 +183,8 @@ func (l *Load) Run(ctx context.Context) {
 	repeat(l.Pause, (*client).follow)
 	repeat(16*l.Pause, (*client).dependOn)
 	repeat(l.JobPause/2, (*client).readPeriod)
+	repeat(l.JobPause/2, (*client).readInParts)
+	repeat(l.JobPause, (*client).followInCrowd)
 	if l.Continuous {
 		repeat(l.JobPause/20, (*client).backUp)
 		repeat(l.JobPause, (*client).useJoined)

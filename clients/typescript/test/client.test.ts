@@ -1,4 +1,7 @@
 import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, type ClientOptions, type Row, type Transaction, WaybillError } from "../src/index.js";
 import { startCluster } from "./cluster.js";
@@ -30,6 +33,30 @@ function spoilt(path: string, times: number, spoil: (text: string, real: Respons
 }
 
 const lose = () => Promise.reject(new Error("connection reset"));
+
+test("two consumers share an import, and each resumes in the middle of it", async (t) => {
+  const span = { prefix: "imported/" };
+  const want = Array.from({ length: 70_000 }, (_, i) => `imported/${i}`);
+  const dir = mkdtempSync(join(tmpdir(), "waybill-rows-"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  writeFileSync(join(dir, "rows.jsonl"), want.map((key) => JSON.stringify({ key, value: "v" })).join("\n"));
+  const start = await db.cursor(span);
+  cluster.run("import", "run", join(dir, "rows.jsonl"));
+  const got: string[] = [];
+  async function readToCursor(part: string, cursor: string) {
+    for await (const change of db.changes(span, { cursor, part })) {
+      if ("row" in change) got.push(change.row.key);
+      if (change.cursor) return change;
+    }
+    assert.fail("the changes ended without a cursor");
+  }
+  for (const part of ["1/2", "2/2"]) {
+    let last = await readToCursor(part, start.cursor);
+    assert.equal("row" in last, true);
+    while ("row" in last) last = await readToCursor(part, last.cursor!);
+  }
+  assert.deepEqual(got.sort(), want.sort());
+});
 
 test("reads and writes, now and in the past", async () => {
   const first = await db.put("shipment/1", "packed");

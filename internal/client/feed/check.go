@@ -96,6 +96,7 @@ func (f *reader) couldLose(stores []wire.StoreID) bool {
 }
 
 func (f *reader) askStores(ctx context.Context, try int) verdict {
+	defer f.Pool.awaitCheck(ctx)()
 	v := verdict{answered: map[wire.StoreID]uint64{}}
 	members := f.router.Stores()
 	of := map[wire.StoreID][]*wire.Reached{}

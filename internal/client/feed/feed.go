@@ -46,6 +46,8 @@ type Options struct {
 	Resolving hlc.Timestamp
 	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
 	Ahead int
+	// Pool, if set, is shared by all feeds of the same DB.
+	Pool *Pool
 }
 
 // Batch is some versions, each key's oldest first, or else word that all up to Resolved have been given. One with
@@ -79,6 +81,13 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 	}
 }
 
+type eachPageKey struct{}
+
+// WithCursorAfterEachPage is for tests, whose periods are too short to have cursors within them.
+func WithCursorAfterEachPage(ctx context.Context) context.Context {
+	return context.WithValue(ctx, eachPageKey{}, true)
+}
+
 // CursorAt returns a time, which is the present if at is zero, and the cursor from which a span's changes go on after it.
 // The rows must be read afterwards: were disks put back between a scan and its cursor, that would prove the wrong history.
 // Meanwhile it calls alive now and then with the time, and stops if that fails.
@@ -108,6 +117,7 @@ func CursorAt(ctx context.Context, db *kv.DB, s span.Span, at hlc.Timestamp, ali
 // reader is one feed.
 type reader struct {
 	Options
+	db     *kv.DB
 	router *route.Router
 	// timeout, unless zero, bounds each request of a feed that does not follow.
 	timeout time.Duration
@@ -117,6 +127,8 @@ type reader struct {
 	at cursor.Position
 	// present says that its end came from a holder, so a range that has not got there yet is only behind.
 	present bool
+	// light says that the last period that the feed read for itself took few requests, and had few versions.
+	light bool
 
 	logs logs
 	idle *idleWatch
@@ -132,7 +144,7 @@ type reader struct {
 func newReader(ctx context.Context, db *kv.DB, o Options) *reader {
 	router := db.Router()
 	return &reader{
-		Options: o, router: router, timeout: db.PageTimeout, scope: cursor.NewScope(router.Cluster(), span.Set{o.Span}, o.Part),
+		Options: o, db: db, router: router, timeout: db.PageTimeout, scope: cursor.NewScope(router.Cluster(), span.Set{o.Span}, o.Part),
 		logs: newLogs(nil), idle: newIdleWatch(ctx, router, o.Span), round: router.Round(), pulse: func() {},
 	}
 }
@@ -140,6 +152,10 @@ func newReader(ctx context.Context, db *kv.DB, o Options) *reader {
 func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 	if err := f.start(); err != nil {
 		return err
+	}
+	if f.Follow && f.Pool != nil {
+		f.Pool.followers.Add(1)
+		defer f.Pool.followers.Add(-1)
 	}
 	// A period that the cursor lies within is finished first, since the keys before it were given up to that end.
 	if f.at.Until != 0 {
@@ -153,6 +169,9 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 	for {
 		began := time.Now()
 		if err := f.readPeriod(ctx, yield); err != nil || !f.Follow {
+			return err
+		}
+		if err := f.followInPool(ctx, yield); err != nil {
 			return err
 		}
 		if !pace.Sleep(ctx, period-time.Since(began)) {
@@ -223,7 +242,11 @@ func (f *reader) chooseEnd(ctx context.Context) error {
 
 func (f *reader) now(ctx context.Context) (now hlc.Timestamp, err error) {
 	err = f.persist(ctx, func(ctx context.Context) (err error) {
-		now, err = f.router.Now(ctx)
+		if f.Follow && f.Pool.crowded() {
+			now, err = f.Pool.now(ctx, f.router)
+		} else {
+			now, err = f.router.Now(ctx)
+		}
 		return err
 	})
 	return now, err
@@ -232,11 +255,12 @@ func (f *reader) now(ctx context.Context) (now hlc.Timestamp, err error) {
 // readPeriod gives the rest of the period and then its end, where it leaves the feed.
 func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 	var spacer cursor.Spacer
-	resolving := f.at.Until
+	resolving, pages, size := f.at.Until, 0, 0
 	for p, err := range f.export(ctx, f.unread()) {
 		if err != nil {
 			return f.explain(ctx, err)
 		}
+		pages, size = pages+1, size+len(p.block)
 		// Nobody resumes a feed of the cluster's own tables, so it needs no proof.
 		if keys.Users.Covers(f.Span) {
 			f.logs.note(p.reached)
@@ -251,7 +275,7 @@ func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 		for _, v := range p.versions {
 			spacer.Add(v)
 		}
-		if spacer.Due() {
+		if spacer.Due() || len(p.versions) > 0 && ctx.Value(eachPageKey{}) != nil {
 			last := p.versions[len(p.versions)-1]
 			within := cursor.Position{Since: f.at.Since, Until: f.at.Until, Key: last.Key, At: last.Timestamp}
 			batch.Cursor, spacer = f.scope.Encode(within, f.logs.proof), cursor.Spacer{}
@@ -263,6 +287,7 @@ func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 	if err := f.check(ctx); err != nil {
 		return err
 	}
+	f.light = pages <= lightPages && size <= PageBytes && len(f.idle.stores) == 0
 	return f.resolve(yield)
 }
 
@@ -283,7 +308,8 @@ func (f *reader) unread() span.Set {
 	if f.at.Key != nil {
 		return span.Set{span.Key(f.at.Key), {Start: span.Next(f.at.Key), End: f.Span.End}}
 	}
-	if len(f.logs.proof) == 0 {
+	if f.logs.partial {
+		f.logs.partial = false
 		return span.Set{f.Span}
 	}
 	changed, newStream := f.idle.changed(f.at.Since, f.at.Until)

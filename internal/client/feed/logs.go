@@ -18,6 +18,8 @@ const checkEvery = 10 * time.Second
 // exports name the same runs. A run leaves the proof only on its store's word that a later one holds all of it.
 type logs struct {
 	proof cursor.Proof
+	// partial says that the proof may leave out the voters of some ranges, so the next period must ask even the idle ones.
+	partial bool
 	// checked is when the proof last passed, or zero if it must be checked before the feed gives more.
 	checked time.Time
 	// answered has the run in which each store answered that check, and silent the stores that it went without.
@@ -30,7 +32,7 @@ type logs struct {
 func newLogs(proof cursor.Proof) logs {
 	l := logs{proof: proof, voting: map[wire.StoreID]bool{}}
 	if len(proof) == 0 {
-		l.checked = time.Now()
+		l.partial, l.checked = true, time.Now()
 	}
 	return l
 }
@@ -74,8 +76,10 @@ func (l *logs) passed(v verdict) {
 		case slices.Contains(v.silent, r.Store):
 		case slices.Contains(v.gone, r.Store):
 			keep = l.voting[r.Store]
+			l.partial = l.partial || !keep
 		case slices.Contains(v.lacking, r.Store) || slices.Contains(v.healed, r.Store):
 			keep = r.Incarnation == v.answered[r.Store]
+			l.partial = true
 		default:
 			keep = i+1 == len(l.proof) || l.proof[i+1].Store != r.Store
 		}
