@@ -168,6 +168,40 @@ func TestOpenCallsAreBoundedByTheirHeadersToo(t *testing.T) {
 	require.ErrorIs(t, err, ErrManyHeaders)
 }
 
+func TestCallerWithManyUnsentAnswersIsRefusedUntilItReadsOrIsClosed(t *testing.T) {
+	withBook(t, 100, func(t *testing.T, b *Book) {
+		c := connect(t, b, Client)
+		var unsent []*Hold
+		answer := func() error {
+			call, err := c.OpenCall(nil)
+			if err != nil {
+				call.Release()
+				return err
+			}
+			call.Send(CallBytes)
+			unsent = append(unsent, call)
+			return nil
+		}
+		for answer() == nil {
+			require.Less(t, len(unsent)*CallBytes, bookBytes/3)
+		}
+		go io.Copy(io.Discard, c.far) //nolint:errcheck // It ends with the connection.
+		for _, read := range unsent[:3] {
+			time.Sleep(patience - time.Second)
+			require.ErrorIs(t, answer(), errManyCalls)
+			time.Sleep(2 * sweepEvery)
+			_, err := c.Write(make([]byte, stepBytes))
+			require.NoError(t, err)
+			read.Release()
+			require.NoError(t, answer())
+		}
+		time.Sleep(patience)
+		require.ErrorIs(t, answer(), errManyCalls)
+		time.Sleep(sweepEvery)
+		require.True(t, c.closed())
+	})
+}
+
 func TestClientsLeavePlacesForOperatorsAndPeers(t *testing.T) {
 	const places = 64
 	withBook(t, places, func(t *testing.T, b *Book) {

@@ -31,6 +31,14 @@ func newBook(cfg *Config) *account.Book {
 	return account.NewBook(account.Limits{Bytes: cfg.Limits.Admission.Bytes, Places: placesWithin(debug.SetMemoryLimit(-1))}, cfg.Logger)
 }
 
+func (s scrape) connections(book *account.Book) {
+	for i, usage := range book.Usage() {
+		standing := account.Standing(i).String()
+		s.gauge("connections", "Connections that the node has accepted.", float64(usage.Connections), "standing", standing)
+		s.gauge("connection_bytes", "What their open calls and unsent answers hold.", float64(usage.Bytes), "standing", standing)
+	}
+}
+
 func placesWithin(heapBytes int64) func() int {
 	// A connection may hold its buffers, its headers and a small body by its place alone. Peers always need some.
 	const connectionBytes, fewest = 80 << 10, 2048

@@ -41,6 +41,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	for _, e := range m.n.cfg.Certs.Expiries() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When a certificate ends, in Unix time.", float64(e.End.Unix()), "holder", e.Holder)
 	}
+	s.connections(m.n.book)
 	inc := m.n.current()
 	if inc == nil {
 		return
