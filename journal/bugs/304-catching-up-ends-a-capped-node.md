@@ -6,5 +6,6 @@
 entries for 32 lagging followers before it sent any.
 
 **Fix.** A step stops polling replicas at 8 MiB of entries to apply, and stops handling messages at 8 MiB read from the log. The rest follow once those are written or sent.
+Fetched entries are charged to the budget twice, since the log copies them.
 
 **Test.** `TestABacklogInManyRangesIsStagedInPieces`.

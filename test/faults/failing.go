@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (s *strike) diskBadSector() (err error) {
 	return err
 }
 
-// damage has harm repeat until each victim has found it, and waits for them all to be rebuilt.
+// damage has harm repeat until each victim has found it, and waits for them all to be mended or rebuilt.
 func (s *strike) damage(victims func() []*member, harm func(*member) error) error {
 	if err := s.awaitHealth(s.ctx); err != nil {
 		return err
@@ -58,7 +59,10 @@ func (s *strike) damage(victims func() []*member, harm func(*member) error) erro
 	if err != nil {
 		return err
 	}
-	chosen := victims()
+	chosen, mended := victims(), map[*member]int{}
+	for _, m := range chosen {
+		mended[m] = m.timesMended()
+	}
 	if err := s.await(s.ctx, "damage to be found", func(ctx context.Context) error {
 		status, err := s.operator.Status(ctx)
 		if err != nil {
@@ -66,7 +70,7 @@ func (s *strike) damage(victims func() []*member, harm func(*member) error) erro
 		}
 		for _, m := range chosen {
 			life, silent := s.life(ctx, m)
-			if silent != nil || life != lives[m] || strings.Contains(strings.Join(status.Problems, ""), fmt.Sprintf("Node %d's disk has a fault", m.id)) {
+			if silent != nil || life != lives[m] || m.timesMended() > mended[m] || strings.Contains(strings.Join(status.Problems, ""), fmt.Sprintf("Node %d's disk has a fault", m.id)) {
 				err = errors.Join(err, silent)
 			} else {
 				err = errors.Join(err, harm(m), fmt.Errorf("%v has found no damage", m))
@@ -80,11 +84,28 @@ func (s *strike) damage(victims func() []*member, harm func(*member) error) erro
 		return err
 	}
 	for _, m := range chosen {
-		if err := s.awaitRebirth(m, lives[m]); err != nil {
+		if err := s.await(s.ctx, "the damage to end", func(ctx context.Context) error {
+			if m.timesMended() > mended[m] {
+				return nil
+			}
+			return s.reborn(m, lives[m])(ctx)
+		}); err != nil {
 			return err
 		}
 	}
-	return nil
+	err = s.awaitHealth(s.ctx)
+	for _, m := range chosen {
+		if err == nil && s.reborn(m, lives[m])(s.ctx) == nil {
+			err = s.awaitRebirth(m, lives[m])
+		}
+	}
+	return err
+}
+
+// timesMended counts how often the node's damage has ended without a new life.
+func (m *member) timesMended() int {
+	log, _ := os.ReadFile(m.Log) // Without one, only a new life counts.
+	return bytes.Count(log, []byte("the damage is over"))
 }
 
 // diskRot flips a bit in each of a running node's tables.

@@ -49,6 +49,7 @@ func (w *world) injectFaults(d dice) {
 	defer running.Wait()
 	reshaper := operator{w, d.fork()}
 	running.Go(func() { reshaper.run(ctx) })
+	running.Go(func() { operator{w, newDice(uint64(w.limits.CacheBytes))}.inspect(ctx) }) // A fork would change every seed's faults.
 	gap := between(d, 600*time.Millisecond, 4*time.Second)
 	for pace.Sleep(ctx, time.Duration(d.Int64N(int64(gap)))) {
 		f, kind := fault{w, d.fork(), ctx, oneOf(d, w.machines...), oldDisks}, oneOf(d, kinds...)

@@ -18,8 +18,12 @@ const ExpectedHeads Feature = V5
 
 // LockTimes has a handoff say how long the locks that it carries have left.
 const LockTimes Feature = V5
+
 // BackupFormat4 has links written in format 4, and lets them be restored. An earlier node could not read them.
 const BackupFormat4 Feature = V5
 
 // Roster has each store keep the members in its log too.
 const Roster Feature = V5
+
+// Checks says that every node gives digests of its replicas, so that they can be compared.
+const Checks Feature = V5

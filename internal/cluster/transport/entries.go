@@ -172,7 +172,7 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		return err
 	}
 	defer freeSlot()
-	cost := admission.Cost{Bytes: int64(m.Withheld.Bytes)}
+	cost := admission.Cost{Bytes: 2 * int64(m.Withheld.Bytes)} // The log copies them into its frame.
 	if err := t.cfg.Admission.Acquire(t.ctx, admission.Replication, cost); err != nil {
 		return err
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	Describe func(*api.Node)
 	// Unfinished returns the cluster's jobs that are running or held.
 	Unfinished func(context.Context) ([]*api.Job, error)
+	// Mismatches returns a sentence for each range whose replicas are known to differ.
+	Mismatches func(context.Context) ([]string, error)
 	// Backups returns how the backup at each URL is doing.
 	Backups func(context.Context) ([]*backup.Health, error)
 }

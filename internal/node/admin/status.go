@@ -21,14 +21,15 @@ const maxExamples = 3
 
 // findings is what Status learned, before it is put into words.
 type findings struct {
-	nodes     []*api.Node
-	ranges    []*wire.Route
-	rangesErr error
-	jobs      []*api.Job
-	backups   []*backup.Health
-	tablesErr error
-	now       hlc.Timestamp
-	settings  policy.Values
+	nodes      []*api.Node
+	ranges     []*wire.Route
+	rangesErr  error
+	jobs       []*api.Job
+	backups    []*backup.Health
+	mismatches []string
+	tablesErr  error
+	now        hlc.Timestamp
+	settings   policy.Values
 }
 
 // Status implements api.Admin.
@@ -46,6 +47,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		defer cancel()
 		if f.jobs, f.tablesErr = s.cfg.Unfinished(ctx); f.tablesErr == nil {
 			f.backups, f.tablesErr = s.cfg.Backups(ctx)
+		}
+		if f.tablesErr == nil {
+			f.mismatches, f.tablesErr = s.cfg.Mismatches(ctx)
 		}
 	})
 	f.rangesErr = s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
@@ -89,6 +93,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeCurrent(r)
+	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
@@ -117,9 +122,12 @@ func (f findings) judgeNodes(r report) {
 			r.note("Node %d's disk is %d%% full, so it has little or no room for the replicas of a node that is lost. Add nodes.",
 				n.Id, 100*n.DiskUsedBytes/max(n.DiskTotalBytes, 1))
 		}
-		if n.DiskFault != "" {
+		switch {
+		case n.DiskFault != "" && !n.DiskSlow:
+			r.problem("Node %d's disk has a fault: %s.", n.Id, n.DiskFault)
+		case n.DiskFault != "":
 			r.problem("Node %d's disk has a fault: %s. It gives its leases away meanwhile.", n.Id, n.DiskFault)
-		} else if n.DiskSlow {
+		case n.DiskSlow:
 			r.note("Node %d's disk is much slower than the others', so it gives its leases away until that has passed.", n.Id)
 		}
 		if len(n.AsidesInTheWay) > 0 {

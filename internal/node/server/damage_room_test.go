@@ -28,7 +28,7 @@ func (fs roomForOneStore) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestDamagedNodeHealsOnADiskThatIsHalfFull(t *testing.T) {
 	r := startRotten(t, 3, halfFull)
-	r.flip()
+	r.ruin()
 	r.meet()
 	r.awaitLife(0, 1)
 	require.False(t, r.hasSetAside(0))

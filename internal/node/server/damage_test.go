@@ -53,6 +53,23 @@ func startRotten(t *testing.T, nodes int, configure ...func(*server.Config)) *ro
 // flip damages badRow in the tables of the first node, which has not read it since it started.
 func (r *rotten) flip() { r.flipIn("engine", ".table", r.values[badRow][:64]) }
 
+// ruin is flip that also damages the first block of the same table. That has the store's own entries, which no copy of a range replaces.
+func (r *rotten) ruin() {
+	r.alter(0, "engine", ".table", func(content []byte) bool {
+		content[0] ^= 1
+		return bytes.Contains(content, r.values[badRow][:64])
+	})
+	r.flip()
+}
+
+func (r *rotten) requireMended() {
+	r.t.Helper()
+	eventually(r.t, func(t *assert.CollectT) { require.Positive(t, r.Node(0).Healed()) })
+	r.awaitHealthy()
+	r.requireWhole()
+	require.Equal(r.t, wire.NewStoreID(1, 0), r.Node(0).Store())
+}
+
 func (r *rotten) flipIn(dir, suffix string, text []byte) {
 	r.alter(0, dir, suffix, func(content []byte) bool {
 		at := bytes.Index(content, text)
@@ -113,7 +130,7 @@ func (r *rotten) meet() {
 		require.True(r.t, bytes.Equal(r.values[badRow], value))
 		nodes, err := r.db.Nodes(r.ctx)
 		require.NoError(r.t, err)
-		if nodes[0].DiskSlow || nodes[0].Life > 0 {
+		if r.Node(0).MetDamage() || nodes[0].Life > 0 {
 			return
 		}
 	}
@@ -138,6 +155,13 @@ func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 	r := startRotten(t, 3)
 	r.flip()
 	r.meet()
+	r.requireMended()
+}
+
+func TestDamageThatNoCopyMendsCostsTheStore(t *testing.T) {
+	r := startRotten(t, 3)
+	r.ruin()
+	r.meet()
 	r.awaitLife(0, 1)
 	r.requireWhole()
 }
@@ -146,7 +170,7 @@ func TestRowThatIsDamagedAtItsHolderIsServedByAnother(t *testing.T) {
 func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 	r := startRotten(t, 3)
 	r.lend(2)
-	r.flip()
+	r.ruin()
 	r.alter(1, "engine", ".table", func(content []byte) bool {
 		for at := 0; at < len(content); at += 50 {
 			content[at] ^= 1
@@ -165,7 +189,7 @@ func TestFollowersThatMeetDamageAtOnceAreRebuiltInTurn(t *testing.T) {
 func TestDamagedStoreStaysWhileItsRangesNeedIt(t *testing.T) {
 	r := startRotten(t, 3)
 	r.Stop(2)
-	r.flip()
+	r.ruin()
 	r.meet()
 	r.awaitProblem("Node 1's disk has a fault: a table is damaged")
 	r.collect()
@@ -187,8 +211,7 @@ func TestDamageAtAHolderDoesNotStopALostReplicaBeingRebuilt(t *testing.T) {
 	r.Launch(2)
 	r.awaitLife(2, 1)
 	r.meet()
-	r.awaitLife(0, 1)
-	r.requireWhole()
+	r.requireMended()
 }
 
 func TestDamagedLogEntryThatAFollowerNeedsStopsNoNode(t *testing.T) {

@@ -13,19 +13,13 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // A node whose store is damaged, or cannot flush or read, says so and hands its leases on, as for a slow disk. It goes on
-// voting and acknowledging. It waits for a disk that cannot be written, and gives up a damaged store when that is safe (R12).
-
-var probeGivenUp = probe.New("server_damaged_store_given_up")
+// voting and acknowledging. It waits for a disk that cannot be written (R12).
 
 const faultPoll = 100 * time.Millisecond
-
-var askToGiveUp = retry.Policy{First: 500 * time.Millisecond, Max: 10 * time.Second}
 
 type faults struct {
 	// patience ends when the engine is to wait for its disk no more, because the incarnation is closing.
@@ -33,22 +27,18 @@ type faults struct {
 	endPatience context.CancelFunc
 	// stopped gets the damage that has stopped the store.
 	stopped chan error
+	// extent is nil unless there is damage, and healed counts the times that it has ended.
+	extent atomic.Pointer[extent]
+	healed atomic.Int64
 	// readsHung and readsStuck are what watchReads has made of reads.
 	reads                 *countedReads
 	readsHung, readsStuck atomic.Bool
 }
 
-func (s storage) damage() error {
-	if damage := s.engine.Damage(); damage != nil {
-		return damage
-	}
-	return s.raft.Damage()
-}
-
 // diskFault is what the status says of the disk, if anything.
 func (inc *incarnation) diskFault() string {
 	if damage := inc.storage.damage(); damage != nil {
-		return fmt.Sprintf("%v. The node rebuilds its store once all other replicas of its ranges are up to date, and a sound one serves each", damage)
+		return inc.describeDamage(damage)
 	}
 	if err := inc.storage.engine.FlushTrouble(); err != nil {
 		return fmt.Sprintf("%v. The node waits until its disk takes writes again", err)
@@ -57,40 +47,6 @@ func (inc *incarnation) diskFault() string {
 		return hungReadFault
 	}
 	return ""
-}
-
-func (inc *incarnation) healDamage(ctx context.Context) {
-	for pace.Sleep(ctx, faultPoll) {
-		if damage := inc.storage.damage(); damage != nil {
-			inc.log.Error("the store is damaged, and hands its leases on", "error", damage)
-			if inc.publish(); !inc.outlastDamage(ctx) {
-				return
-			}
-			inc.log.Warn("the disk can be read again, so the store is kept")
-			inc.publish()
-		}
-	}
-}
-
-// outlastDamage reports whether the damage has passed before the store could be given up.
-func (inc *incarnation) outlastDamage(ctx context.Context) bool {
-	for failures := 1; askToGiveUp.Wait(ctx, failures); failures++ {
-		if inc.storage.sectors.readable() {
-			inc.storage.engine.ForgetFailedReads()
-			if inc.storage.raft.ForgetFailedReads(); inc.storage.damage() == nil {
-				return true
-			}
-		}
-		err := inc.admin.ClearToGiveUp(ctx)
-		if err == nil {
-			probeGivenUp.Hit()
-			inc.markStale()
-			break
-		} else if ctx.Err() == nil {
-			inc.log.Warn("the damaged store is still needed", "reason", err)
-		}
-	}
-	return false
 }
 
 // withRoom repeats a step from one store to the next for as long as the node is not closed, and the disk is full or the error

@@ -119,7 +119,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterMembersServer(inc.server, gossip)
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
-	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.watchUnserved)
+	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
 	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchReads)
 	return inc, nil
 }

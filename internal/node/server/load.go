@@ -37,7 +37,7 @@ func (inc *incarnation) measure() *wire.Member {
 func (inc *incarnation) condition() *wire.Member {
 	m := inc.ownRecord().CloneVT()
 	m.DiskFault = inc.diskFault()
-	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow() || m.DiskFault != ""
+	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow() || m.DiskFault != "" && !inc.onlyMending()
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes

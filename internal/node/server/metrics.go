@@ -49,6 +49,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	inc.meter.Collect(out)
 	s.node(inc)
 	s.ranges(inc)
+	s.damage(inc)
 	s.admission(inc.admission)
 	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
 	defer cancel()

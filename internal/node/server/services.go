@@ -71,7 +71,8 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.admin = admin.New(admin.Config{
 		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
-		Backups: backups.Health, Vouched: inc.store.Vouched, Describe: inc.describe,
+		Mismatches: inc.startChecks().Problems,
+		Backups:    backups.Health, Vouched: inc.store.Vouched, Describe: inc.describe,
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
 	inc.background(inc.awaitCatchUp)

@@ -12,8 +12,8 @@ import (
 )
 
 func rangeCommands(a *app) []*cobra.Command {
-	group := &cobra.Command{Use: "range", Short: "Show, split, merge and move ranges"}
-	group.AddCommand(rangeListCommand(a), rangeSplitCommand(a), rangeMergeCommand(a), transferLeaseCommand(a))
+	group := &cobra.Command{Use: "range", Short: "Show, check, split, merge and move ranges"}
+	group.AddCommand(rangeListCommand(a), rangeCheckCommand(a), rangeSplitCommand(a), rangeMergeCommand(a), transferLeaseCommand(a))
 	return []*cobra.Command{group}
 }
 

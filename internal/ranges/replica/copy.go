@@ -66,7 +66,10 @@ func (r *Replica) missing(to *wire.Replica) {
 	if _, known := r.copies[to.Serial]; !known && to.Role != wire.Replica_LEARNER {
 		r.allowCopy(to.Serial, r.env.Mono()+copyPause)
 	}
-	r.sendCopy(to)
+	if r.sendCopy(to) {
+		// A chore has the applied index saved. An unsound replica's log may not reach back to the one that was saved last.
+		r.chores = append(r.chores, func() {})
+	}
 }
 
 // strand acts on Raft's word that the log no longer reaches back to a follower. A copy is as of the saved applied index,
@@ -117,19 +120,24 @@ func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
 }
 
 // Install replaces the replica's data with a copy whose state is m, unless the replica has got that far
-// by itself. It then calls done. Any replica's applied state is committed, so no term needs checking.
+// by itself and need not go back. It then calls done. Any replica's applied state is committed, so no term needs checking.
 //
 // The floor, the lease and the imports are all in m, so a snapshot leaves a replica exactly as the
 // log would have (L6).
-func (r *Replica) Install(data *mvcc.Staged, m command.Machine, done func(error)) {
+func (r *Replica) Install(data *mvcc.Staged, m command.Machine, back bool, done func(error)) {
 	r.chores = append(r.chores, func() {
 		if r.removed {
 			done(api.Errorf(api.Code_REFUSED, "the replica of range %d was removed", r.id.Range))
 			return
 		}
 		if m.Progress.Index <= r.machine.Progress.Index {
-			done(nil)
-			return
+			if !back {
+				done(nil)
+				return
+			} else if err := r.mayGoBackTo(m); err != nil {
+				done(err)
+				return
+			}
 		}
 		old := r.desc().Span()
 		copyInstalled.Hit()
@@ -166,6 +174,7 @@ func (r *Replica) suspend() {
 func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
 	r.saved = m.Progress.Index
+	r.trust.differs.Store(false)
 	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)
 	if err = cmp.Or(err, r.loadRecords()); err != nil {
 		r.env.Host.Fatal(err)

@@ -93,6 +93,11 @@ func (s *Store) cutLog() {
 	if s.cfg.Log.Retain(s.retention.wants(s.env.Mono())); !s.cfg.Log.NeedsCut() {
 		return
 	}
+	release := s.holdLog()
+	if release == nil {
+		return
+	}
+	defer release()
 	applied := s.saveApplied()
 	err := s.cfg.Engine.Flush()
 	if err == nil {

@@ -113,10 +113,23 @@ func (s *Store) replace(r *replica.Replica, m command.Machine, body io.Reader) e
 	if err != nil {
 		return err
 	}
+	back := r.Unsound()
+	if back {
+		release := s.holdLog()
+		if release == nil {
+			staged.Discard()
+			return errClosed
+		}
+		defer func() {
+			if s.stopping.Err() == nil {
+				release()
+			}
+		}()
+	}
 	// Either outcome may rest on log writes that are not durable yet.
 	installed := make(chan error, 1)
 	s.loopOf(r).post(event{replica: r, run: func() {
-		r.Install(staged, m, func(err error) { s.cfg.Log.Append(nil, func() { installed <- err }) })
+		r.Install(staged, m, back, func(err error) { s.cfg.Log.Append(nil, func() { installed <- err }) })
 	}})
 	select {
 	case err = <-installed:

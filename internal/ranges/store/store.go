@@ -82,6 +82,8 @@ type Store struct {
 	horizon   horizon
 	dropped   dropped
 	retention retention
+	// cutting is held by a cut of the log, or by a copy that needs entries which have been applied.
+	cutting chan struct{}
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
 	// stirs counts requests up to fewRequests. An iteration of a loop counts as that many.
@@ -111,7 +113,7 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.DiskFull == nil {
 		cfg.DiskFull = func(wire.StoreID) bool { return false }
 	}
-	s := &Store{cfg: cfg}
+	s := &Store{cfg: cfg, cutting: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stopping, s.beginStop = context.WithCancel(s.ctx)
 	s.beat.due = make(chan struct{}, 1)

@@ -104,7 +104,9 @@ type DB struct {
 	// rewritable is the most that a new table should hold on this disk.
 	rewritable atomic.Int64
 
-	trouble trouble
+	trouble  trouble
+	losses   atomic.Pointer[losses]
+	scrubbed atomic.Pointer[ScrubProgress]
 
 	flushes, ingests, compacted           atomic.Int64
 	wakeFlusher, wakeCompactor, wakeSweep signal

@@ -125,7 +125,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 func (db *DB) planAboveDamage(t *tree) (c compaction, err error) {
 	young := t.young()
 	if i := slices.IndexFunc(young, func(r run) bool {
-		return slices.ContainsFunc(r.slices, func(s slice) bool { return s.file.Damaged() })
+		return slices.ContainsFunc(r.slices, func(s slice) bool { return s.file.Damage() != nil })
 	}); i >= 0 {
 		young = young[:i]
 	}

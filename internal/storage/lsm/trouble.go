@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
-
-	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
 // hungTime is how long a flush may wait for the disk in one place before it counts as hung.
@@ -49,15 +47,6 @@ func (db *DB) wakeWriters() {
 	defer db.mu.Unlock()
 	db.roomy.Broadcast()
 }
-
-// Damage returns what reads or compactions have met since Open, or nil.
-func (db *DB) Damage() *table.Damage { return db.cache.Damage() }
-
-// LatestDamage is Damage, even if that has been forgotten.
-func (db *DB) LatestDamage() *table.Damage { return db.cache.LatestDamage() }
-
-// ForgetFailedReads is the cache's.
-func (db *DB) ForgetFailedReads() { db.cache.ForgetFailedReads() }
 
 // FlushTrouble says why nothing can be made durable at present, or is nil.
 func (db *DB) FlushTrouble() error {

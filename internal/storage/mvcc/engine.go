@@ -40,7 +40,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
-	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
@@ -121,15 +120,6 @@ func (e *Engine) Close() error {
 // Flush makes everything committed before the call durable.
 func (e *Engine) Flush() error { return diskError("flushing the store", e.db.Flush()) }
 
-// Damage is the tree's.
-func (e *Engine) Damage() *table.Damage { return e.db.Damage() }
-
-// LatestDamage is the tree's.
-func (e *Engine) LatestDamage() *table.Damage { return e.db.LatestDamage() }
-
-// ForgetFailedReads is the tree's.
-func (e *Engine) ForgetFailedReads() { e.db.ForgetFailedReads() }
-
 // FlushTrouble is the tree's.
 func (e *Engine) FlushTrouble() error { return e.db.FlushTrouble() }
 
@@ -138,11 +128,6 @@ func (e *Engine) Stuck() bool { return e.db.Stuck() }
 
 // Persevere is the tree's.
 func (e *Engine) Persevere(ctx context.Context) { e.db.Persevere(ctx) }
-
-// MetDamage reports whether an error comes of a damaged table. Other errors with that code may be the same on every replica.
-func (e *Engine) MetDamage(err error) bool {
-	return e.LatestDamage() != nil && api.HasCode(err, api.Code_DAMAGED)
-}
 
 // Metrics measures the tree.
 func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }

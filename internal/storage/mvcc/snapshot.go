@@ -165,8 +165,10 @@ func (st *Staged) Apply(replaced span.Span, locals ...Local) error {
 	view := e.db.Pin()
 	stored, err := storedSpans(view, replaced)
 	view.Close()
-	if e.MetDamage(err) {
-		stored, err = strictSpans(replaced), errNotSmall
+	if unreadable := e.unreadableSpans(replaced); e.MetDamage(err) {
+		stored, err = append(strictSpans(replaced), unreadable...), errNotSmall
+	} else if err == nil && len(unreadable) > 0 {
+		stored, err = append(stored, unreadable...), errNotSmall
 	} else if err == nil {
 		err = st.applySmall(replaced, stored, locals)
 	}

@@ -9,19 +9,8 @@ import (
 // It also hears of their damage.
 type Cache struct {
 	pages, files clock
-	// latest is what damage last was, unless that has always been nil.
+	// latest is the first damage of the table that was last found to have any.
 	damage, latest atomic.Pointer[Damage]
-}
-
-// note keeps the first damage, unless that may pass and this one cannot.
-func (c *Cache) note(d *Damage) {
-	c.latest.CompareAndSwap(nil, d)
-	for old := c.damage.Load(); old == nil || old.unread && !d.unread; old = c.damage.Load() {
-		if c.damage.CompareAndSwap(old, d) {
-			c.latest.Store(d)
-			return
-		}
-	}
 }
 
 // Damage returns what reads of the tables have met, or nil.
@@ -30,10 +19,12 @@ func (c *Cache) Damage() *Damage { return c.damage.Load() }
 // LatestDamage is Damage, but is not forgotten.
 func (c *Cache) LatestDamage() *Damage { return c.latest.Load() }
 
-// ForgetFailedReads ends the damage, if that was only reads which the disk failed.
-func (c *Cache) ForgetFailedReads() {
-	if d := c.damage.Load(); d != nil && d.unread {
-		c.damage.CompareAndSwap(d, nil)
+// Review ends the damage, unless remaining finds a table that matters and still has some.
+func (c *Cache) Review(remaining func() *Damage) {
+	d := remaining()
+	// A table that was marked between those two steps may have found the old damage in its way.
+	if c.damage.Store(d); d == nil {
+		c.damage.CompareAndSwap(nil, remaining())
 	}
 }
 

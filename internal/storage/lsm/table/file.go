@@ -41,8 +41,6 @@ type Damage struct {
 	Path   string
 	Offset int64
 	Found  time.Time
-	// unread says that the disk failed the read, so the bytes may be sound.
-	unread bool
 }
 
 func (d *Damage) Error() string {
@@ -50,17 +48,34 @@ func (d *Damage) Error() string {
 }
 func (d *Damage) Unwrap() error { return ErrDamaged }
 
-func (t *Table) damaged(offset int64) error { return t.found(&Damage{Offset: offset}) }
-
-func (t *Table) found(d *Damage) error {
-	d.Path, d.Found = t.path, time.Now()
-	t.broken.Store(true)
-	t.cache.note(d)
+func (t *Table) damaged(offset int64) error {
+	d := &Damage{Path: t.path, Offset: offset, Found: time.Now()}
+	t.Note(d)
 	return d
 }
 
-// Damaged reports whether a read of the table has met damage.
-func (t *Table) Damaged() bool { return t.broken.Load() }
+// Note marks the table as damaged.
+func (t *Table) Note(d *Damage) {
+	if t.damage.CompareAndSwap(nil, d) {
+		t.cache.latest.Store(d)
+	}
+	t.cache.damage.CompareAndSwap(nil, d)
+}
+
+// Clear takes that back, once Verify has found the file sound.
+func (t *Table) Clear() { t.damage.Store(nil) }
+
+// Damage returns the first that a read of the table has met, or nil.
+func (t *Table) Damage() *Damage { return t.damage.Load() }
+
+// uncache has the next read of a part of the file go to the disk, where the system allows that.
+func (h *handle) uncache(offset, length int64) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if h.open != nil && h.fd != vfs.InvalidFd {
+		uncache(h.fd, offset, length)
+	}
+}
 
 // readCached reports whether it could read from the operating system's cache, with no wait for the disk.
 func (h *handle) readCached(into []byte, offset int64) bool {
@@ -72,6 +87,7 @@ func (h *handle) readCached(into []byte, offset int64) bool {
 	return h.open != nil && h.fd != vfs.InvalidFd && readCached(h.fd, into, offset)
 }
 
+// readAt fails with ErrDamaged itself, and leaves it to the caller to say where.
 func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
 	h := &t.file
 	if h.readCached(into, offset) {
@@ -90,7 +106,7 @@ func (t *Table) readAt(into []byte, offset int64, brief bool) (err error) {
 		err = t.openAndRead(into, offset)
 	}
 	if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || statefile.Unreadable(err)) {
-		return t.found(&Damage{Offset: offset, unread: statefile.Unreadable(err)})
+		return ErrDamaged
 	}
 	return err
 }

@@ -16,3 +16,7 @@ func readCached(fd uintptr, into []byte, offset int64) bool {
 	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), high, unix.RWF_NOWAIT)
 	return errno == 0 && int(n) == len(into)
 }
+
+func uncache(fd uintptr, offset, length int64) {
+	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)
+}

@@ -3,3 +3,5 @@
 package table
 
 func readCached(uintptr, []byte, int64) bool { return false }
+
+func uncache(uintptr, int64, int64) {}

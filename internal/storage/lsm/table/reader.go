@@ -1,5 +1,7 @@
 package table
 
+import "errors"
+
 const (
 	// A read that starts within nearBytes after the one before continues a sequence, which reads ahead by
 	// amounts that double from firstAhead to mostAhead.
@@ -37,7 +39,15 @@ func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
 		}
 		r.window, r.windowAt = roomFor(r.window, size)[:size], offset
-		if err := t.readAt(r.window, offset, brief); err != nil {
+		err := t.readAt(r.window, offset, brief)
+		if errors.Is(err, ErrDamaged) && size > at.length { // The bad sector may be another block's.
+			r.window = r.window[:at.length]
+			err = t.readAt(r.window, offset, brief)
+		}
+		if errors.Is(err, ErrDamaged) {
+			err = t.damaged(offset)
+		}
+		if err != nil {
 			r.window = r.window[:0]
 			return nil, err
 		}

@@ -19,7 +19,7 @@ type Table struct {
 	fs     vfs.FS
 	path   string
 	cache  *Cache
-	broken atomic.Bool
+	damage atomic.Pointer[Damage]
 }
 
 // root is the way to all of a table's cached pages. It is a three-thousandth of the table's size, and stays once it
@@ -155,12 +155,16 @@ func (t *Table) TouchIndex(key []byte) byte {
 	return 0
 }
 
-func (t *Table) readFilter(i int64, brief bool) (*filterPage, error) {
+func (t *Table) filterPage(i int64) extent {
 	const stored = filterPageBytes + checksumBytes
+	return extent{t.DataBytes + i*stored, stored}
+}
+
+func (t *Table) readFilter(i int64, brief bool) (*filterPage, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	defer s.forget()
-	content, err := s.read(t, extent{t.DataBytes + i*stored, stored}, brief)
+	content, err := s.read(t, t.filterPage(i), brief)
 	if err != nil {
 		return nil, err
 	}

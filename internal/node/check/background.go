@@ -1,0 +1,93 @@
+package check
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// Each range has its own moment in the period, by the wall clock. So nothing need be stored, and the work is spread evenly.
+
+const (
+	// A node looks for ranges that are due looksPerPeriod times, but at least every longestLook.
+	looksPerPeriod, longestLook = 16, time.Minute
+	// restShare is how many times longer than a page took the comparison rests after it.
+	restShare = 9
+	// Known mismatches are compared again at every so many looks, since their replicas may have been replaced.
+	looksPerReview = 10
+)
+
+// Run compares each of the ranges that this node answers for once in a period, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var due span.Set
+	last := time.Now()
+	for looks := 1; pace.Sleep(ctx, min(s.cfg.Period()/looksPerPeriod, longestLook)); looks++ {
+		now, period := time.Now(), s.cfg.Period()
+		for _, r := range s.cfg.Store.Ranges() {
+			if d := r.Route.Range; round(d.Id, last, period) != round(d.Id, now, period) && s.answersFor(d) {
+				due = append(due, d.Span())
+			}
+		}
+		if last, due = now, span.NewSet(due...); !s.cfg.Members.Has(protocol.Checks) {
+			continue
+		}
+		if looks%looksPerReview == 0 {
+			due = span.NewSet(append(due, s.ownMismatches(ctx)...)...)
+		}
+		due = slices.DeleteFunc(s.checkSlowly(ctx, due), span.Span.Empty)
+	}
+}
+
+// checkSlowly returns what is left of each span.
+func (s *Service) checkSlowly(ctx context.Context, due span.Set) span.Set {
+	for i, keys := range due {
+		if r := s.cfg.Store.Lookup(keys.Start, false); r != nil && slices.ContainsFunc(r.Range.Replicas, s.absent) {
+			continue
+		}
+		if err := s.check(ctx, keys, restShare, func(c comparison) error {
+			due[i].Start = c.keys.End
+			return nil
+		}); err != nil {
+			s.cfg.Logger.Debug("replicas will be compared later", "error", err)
+		}
+	}
+	return due
+}
+
+func (s *Service) ownMismatches(ctx context.Context) (own []span.Span) {
+	ctx, cancel := context.WithTimeout(ctx, pageTime)
+	defer cancel()
+	all, _ := s.mismatches(ctx) // The next review will do.
+	for _, m := range all {
+		if r := s.cfg.Store.Lookup(m.Start, false); r != nil && s.answersFor(r.Range) {
+			own = append(own, keysOf(m))
+		}
+	}
+	return own
+}
+
+// round counts a range's moments up to a time. Multiples of the golden ratio are spread evenly however few they are.
+func round(rangeID uint64, at time.Time, period time.Duration) int64 {
+	_, phase := math.Modf(float64(rangeID) * math.Phi)
+	return (at.UnixNano() + int64(phase*float64(period))) / int64(period)
+}
+
+// answersFor goes by the replicas and not by the lease, which may move past every node's look.
+func (s *Service) answersFor(d *wire.Descriptor) bool {
+	for i := range d.Replicas {
+		if r := d.Replicas[(d.Id+uint64(i))%uint64(len(d.Replicas))]; !s.absent(r) {
+			return r.Store == s.cfg.Members.Self()
+		}
+	}
+	return false
+}
+
+func (s *Service) absent(r *wire.Replica) bool {
+	return r.Store != s.cfg.Members.Self() && !s.cfg.Store.Heard(r.Store)
+}
