@@ -28,9 +28,22 @@ log still has its position. One that lacks it is a range's one old disk, which l
 - A backup link keeps the proof of its exports, so a consumer can pass between a chain and its cluster.
 - A cursor has a checksum and no signature. Whoever forges one misleads only their own feed.
 
+## Figures
+
+An import of 10 M rows on three nodes, read by `waybill changes`. One run each on a busy machine, so only counts and CPU time are given.
+
+| From | Versions | The nodes' CPU time, s |
+|---|---|---|
+| A scan's cursor before the import | 10,000,000, with 479 cursors among them | 7.1 |
+| The cursor after version 9,376,910 | 623,090 | 0.4 |
+| The scan's cursor, as part 3 of 16 | 625,207 | 4.5 |
+
+So resuming costs what is left, and a part costs the nodes most of what the whole does. Filtering at the holder would save the sending, but not the reading. It was not tried.
+
 ## Cost
 
-A bare time is now refused only for a loss that the cluster knows of. Two [known issues](../../docs/known-issues.md) remain, both with tests that are expected to fail:
+A bare time is now refused only for a loss that the cluster knows of. Two cases remain, both with tests that are expected to fail:
 
-- A cursor does not say which stores shared a range. One old disk and one that is gone therefore count as a loss, unless the record shows that the first was made whole before the second went.
+- A cursor does not say which stores shared a range. One old disk and one that is gone therefore count as a loss, unless the record shows that the first was made whole before the second went. That is a [known issue](../../docs/known-issues.md).
 - A store that is gone can answer nothing. If all that went back are gone without a record, that looks like three nodes which were replaced in turn.
+  Refusing both would end consumers after ordinary replacements, to guard against three old disks at once. So that case falls under the guarantees' assumption of one.

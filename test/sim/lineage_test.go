@@ -138,7 +138,7 @@ func TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow(t *testing.T) {
 }
 
 func TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack(t *testing.T) {
-	if known.Issue(t, "A feed can miss a loss if the disks that went back are gone without a record") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
 		return
 	}
 	onStillStage(t, 8, func(s stage) { s.requireNotResumed(s.loseUnrecorded(true, 4, 5, 6)) })
