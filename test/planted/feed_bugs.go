@@ -30,7 +30,7 @@ var feedBugs = []bug{
 	{
 		"F5", "a follower of idle ranges takes no notice of a restart",
 		[]edit{{"internal/client/feed/idle.go", "newStream || !s.used", "false"}},
-		"./test/sim", "TestFollowerOfIdleRangesIsToldOfDisksThatWentBack",
+		"./test/sim", "TestFollowerThatOpensANewStreamIsToldOfDisksThatWentBack",
 	},
 	{
 		"F5", "followers that share a check pass it though it fails",
@@ -44,8 +44,8 @@ var feedBugs = []bug{
 	},
 	{
 		"F5", "an old disk is excused by peers that had gone back too",
-		[]edit{{"internal/cluster/lineage/suspects.go", " && other.heldIn(p.Incarnation)", ""}},
-		"./test/sim", "TestPositionIsRefusedThoughTheDisksThatWentBackHaveBeenReplaced",
+		[]edit{{"internal/cluster/lineage/suspects.go", "other.heldIn(p.Incarnation)", "other != nil"}},
+		"./internal/cluster/lineage", "TestOldDiskIsExcusedOnlyByPeersThatOutlastedIt",
 	},
 	{
 		"F6", "a chain's cursor drops the proof that its feed began with",

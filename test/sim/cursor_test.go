@@ -435,7 +435,6 @@ func TestCursorOfNodesThatWereAddedInTheLostHistoryIsRefused(t *testing.T) {
 	})
 }
 
-// No export tells this follower that the stores have restarted.
 func TestFollowerOfIdleRangesIsToldOfDisksThatWentBack(t *testing.T) {
 	onStage(t, 1, func(s stage) {
 		require.NoError(t, s.db.Split(s.within(patience), []byte("a"), []byte("b")))
@@ -448,6 +447,25 @@ func TestFollowerOfIdleRangesIsToldOfDisksThatWentBack(t *testing.T) {
 		_, err = s.db.Get(s.within(patience), []byte("lost"))
 		require.ErrorIs(t, err, waybill.ErrNotFound)
 		_, err = nextResolved(next, last.Resolved+1)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+	})
+}
+
+// The follower has no stream when the disk goes back, so nothing breaks, and no export tells it of the restart.
+func TestFollowerThatOpensANewStreamIsToldOfDisksThatWentBack(t *testing.T) {
+	onStillStage(t, 1, func(s stage) {
+		require.NoError(t, s.db.Split(s.within(patience), []byte("a"), []byte("b")))
+		putBack := s.copyRunning(1)
+		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, 0))
+		defer stop()
+		last, err := nextResolved(next, s.written("lost")+waybill.Timestamp(12*time.Second))
+		require.NoError(t, err)
+		s.powerCut()
+		last, err = nextResolved(next, last.Resolved)
+		require.NoError(t, err)
+		putBack()
+		s.scanned()
+		_, err = nextResolved(next, last.Resolved)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 	})
 }
