@@ -30,6 +30,8 @@ func FollowLoad(ctx context.Context) {
 	defer available.Store(0)
 	defer runtime.GOMAXPROCS(g.most)
 	waits := waits{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	var marking marking
+	var samples [4]metrics.Sample
 	timer := time.NewTimer(g.period())
 	defer timer.Stop()
 	for at, used := time.Now(), cpuTime(); ; timer.Reset(g.period()) {
@@ -42,6 +44,14 @@ func FollowLoad(ctx context.Context) {
 		at, used = time.Now(), cpuTime()
 		if g.observe(at.Sub(lastAt), used-lastUsed, waits.lateShare()); g.threads != before {
 			runtime.GOMAXPROCS(g.threads)
+		}
+		if g.threads < g.most && marking.due(readHeap(&samples)) {
+			runtime.GOMAXPROCS(g.most)
+			runtime.GC()
+			runtime.GOMAXPROCS(g.threads)
+			// What the collection took says nothing of the load.
+			at, used = time.Now(), cpuTime()
+			waits.lateShare()
 		}
 	}
 }
