@@ -161,6 +161,9 @@ func (r *Router) Stores() []wire.StoreID {
 	return r.nodeList.stores()
 }
 
+// CachedGeneration returns the generation of the range that Cached would, or zero. It decodes no route.
+func (r *Router) CachedGeneration(key []byte) uint64 { return r.table.Hint(key, false).Generation() }
+
 func (r *Router) mono() time.Duration { return time.Since(r.started) }
 
 func (r *Router) isSelf(store wire.StoreID) bool { return r.node != nil && store == r.node.Self }

@@ -155,7 +155,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
-		LostUntil: inc.members.LostUntil, Directory: router.Cached,
+		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has:       inc.members.Has,
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})

@@ -19,14 +19,14 @@ const (
 
 // measure returns this node's record with its present counts, where gossip's are those of maintenance's last look.
 func (inc *incarnation) measure() *wire.Member {
-	m, ranges := inc.condition(), inc.store.Ranges()
-	m.Replicas, m.Leases = uint32(len(ranges)), 0
+	m := inc.condition()
+	m.Replicas, m.Leases = 0, 0
 	// Writes are refused until the next look, and the status must not be healthy before that.
 	if own := inc.ownRecord(); inc.diskFull(own.Store) {
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = own.DiskUsedBytes, own.DiskTotalBytes, true
 	}
-	for _, r := range ranges {
-		if r.Held {
+	for r := range inc.store.EachRange() {
+		if m.Replicas++; r.Held {
 			m.Leases++
 		}
 	}
@@ -48,7 +48,7 @@ func (inc *incarnation) condition() *wire.Member {
 
 func (inc *incarnation) held() []*wire.Descriptor {
 	var held []*wire.Descriptor
-	for _, r := range inc.store.Ranges() {
+	for r := range inc.store.EachRange() {
 		if r.Held {
 			held = append(held, r.Route.Range)
 		}

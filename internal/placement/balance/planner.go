@@ -96,6 +96,9 @@ type Planner struct {
 	// The cluster's ranges were last seen to multiply at grewAt, when a store had grownTo replicas on average.
 	grewAt  time.Duration
 	grownTo float64
+	// These are empty, and lend their room to each plan.
+	spareCandidates []candidate
+	spareVoters     []*store
 }
 
 type timedMove struct {

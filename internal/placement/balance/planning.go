@@ -53,8 +53,9 @@ type candidate struct {
 func (r *Range) leaseWork() float64 { return LeaseWork(r.Load, r.Writes) }
 
 func (p *Planner) newPlanning(now time.Duration, c *Cluster, ranges []Range) *planning {
+	p.spareCandidates, p.spareVoters = slices.Grow(p.spareCandidates, len(ranges)), slices.Grow(p.spareVoters, Replicas*len(ranges))
 	r := &planning{
-		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: make([]candidate, 0, len(ranges)),
+		Planner: p, now: now, cluster: c, self: c.find(p.self), idle: p.spareCandidates,
 		gave: map[*store]share{},
 	}
 	p.finished = slices.DeleteFunc(p.finished, func(f timedMove) bool { return now-f.at > c.lag() })
@@ -72,7 +73,7 @@ func (p *Planner) newPlanning(now time.Duration, c *Cluster, ranges []Range) *pl
 	}
 	// A store that has been away gets a fresh chance.
 	maps.DeleteFunc(p.shunned, func(id wire.StoreID, until time.Duration) bool { return now >= until || !c.find(id).Live })
-	voters := make([]*store, 0, Replicas*len(ranges))
+	voters := p.spareVoters
 	for _, own := range ranges {
 		voters = r.consider(own, voters)
 	}

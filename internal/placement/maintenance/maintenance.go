@@ -9,6 +9,7 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ type Members interface {
 
 // Store is this node's replicas.
 type Store interface {
-	Ranges() []store.RangeInfo
+	EachRange() iter.Seq[store.RangeInfo]
 	// Stirred reports whether the replicas have done more than a few reads since the last call.
 	Stirred() bool
 	// Lost sums the time by which the store has been late for its replicas.

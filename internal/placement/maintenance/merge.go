@@ -49,11 +49,11 @@ func (k *Maintainer) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.Gau
 func (k *Maintainer) mergeQuiet(ctx context.Context) {
 	settings, now := k.settings(), time.Now()
 	room := settings.RangeSize / mergedShare
-	small := k.meter.pick(func(u *usage) bool {
+	small := k.meter.pickOldest(mergesPerPeriod, func(u *usage) time.Time { return u.mergeRest }, func(u *usage) bool {
 		first := len(u.desc().Start) == 1
 		return !u.desc().Pinned && !first && u.bytes < room && now.After(u.mergeRest) && u.mergeable(settings.MergeAfter)
 	})
-	for _, u := range small[:min(len(small), mergesPerPeriod)] {
+	for _, u := range small {
 		err := k.mergeLeft(ctx, u.desc(), room)
 		rest := max(mergeRetry, settings.MergeAfter/10)
 		k.meter.edit(u.desc().Id, func(u *usage) { u.mergeRest = time.Now().Add(rest) })

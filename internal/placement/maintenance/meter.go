@@ -3,8 +3,10 @@ package maintenance
 import (
 	"context"
 	"iter"
+	"maps"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -36,6 +38,8 @@ const (
 // usage is what is known of one replica, as of the last period.
 type usage struct {
 	store.RangeInfo
+	// round is the last of the meter's in which the replica was there.
+	round uint64
 	// load is the cost in reads of a second's requests, averaged over the latest readings. busy counts the
 	// latest readings in a row that call for a split.
 	load           float64
@@ -67,6 +71,7 @@ type meter struct {
 	mu    sync.Mutex
 	byID  map[uint64]*usage
 	taken time.Time
+	round uint64
 
 	// Only measure touches these.
 	flushed        time.Time
@@ -108,6 +113,18 @@ func (m *meter) pick(want func(*usage) bool) (picked []usage) {
 	return picked
 }
 
+// pickOldest is pick for at most n, in order of a time. It copies no others, since a large node has thousands that are due.
+func (m *meter) pickOldest(n int, since func(*usage) time.Time, want func(*usage) bool) (picked []usage) {
+	for u := range m.all() {
+		if full := len(picked) == n; full && !since(u).Before(since(&picked[n-1])) || !want(u) {
+			continue
+		}
+		picked = picked[:min(len(picked), n-1)]
+		picked = slices.Insert(picked, sort.Search(len(picked), func(i int) bool { return since(u).Before(since(&picked[i])) }), *u)
+	}
+	return picked
+}
+
 // all holds the lock while it yields.
 func (m *meter) all() iter.Seq[*usage] {
 	return func(yield func(*usage) bool) {
@@ -122,12 +139,16 @@ func (m *meter) all() iter.Seq[*usage] {
 }
 
 // take notes the replicas' present counts, and returns the requests a second since the last time, and their surcharge.
-func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (requests, surcharge float64) {
+func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) (requests, surcharge float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now, next := time.Now(), make(map[uint64]*usage, len(infos))
+	if m.byID == nil {
+		m.byID = map[uint64]*usage{}
+	}
+	now, count := time.Now(), 0
+	m.round++
 	elapsed := now.Sub(m.taken)
-	for _, info := range infos {
+	for info := range infos {
 		d := info.Route.Range
 		u, before := m.byID[d.Id], store.RangeInfo{}
 		if u != nil {
@@ -138,6 +159,7 @@ func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (request
 		switch {
 		case u == nil || !d.Span().Covers(u.desc().Span()):
 			u = &usage{shaped: now, quiet: now}
+			m.byID[d.Id] = u
 		case !u.desc().Span().Covers(d.Span()):
 			u.sized = time.Time{}
 		}
@@ -150,9 +172,11 @@ func (m *meter) take(infos []store.RangeInfo, cluster *balance.Cluster) (request
 		} else {
 			u.load, u.surcharge, u.overload, u.readings, u.busy = 0, 0, 0, 0, 0
 		}
-		u.RangeInfo, next[d.Id] = info, u
+		u.RangeInfo, u.round, count = info, m.round, count+1
 	}
-	m.byID, m.taken = next, now
+	if m.taken = now; count < len(m.byID) {
+		maps.DeleteFunc(m.byID, func(_ uint64, u *usage) bool { return u.round != m.round })
+	}
 	return requests, surcharge
 }
 
@@ -180,7 +204,7 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, surcharge float
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	latest, latestSurcharge := k.meter.take(k.Store.Ranges(), cluster)
+	latest, latestSurcharge := k.meter.take(k.Store.EachRange(), cluster)
 	k.flushForSizes()
 	k.takeSizes(ctx)
 	var load, surcharge, writes, proposals float64
@@ -220,12 +244,11 @@ func (k *Maintainer) flushForSizes() {
 
 func (k *Maintainer) takeSizes(ctx context.Context) {
 	now := time.Now()
-	due := k.meter.pick(func(u *usage) bool {
+	due := k.meter.pickOldest(sizedPerPeriod, func(u *usage) time.Time { return u.sized }, func(u *usage) bool {
 		age := now.Sub(u.sized)
 		return age >= resizeIdle || age >= resizeChanged && u.Applied != u.sizedApplied
 	})
-	slices.SortFunc(due, func(a, b usage) int { return a.sized.Compare(b.sized) })
-	for _, u := range due[:min(len(due), sizedPerPeriod)] {
+	for _, u := range due {
 		bytes, err := k.Engine.Size(u.desc().Span())
 		k.failed(ctx, "measured", u.desc(), err)
 		k.meter.edit(u.desc().Id, func(known *usage) {

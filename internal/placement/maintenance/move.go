@@ -43,6 +43,8 @@ type mover struct {
 	started time.Time
 	running map[uint64]runningMove
 	ended   chan endedMove
+	// ranges is kept from cycle to cycle only for its room.
+	ranges []balance.Range
 	// lost is what the store had lost when it was last looked at, which is when it was found to be strained or not.
 	lost     time.Duration
 	looked   time.Time
@@ -116,15 +118,15 @@ func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, m
 func (m *mover) runCycle(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
 	next := 2 * longestPeriod
-	infos := m.Store.Ranges()
-	ranges := make([]balance.Range, len(infos))
-	for i, info := range infos {
+	m.ranges = m.ranges[:0]
+	defer func() { clear(m.ranges) }()
+	for info := range m.Store.EachRange() {
 		u := m.meter.of(info)
-		ranges[i] = balance.Range{
+		m.ranges = append(m.ranges, balance.Range{
 			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
 			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0,
 			Young: u.Route == nil || time.Since(u.shaped) < youngTime || time.Since(u.grown) < growingTime,
-		}
+		})
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod
 		}
@@ -135,7 +137,7 @@ func (m *mover) runCycle(ctx context.Context) time.Duration {
 			move.cancel()
 		}
 	}
-	for _, move := range m.planner.Plan(time.Since(m.started), cluster, ranges, m.isStrained() || m.NoLevelling) {
+	for _, move := range m.planner.Plan(time.Since(m.started), cluster, m.ranges, m.isStrained() || m.NoLevelling) {
 		m.start(ctx, move)
 	}
 	return next

@@ -58,7 +58,9 @@ type Config struct {
 	Has func(protocol.Feature) bool
 	// Directory, if set, returns the latest route that the node has heard of for a key, or nil.
 	Directory func(key []byte, reverse bool) *wire.Route
-	Logger    *slog.Logger
+	// Generation, if set, returns that of Directory's range for a key, which is far cheaper.
+	Generation func(key []byte) uint64
+	Logger     *slog.Logger
 	// Fatal is told of a failure that leaves the store's state in doubt, after which the store does
 	// nothing more. It must not block. The default is to panic.
 	Fatal func(error)
@@ -184,37 +186,6 @@ func (s *Store) fatal(err error) {
 		panic(err)
 	}
 	s.cfg.Fatal(err)
-}
-
-// RangeInfo describes one replica.
-type RangeInfo struct {
-	Route *wire.Route
-	// Held says that the replica holds the lease.
-	Held bool
-	// Requests counts the reads and commits that it has served, and Applied its log's entries.
-	Requests, Applied uint64
-	// Surcharge is what those requests cost beyond one read each.
-	Surcharge uint64
-	// Placed is when an operator last asked for the lease to be here, if ever.
-	Placed time.Time
-	// History and the followers that are Current are known only where the range is held.
-	History holder.History
-	Current []wire.StoreID
-}
-
-// Ranges describes the store's replicas, in key order.
-func (s *Store) Ranges() []RangeInfo {
-	replicas := s.index.all()
-	infos := make([]RangeInfo, 0, len(replicas))
-	for _, r := range replicas {
-		info := RangeInfo{Route: r.Route()}
-		info.Requests, info.Surcharge, info.Applied = r.Traffic()
-		if h := r.Holder(); h != nil {
-			info.Held, info.Placed, info.History, info.Current = true, h.Placed(), h.History(), h.CurrentFollowers()
-		}
-		infos = append(infos, info)
-	}
-	return infos
 }
 
 // fewRequests is more than the nodes of an idle cluster read from its own tables in a second.

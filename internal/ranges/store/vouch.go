@@ -42,8 +42,12 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 		awaited = append(awaited, voucher)
 	}
 	for _, r := range s.index.all() {
-		// A replica whose keys have all gone to ranges that do without this store stays until a holder says so, and there may be none.
 		own := r.Route().Range
+		if s.current(own) {
+			awaited, needed = append(awaited, r.Awaited()...), append(needed, s.needed(own)...)
+			continue
+		}
+		// A replica whose keys have all gone to ranges that do without this store stays until a holder says so, and there may be none.
 		if s.leftover(own) {
 			continue
 		}
@@ -57,6 +61,11 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 	slices.Sort(awaited)
 	slices.Sort(needed)
 	return slices.Compact(awaited), slices.Compact(needed)
+}
+
+// current reports whether a range has this store, and the directory is sure to know nothing newer of it.
+func (s *Store) current(d *wire.Descriptor) bool {
+	return s.cfg.Generation != nil && s.cfg.Generation(d.Start) <= d.Generation && d.ReplicaOn(s.cfg.ID) != nil
 }
 
 // leftover reports whether all of a replica's keys are known to have gone to ranges that do without this store.

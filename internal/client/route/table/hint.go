@@ -16,6 +16,14 @@ type Hint struct {
 // Holder returns the store that holds the lease, or zero.
 func (h Hint) Holder() wire.StoreID { return h.lease.holder() }
 
+// Generation returns the range's, or zero.
+func (h Hint) Generation() uint64 {
+	if h.page == nil {
+		return 0
+	}
+	return h.page.rows[h.row].generation
+}
+
 // decodedRoute is a hint's route, in few allocations.
 type decodedRoute struct {
 	hint       Hint
