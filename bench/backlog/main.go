@@ -49,6 +49,7 @@ func main() {
 	flag.DurationVar(&t.trouble, "for", time.Second, "how long the trouble lasts")
 	flag.DurationVar(&t.after, "after", 10*time.Second, "how long to go on afterwards")
 	flag.BoolVar(&t.waits, "wait", false, "start each request with DB.Go, and not with a go statement")
+	cost := flag.Float64("cost", 0, "make no trouble, and measure the library's CPU at this `rate` of requests")
 	verbose := flag.Bool("v", false, "print every half second")
 	flag.Parse()
 	log.SetFlags(0)
@@ -58,6 +59,12 @@ func main() {
 	s, err := openStore(strings.Split(*endpoints, ","), *rows)
 	if err != nil {
 		log.Fatal(err)
+	}
+	if *cost > 0 {
+		if err := printCost(s, *cost); err != nil {
+			log.Fatal(err)
+		}
+		return
 	}
 	top := topRate(s)
 	record, err := t.run(s, top)
