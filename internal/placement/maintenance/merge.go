@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -49,7 +50,13 @@ func (k *Maintainer) Gauge(_ context.Context, req *wire.GaugeRequest) (*wire.Gau
 func (k *Maintainer) mergeQuiet(ctx context.Context) {
 	settings, now := k.settings(), time.Now()
 	room := settings.RangeSize / mergedShare
-	small := k.meter.pickOldest(mergesPerPeriod, func(u *usage) time.Time { return u.mergeRest }, func(u *usage) bool {
+	// In key order, all nodes would try for the same neighbours at once.
+	seed := maphash.MakeSeed()
+	shuffled := func(u *usage) int64 { return int64(maphash.Comparable(seed, u.desc().Id)) }
+	small := k.meter.pickFirst(mergesPerPeriod, shuffled, func(u *usage) bool {
+		if !u.Held || now.Sub(u.quiet) < settings.MergeAfter {
+			return false // without a look at its descriptor
+		}
 		first := len(u.desc().Start) == 1
 		return !u.desc().Pinned && !first && u.bytes < room && now.After(u.mergeRest) && u.mergeable(settings.MergeAfter)
 	})

@@ -68,8 +68,10 @@ func (u *usage) desc() *wire.Descriptor { return u.Route.Range }
 
 // meter holds the usage of every replica.
 type meter struct {
-	mu    sync.Mutex
-	byID  map[uint64]*usage
+	mu   sync.Mutex
+	byID map[uint64]*usage
+	// list has the same in key order. Its places seldom change, which spares most looks at the map and at descriptors.
+	list  []*usage
 	taken time.Time
 	round uint64
 
@@ -90,6 +92,25 @@ func (m *meter) of(now store.RangeInfo) usage {
 	return u
 }
 
+// ofNth is of for the store's i-th replica.
+func (m *meter) ofNth(i int, now store.RangeInfo) usage {
+	m.mu.Lock()
+	if u := m.unchanged(i, now); u != nil && u.Held == now.Held {
+		defer m.mu.Unlock()
+		return *u
+	}
+	m.mu.Unlock()
+	return m.of(now)
+}
+
+// unchanged returns the usage of the i-th replica, if that has kept its place and its route. The caller holds the lock.
+func (m *meter) unchanged(i int, now store.RangeInfo) *usage {
+	if i < len(m.list) && m.list[i].Route == now.Route {
+		return m.list[i]
+	}
+	return nil
+}
+
 func (m *meter) get(id uint64) (u usage) {
 	m.edit(id, func(known *usage) { u = *known })
 	return u
@@ -103,7 +124,7 @@ func (m *meter) edit(id uint64, edit func(*usage)) {
 	}
 }
 
-// pick returns copies of the usages that want accepts, in no order.
+// pick returns copies of the usages that want accepts.
 func (m *meter) pick(want func(*usage) bool) (picked []usage) {
 	for u := range m.all() {
 		if want(u) {
@@ -113,14 +134,14 @@ func (m *meter) pick(want func(*usage) bool) (picked []usage) {
 	return picked
 }
 
-// pickOldest is pick for at most n, in order of a time. It copies no others, since a large node has thousands that are due.
-func (m *meter) pickOldest(n int, since func(*usage) time.Time, want func(*usage) bool) (picked []usage) {
+// pickFirst is pick for the n of lowest rank, in order. It copies no others, since a large node has thousands that are due.
+func (m *meter) pickFirst(n int, rank func(*usage) int64, want func(*usage) bool) (picked []usage) {
 	for u := range m.all() {
-		if full := len(picked) == n; full && !since(u).Before(since(&picked[n-1])) || !want(u) {
+		if !want(u) || len(picked) == n && rank(u) >= rank(&picked[n-1]) {
 			continue
 		}
 		picked = picked[:min(len(picked), n-1)]
-		picked = slices.Insert(picked, sort.Search(len(picked), func(i int) bool { return since(u).Before(since(&picked[i])) }), *u)
+		picked = slices.Insert(picked, sort.Search(len(picked), func(i int) bool { return rank(u) < rank(&picked[i]) }), *u)
 	}
 	return picked
 }
@@ -130,7 +151,7 @@ func (m *meter) all() iter.Seq[*usage] {
 	return func(yield func(*usage) bool) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		for _, u := range m.byID {
+		for _, u := range m.list {
 			if !yield(u) {
 				return
 			}
@@ -149,18 +170,21 @@ func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) 
 	m.round++
 	elapsed := now.Sub(m.taken)
 	for info := range infos {
-		d := info.Route.Range
-		u, before := m.byID[d.Id], store.RangeInfo{}
+		u, before := m.unchanged(count, info), store.RangeInfo{}
+		if u == nil {
+			u = m.byID[info.Route.Range.Id]
+		}
 		if u != nil {
 			before = u.RangeInfo
 		}
 		rate, extra := perSecond(before.Requests, info.Requests, elapsed), perSecond(before.Surcharge, info.Surcharge, elapsed)
 		requests, surcharge = requests+rate, surcharge+extra
-		switch {
-		case u == nil || !d.Span().Covers(u.desc().Span()):
+		switch route := info.Route; {
+		case before.Route == route:
+		case u == nil || !route.Range.Span().Covers(u.desc().Span()):
 			u = &usage{shaped: now, quiet: now}
-			m.byID[d.Id] = u
-		case !u.desc().Span().Covers(d.Span()):
+			m.byID[route.Range.Id] = u
+		case !u.desc().Span().Covers(route.Range.Span()):
 			u.sized = time.Time{}
 		}
 		u.served += (rate - u.served) * min(elapsed.Seconds()/loadTime.Seconds(), 1)
@@ -172,9 +196,12 @@ func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) 
 		} else {
 			u.load, u.surcharge, u.overload, u.readings, u.busy = 0, 0, 0, 0, 0
 		}
-		u.RangeInfo, u.round, count = info, m.round, count+1
+		if count == len(m.list) {
+			m.list = append(m.list, nil)
+		}
+		m.list[count], u.RangeInfo, u.round, count = u, info, m.round, count+1
 	}
-	if m.taken = now; count < len(m.byID) {
+	if m.taken, m.list = now, slices.Delete(m.list, count, len(m.list)); count < len(m.byID) {
 		maps.DeleteFunc(m.byID, func(_ uint64, u *usage) bool { return u.round != m.round })
 	}
 	return requests, surcharge
@@ -244,7 +271,7 @@ func (k *Maintainer) flushForSizes() {
 
 func (k *Maintainer) takeSizes(ctx context.Context) {
 	now := time.Now()
-	due := k.meter.pickOldest(sizedPerPeriod, func(u *usage) time.Time { return u.sized }, func(u *usage) bool {
+	due := k.meter.pickFirst(sizedPerPeriod, func(u *usage) int64 { return u.sized.UnixMilli() }, func(u *usage) bool {
 		age := now.Sub(u.sized)
 		return age >= resizeIdle || age >= resizeChanged && u.Applied != u.sizedApplied
 	})

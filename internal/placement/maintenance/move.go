@@ -117,15 +117,15 @@ func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, m
 // runCycle starts the moves that are called for, and returns when the next cycle is due at the latest.
 func (m *mover) runCycle(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
-	next := 2 * longestPeriod
+	now, next := time.Now(), 2*longestPeriod
 	m.ranges = m.ranges[:0]
 	defer func() { clear(m.ranges) }()
 	for info := range m.Store.EachRange() {
-		u := m.meter.of(info)
+		u := m.meter.ofNth(len(m.ranges), info)
 		m.ranges = append(m.ranges, balance.Range{
-			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: time.Since(info.Placed) < placedRest,
+			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: now.Sub(info.Placed) < placedRest,
 			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0,
-			Young: u.Route == nil || time.Since(u.shaped) < youngTime || time.Since(u.grown) < growingTime,
+			Young: u.Route == nil || now.Sub(u.shaped) < youngTime || now.Sub(u.grown) < growingTime,
 		})
 		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
 			next = retryPeriod

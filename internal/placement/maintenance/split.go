@@ -35,7 +35,7 @@ func (u *usage) splittable() bool { return u.Held && !keys.Vacant.Contains(u.des
 // splitLarge halves the ranges held here that are above the size limit.
 func (k *Maintainer) splitLarge(ctx context.Context) {
 	limit := k.settings().RangeSize
-	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.bytes > limit }) {
+	for _, u := range k.meter.pick(func(u *usage) bool { return u.bytes > limit && u.splittable() }) {
 		key, err := k.middle(u.desc(), limit)
 		if key != nil && err == nil {
 			err = k.split(ctx, key)
@@ -66,7 +66,7 @@ func (k *Maintainer) split(ctx context.Context, key []byte) error {
 func (k *Maintainer) splitBusy(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(sampledAtOnce)
-	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.busy >= busyReadings && u.overload > 1 }) {
+	for _, u := range k.meter.pick(func(u *usage) bool { return u.busy >= busyReadings && u.overload > 1 && u.splittable() }) {
 		group.Go(func() error {
 			k.failed(ctx, "split", u.desc(), k.cutUp(ctx, u))
 			return nil
