@@ -97,6 +97,57 @@ func (RangeMessage_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_message_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type SnapshotHeader_Body int32
+
+const (
+	SnapshotHeader_ROWS SnapshotHeader_Body = 0
+	// ROWS in a stream of S2.
+	SnapshotHeader_PACKED_ROWS SnapshotHeader_Body = 1
+	// Blocks of committed entries from the sender's shelf. There is no state or progress.
+	SnapshotHeader_ENTRIES SnapshotHeader_Body = 2
+)
+
+// Enum value maps for SnapshotHeader_Body.
+var (
+	SnapshotHeader_Body_name = map[int32]string{
+		0: "ROWS",
+		1: "PACKED_ROWS",
+		2: "ENTRIES",
+	}
+	SnapshotHeader_Body_value = map[string]int32{
+		"ROWS":        0,
+		"PACKED_ROWS": 1,
+		"ENTRIES":     2,
+	}
+)
+
+func (x SnapshotHeader_Body) Enum() *SnapshotHeader_Body {
+	p := new(SnapshotHeader_Body)
+	*p = x
+	return p
+}
+
+func (x SnapshotHeader_Body) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotHeader_Body) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_message_proto_enumTypes[1].Descriptor()
+}
+
+func (SnapshotHeader_Body) Type() protoreflect.EnumType {
+	return &file_api_wire_message_proto_enumTypes[1]
+}
+
+func (x SnapshotHeader_Body) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotHeader_Body.Descriptor instead.
+func (SnapshotHeader_Body) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_message_proto_rawDescGZIP(), []int{3, 0}
+}
+
 // RangeMessage goes from one replica of a range to another. It may be lost.
 type RangeMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -495,7 +546,10 @@ type SnapshotHeader struct {
 	// The copy may lack the outcomes of transactions born before this.
 	Horizon uint64 `protobuf:"fixed64,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// About how much of a disk the copy takes.
-	Bytes         uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64              `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Body  SnapshotHeader_Body `protobuf:"varint,9,opt,name=body,proto3,enum=waybill.wire.SnapshotHeader_Body" json:"body,omitempty"`
+	// Unless this is zero, a replica that has applied this entry and has asked for no copy declines with ALREADY_EXISTS.
+	NeedlessFrom  uint64 `protobuf:"varint,10,opt,name=needless_from,json=needlessFrom,proto3" json:"needless_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +640,20 @@ func (x *SnapshotHeader) GetBytes() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetBody() SnapshotHeader_Body {
+	if x != nil {
+		return x.Body
+	}
+	return SnapshotHeader_ROWS
+}
+
+func (x *SnapshotHeader) GetNeedlessFrom() uint64 {
+	if x != nil {
+		return x.NeedlessFrom
+	}
+	return 0
+}
+
 var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
@@ -642,7 +710,7 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xe7\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xf3\x02\n" +
 	"\x0eSnapshotHeader\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -652,7 +720,14 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12\x1a\n" +
 	"\bprogress\x18\x06 \x01(\fR\bprogress\x12\x18\n" +
 	"\ahorizon\x18\a \x01(\x06R\ahorizon\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytesB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x125\n" +
+	"\x04body\x18\t \x01(\x0e2!.waybill.wire.SnapshotHeader.BodyR\x04body\x12#\n" +
+	"\rneedless_from\x18\n" +
+	" \x01(\x04R\fneedlessFrom\".\n" +
+	"\x04Body\x12\b\n" +
+	"\x04ROWS\x10\x00\x12\x0f\n" +
+	"\vPACKED_ROWS\x10\x01\x12\v\n" +
+	"\aENTRIES\x10\x02B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_message_proto_rawDescOnce sync.Once
@@ -666,26 +741,28 @@ func file_api_wire_message_proto_rawDescGZIP() []byte {
 	return file_api_wire_message_proto_rawDescData
 }
 
-var file_api_wire_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_wire_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_wire_message_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_wire_message_proto_goTypes = []any{
-	(RangeMessage_Kind)(0), // 0: waybill.wire.RangeMessage.Kind
-	(*RangeMessage)(nil),   // 1: waybill.wire.RangeMessage
-	(*Entry)(nil),          // 2: waybill.wire.Entry
-	(*Withheld)(nil),       // 3: waybill.wire.Withheld
-	(*SnapshotHeader)(nil), // 4: waybill.wire.SnapshotHeader
-	(*Descriptor)(nil),     // 5: waybill.wire.Descriptor
+	(RangeMessage_Kind)(0),   // 0: waybill.wire.RangeMessage.Kind
+	(SnapshotHeader_Body)(0), // 1: waybill.wire.SnapshotHeader.Body
+	(*RangeMessage)(nil),     // 2: waybill.wire.RangeMessage
+	(*Entry)(nil),            // 3: waybill.wire.Entry
+	(*Withheld)(nil),         // 4: waybill.wire.Withheld
+	(*SnapshotHeader)(nil),   // 5: waybill.wire.SnapshotHeader
+	(*Descriptor)(nil),       // 6: waybill.wire.Descriptor
 }
 var file_api_wire_message_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.RangeMessage.kind:type_name -> waybill.wire.RangeMessage.Kind
-	2, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
-	3, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
-	5, // 3: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
+	4, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
+	6, // 3: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
+	1, // 4: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_message_proto_init() }
@@ -699,7 +776,7 @@ func file_api_wire_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_message_proto_rawDesc), len(file_api_wire_message_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -31,9 +31,10 @@ func (s stage) requireProblem(pattern string) {
 	}
 }
 
-// shortenLogs leaves each node with a log of 256 KiB, and sends that much of a copy in a second.
+// shortenLogs leaves each node with a log of 256 KiB and no shelf, and sends that much of a copy in a second.
 func (s stage) shortenLogs() {
 	s.limits.LogKeepBytes, s.limits.Transport.SnapshotBytesPerSecond = 256<<10, 256<<10
+	s.limits.ShelfBytes = 1
 	for _, m := range s.machines {
 		s.terminate(m)
 		m.start(0)

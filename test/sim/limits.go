@@ -39,7 +39,8 @@ func tinyLimits(d dice) server.Limits {
 		PageScanned:   between(d, 8, 1000),
 		SplitBytes:    between[uint64](d, 32<<10, 4<<20),
 		DeadAfter:     between(d, 3*time.Second, time.Minute),
-		DirectPeers:   int(segment % 8), // so that some clusters use a grid
+		ShelfBytes:    []int64{1, 8 * segment, 0}[segment%3], // so that some clusters still need copies
+		DirectPeers:   int(segment % 8),                      // so that some clusters use a grid
 		Admission:     admission.Cost{Calls: between[int64](d, 8, 256)},
 		Transport: transport.Limits{
 			QueueBytes: between(d, 8<<10, 1<<20),

@@ -27,3 +27,6 @@ const Roster Feature = V5
 
 // Checks says that every node gives digests of its replicas, so that they can be compared.
 const Checks Feature = V5
+
+// Shelves lets a leader send shelved entries in place of a copy of a range, compress a copy, and have one declined.
+const Shelves Feature = V5

@@ -78,8 +78,8 @@ type Limits struct {
 	BulkBytes                 int
 	// SharedMemory does too.
 	SharedMemory bool
-	// SegmentBytes, LogKeepBytes and LogCacheBytes go to the Raft log.
-	SegmentBytes, LogKeepBytes, LogCacheBytes int64
+	// SegmentBytes, LogKeepBytes, ShelfBytes and LogCacheBytes go to the Raft log.
+	SegmentBytes, LogKeepBytes, ShelfBytes, LogCacheBytes int64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
 	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.

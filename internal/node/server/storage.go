@@ -55,7 +55,7 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 	}
 	raft, err := raftlog.Open(raftlog.Options{
 		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, SideFileBytes: command.TableBytes,
-		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, CacheBytes: limits.LogCacheBytes,
+		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, ShelfBytes: limits.ShelfBytes, CacheBytes: limits.LogCacheBytes,
 	})
 	if err != nil {
 		return storage{}, errors.Join(err, engine.Close())

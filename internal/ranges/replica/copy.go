@@ -66,7 +66,7 @@ func (r *Replica) missing(to *wire.Replica) {
 	if _, known := r.copies[to.Serial]; !known && to.Role != wire.Replica_LEARNER {
 		r.allowCopy(to.Serial, r.env.Mono()+copyPause)
 	}
-	if r.sendCopy(to) {
+	if r.sendCopy(to, Lack{}) {
 		// A chore has the applied index saved. An unsound replica's log may not reach back to the one that was saved last.
 		r.chores = append(r.chores, func() {})
 	}
@@ -76,7 +76,7 @@ func (r *Replica) missing(to *wire.Replica) {
 // which may lie before a damaged entry, so this is a chore: those wait for that index to be saved.
 func (r *Replica) strand(serial uint32) {
 	r.chores = append(r.chores, func() {
-		if to := r.member(serial); r.lead != nil && to != nil && !r.sendCopy(to) && r.copies[serial] != copyUnderWay {
+		if to := r.member(serial); r.lead != nil && to != nil && !r.sendCopy(to, r.stranded(serial)) && r.copies[serial] != copyUnderWay {
 			r.group.Copied(serial, 0, 0)
 		}
 	})
@@ -89,7 +89,7 @@ func (r *Replica) allowCopy(serial uint32, from time.Duration) {
 	r.copies[serial] = from
 }
 
-func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
+func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 	if r.env.Mono() < r.copies[to.Serial] {
 		return false
 	}
@@ -101,7 +101,7 @@ func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
 		copyLeaderless.Hit()
 	}
 	r.env.Host.Go(func(ctx context.Context) {
-		index, err := r.env.Host.SendCopy(ctx, r.id.Range, r.id.Serial, to, term)
+		index, err := r.env.Host.SendCopy(ctx, r.id, to, term, lack)
 		r.env.Host.Post(r, func() {
 			r.copies[to.Serial] = r.env.Mono() + copyPause
 			if r.lead == nil {
@@ -111,6 +111,8 @@ func (r *Replica) sendCopy(to *wire.Replica) (started bool) {
 			if err != nil || r.lead.Term != term {
 				index = 0
 			}
+			f := r.lead.follower(to.Serial)
+			f.applied = max(f.applied, index)
 			r.group.Copied(to.Serial, term, index)
 			r.lead.claims = repeat{}
 			r.claim(r.env.Mono())
@@ -175,6 +177,7 @@ func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
 	r.saved = m.Progress.Index
 	r.trust.differs.Store(false)
+	r.trust.asked.Store(false)
 	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)
 	if err = cmp.Or(err, r.loadRecords()); err != nil {
 		r.env.Host.Fatal(err)

@@ -157,7 +157,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	r.turn.end()
 	r.setHint(id)
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
-	if prior.Term == 0 {
+	if answer.Index = r.machine.Progress.Index; prior.Term == 0 {
 		r.tell(leader, answer)
 		return
 	}

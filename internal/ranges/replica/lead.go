@@ -58,6 +58,8 @@ type leadership struct {
 type follower struct {
 	// generation is that of the descriptor it has applied, and match its log's end at the last tick.
 	generation, match uint64
+	// applied is how far it had come when it last backed the term, or took a copy.
+	applied uint64
 	// doubtful says that it backs the term, but has yet to be vouched for.
 	doubtful bool
 	lag
@@ -169,7 +171,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 		return
 	}
 	f := lead.follower(by.Serial)
-	f.generation, f.doubtful = m.Generation, m.Doubtful
+	f.generation, f.doubtful, f.applied = m.Generation, m.Doubtful, m.Index
 	news := lead.Backed(by.Store, m.Epoch)
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()

@@ -57,8 +57,8 @@ type Host interface {
 	Go(fn func(context.Context))
 	// Ask sends a request to whichever store serves it.
 	Ask(ctx context.Context, req *wire.Request) (*wire.Response, error)
-	// SendCopy sends a snapshot of the range, and returns the index as of which the receiver has it.
-	SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (uint64, error)
+	// SendCopy sends a follower what the log cannot, and returns the index up to which it then has the range, if that is known.
+	SendCopy(ctx context.Context, from raftlog.GroupID, to *wire.Replica, leaderTerm uint64, lack Lack) (uint64, error)
 	// Retain asks the log to keep entries for some seconds more.
 	Retain(raftlog.Want)
 	// Lookup returns the route of the replica here that holds key or, if reverse, the keys just below it.

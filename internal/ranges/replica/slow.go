@@ -108,6 +108,7 @@ func (r *Replica) askForCopy() {
 	r.Yield()
 	if leader := r.desc().ReplicaOn(r.hint.Holder); leader != nil && leader.Store != r.env.Store {
 		probeCopyOverDamage.Hit()
+		r.trust.asked.Store(true)
 		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_MISSING})
 	}
 }

@@ -23,8 +23,8 @@ var (
 // trust is what a replica knows of its own past.
 type trust struct {
 	vouched atomic.Bool
-	// differs says that a comparison has found its rows wrong.
-	differs atomic.Bool
+	// differs says that a comparison has found its rows wrong, and asked that it has asked for a copy.
+	differs, asked atomic.Bool
 	// heldUp says that no leader has been known since a vote in doubt fell short of electing this replica.
 	heldUp atomic.Bool
 	// since is the end of the holder's log when it vouched. An earlier run may have known the ranges that split off up to there.

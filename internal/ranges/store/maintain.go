@@ -90,7 +90,7 @@ func (s *Store) saveApplied() map[raftlog.GroupID]uint64 {
 
 // cutLog lets the log forget only entries whose effects the engine has since made durable (R1).
 func (s *Store) cutLog() {
-	if s.cfg.Log.Retain(s.retention.wants(s.env.Mono())); !s.cfg.Log.NeedsCut() {
+	if s.cfg.Log.Retain(append(s.retention.wants(s.env.Mono()), s.wantsOfAbsent()...)); !s.cfg.Log.NeedsCut() {
 		return
 	}
 	release := s.holdLog()

@@ -25,6 +25,8 @@ const (
 type retention struct {
 	mu     sync.Mutex
 	wishes map[raftlog.Want]wish
+	// absent belongs to the goroutine that cuts the log.
+	absent absences
 }
 
 // wish says when some entries were first and last asked for.

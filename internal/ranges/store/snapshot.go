@@ -1,32 +1,41 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 var (
-	copyCreated = probe.New("snapshot_created_replica")
-	copyBlocked = probe.New("snapshot_met_overlapping_replica")
+	copyCreated  = probe.New("snapshot_created_replica")
+	copyDeclined = probe.New("snapshot_was_not_needed")
+	copyBlocked  = probe.New("snapshot_met_overlapping_replica")
 )
+
+// packedBytes is how much of a copy is compressed at once.
+const packedBytes = 64 << 10
 
 // unreadablePause keeps a range served most of the time, should none of its replicas be able to make a copy.
 const unreadablePause = 5 * time.Second
 
-// SendCopy reads the range's state from the same pinned view as its rows, so the two agree whatever
+// sendRows reads the range's state from the same pinned view as its rows, so the two agree whatever
 // happens to the replica meanwhile (R3). It pins nothing until the network gives it a turn.
-func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wire.Replica, leaderTerm uint64) (index uint64, err error) {
-	release := func() {}
+func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replica, leaderTerm uint64, lack replica.Lack) (index uint64, err error) {
+	rangeID, from, release := own.Range, own.Serial, func() {}
 	defer func() { release() }()
 	var unreadable atomic.Bool
 	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) (err error) {
@@ -46,16 +55,21 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 		if err != nil {
 			return err
 		}
-		err = begin(&wire.SnapshotHeader{
+		header := &wire.SnapshotHeader{
 			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm, Bytes: bytes,
 			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
-		})
-		if err != nil {
+		}
+		if h.has(protocol.Shelves) {
+			header.Body, header.NeedlessFrom = wire.SnapshotHeader_PACKED_ROWS, h.needlessFrom(own, lack)
+		}
+		if err := begin(header); err != nil {
 			return err
 		}
-		return view.WriteSnapshot(body, m.State.Range.Span())
+		return writeRows(body, view, header)
 	})
-	if err != nil {
+	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
+		return 0, nil
+	} else if err != nil {
 		h.cfg.Logger.Debug("snapshot not taken", "range", rangeID, "node", wire.NodeOf(to.Store), "error", err)
 	}
 	// Only the leader sends copies, and it hands its lease to no node that has a fault too, wherever that is.
@@ -65,13 +79,40 @@ func (h host) SendCopy(ctx context.Context, rangeID uint64, from uint32, to *wir
 	return index, err
 }
 
+// needlessFrom returns how far a follower must have come to do without a copy. While this one waited for its turn, another
+// leader's may have arrived, or the follower have applied the split that creates it.
+func (h host) needlessFrom(own raftlog.GroupID, lack replica.Lack) uint64 {
+	switch {
+	case !lack.Stranded:
+		return 1
+	case h.cfg.Log.Damage() != nil:
+		return 0
+	}
+	return h.cfg.Log.Group(own).Base().Index
+}
+
+func writeRows(body io.Writer, view *mvcc.View, h *wire.SnapshotHeader) error {
+	if h.Body == wire.SnapshotHeader_ROWS {
+		return view.WriteSnapshot(body, h.Range.Span())
+	}
+	packed := s2.NewWriter(body, s2.WriterConcurrency(1), s2.WriterBlockSize(packedBytes))
+	return cmp.Or(view.WriteSnapshot(packed, h.Range.Span()), packed.Close())
+}
+
 // ReceiveSnapshot creates or replaces a replica from a copy of its range. It succeeds once the replica
 // is durably at least as far as the copy.
-func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.SnapshotHeader, body io.Reader) error {
+func (s *Store) ReceiveSnapshot(ctx context.Context, from wire.StoreID, h *wire.SnapshotHeader, body io.Reader) error {
 	if !s.enter() {
 		return errClosed
 	}
 	defer s.leave()
+	switch h.Body {
+	case wire.SnapshotHeader_ENTRIES:
+		return s.receiveShelved(ctx, from, h, body)
+	case wire.SnapshotHeader_PACKED_ROWS:
+		body = s2.NewReader(body, s2.ReaderMaxBlockSize(packedBytes))
+	case wire.SnapshotHeader_ROWS:
+	}
 	m, err := replica.Decode(h.State, h.Progress)
 	if err != nil {
 		return err
@@ -83,6 +124,12 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, _ wire.StoreID, h *wire.Sna
 	own := s.index.get(id.Range)
 	if own != nil && (own.ID() != id || h.LeaderTerm == 0) {
 		own = nil
+	}
+	if own != nil && h.NeedlessFrom != 0 && !own.AwaitsCopy() {
+		if has, err := s.atRest(own, func() {}); err == nil && has.Progress.Index >= h.NeedlessFrom {
+			copyDeclined.Hit()
+			return api.Errorf(api.Code_ALREADY_EXISTS, "the replica of range %d needs no copy", id.Range)
+		}
 	}
 	release, obstacles := s.index.reserve(m.State.Range, own)
 	if release == nil {

@@ -86,6 +86,7 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	if n == 0 {
 		return nil
 	}
+	l.shelve(segments[n].address, flushed, wanted)
 	for _, g := range groups {
 		spent := flushed[g.id]
 		if above, ok := wanted[g.id]; ok {

@@ -20,6 +20,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/waybill/internal/storage/raftlog/shelf"
 )
 
 // Options configures a log. Only FS and Dir are required.
@@ -30,6 +32,8 @@ type Options struct {
 	SegmentBytes int64
 	// KeepBytes is how much recent log Cut leaves for followers that lag. The default is 512 MiB.
 	KeepBytes int64
+	// ShelfBytes bounds the older entries that are kept for absent followers. The default is a 16th of the disk.
+	ShelfBytes int64
 	// CacheBytes bounds the recent entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
 	// SideFileBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
@@ -81,6 +85,7 @@ type Write struct {
 type Log struct {
 	opts   Options
 	disk   *disk
+	shelf  *shelf.Shelf
 	synced atomic.Uint64
 	read   atomic.Uint64
 	damage atomic.Pointer[Damage]
@@ -131,6 +136,7 @@ func Open(opts Options) (*Log, error) {
 		l.releaseSegments(len(l.segments))
 		return nil, err
 	}
+	l.shelf = shelf.Open(l.opts.FS, l.opts.Dir)
 	go l.run()
 	return l, nil
 }

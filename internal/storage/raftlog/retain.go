@@ -21,11 +21,12 @@ type Want struct {
 }
 
 // Retain has later cuts spare some entries, in place of those that it was last given. Few are carried forward. For many
-// the log grows, up to 16 times KeepBytes and a quarter of the disk's free space. Beyond that they are forgotten.
+// the log grows, up to 16 times KeepBytes and a quarter of the disk's free space. Beyond that they go to the shelf, as do those that follow one which has left the log.
 func (l *Log) Retain(wants []Want) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.wants = wants
+	l.mu.Unlock()
+	l.trimShelf()
 }
 
 // planCut returns how many segments to drop and, for each group with wanted entries that can be carried, the index

@@ -1,0 +1,20 @@
+# An absence costs what was missed
+
+**Problem.** The log keeps 512 MiB, which is four minutes of the main job. After that every range was copied whole: 2.98 GB of a 2.97 GB store, to make up for 200 small transactions.
+
+| Option | Verdict |
+|---|---|
+| Let the log grow | Four hours are 31 GB and 54 million entries. Its index would take 1.3 GB of memory, and a start would read it all. It also keeps the entries of ranges that the absent node has no part in |
+| Send the versions since the node left | Needs no disk, and has no limit but `history`. But a time filter misses parts that were resolved late, imports' rows at old positions, and all that was erased. Each would need its own rule, on the path where an aborted import's rows must never come back |
+| Shelve entries as the log is cut | Chosen. Replicas still apply one log, so nothing new can make them differ. It costs nothing while all nodes are there |
+
+**The shelf stays outside Raft.** Raft asks for terms and entries on the event loop, where a search of hundreds of files has no place. So Raft finds the follower stranded as before, and the copy that it asks for carries
+entries. They go as they are stored, compressed, under a copy's pacing. The receiver hands them to its replica as the leader's appends, two blocks ahead of what has applied.
+
+**Every replica shelves,** not only the leader, since leases move during the absence and the catching up.
+
+**Wrong guess.** The leader first required the shelf to begin at or before the follower's applied index. After a crash that index is behind the follower's log, so a quiet range would have been copied for nothing. Raft's own check now decides.
+
+**Copies.** One that waited its turn is declined from its header if another has arrived meanwhile, or the follower has applied the split that creates it. With a lease move a second, 1.74 times the store had been copied.
+
+**Cost.** While a node is away its peers read their log once more and write it compressed, imports' tables included. A replica that joins a range during the absence has no earlier entries, so that range is copied if it leads at the return.

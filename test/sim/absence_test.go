@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+// missMuch has node 3 miss forty times what a log keeps, with splits, lease moves and imports.
+func (s stage) missMuch() {
+	s.fillTables()
+	s.node(3).crash()
+	time.Sleep(5 * time.Second)
+	for round := range 4 {
+		for r := range blockRanges {
+			for i := range blockRows {
+				_, err := s.db.Put(s.within(patience), blockKey(r, 100*(round+1)+i), blockValue(r, i))
+				require.NoError(s.t, err)
+			}
+			require.NoError(s.t, s.db.TransferLease(s.within(patience), blockKey(r, 0), 1+(r+round)%2))
+		}
+		require.NoError(s.t, s.db.Split(s.within(patience), blockKey(round, 200)))
+		_, err := s.db.ImportRows(s.within(patience), func(yield func(waybill.Row, error) bool) {
+			for r := 0; r < blockRanges && yield(waybill.Row{Key: blockKey(r, 900+round), Value: blockValue(r, 0)}, nil); r++ {
+				continue
+			}
+		}, waybill.ImportOptions{})
+		require.NoError(s.t, err)
+	}
+}
+
+// awaitReturn returns how many copies node 3 needed, and how often it got shelved entries.
+func (s stage) awaitReturn() (copies, shelved uint64) {
+	before := probe.Counts()
+	s.node(3).start(0)
+	for r := range 4 * blockRanges {
+		require.NoError(s.t, s.db.TransferLease(s.within(patience), blockKey(r%blockRanges, 0), 1+r/blockRanges%2))
+		time.Sleep(50 * time.Millisecond)
+	}
+	require.NoError(s.t, s.awaitHealth())
+	after := probe.Counts()
+	report, err := s.db.CheckRanges(s.within(patience), waybill.Span{}, waybill.CheckOptions{})
+	require.NoError(s.t, err)
+	require.Empty(s.t, report.Differences)
+	since := func(name string) uint64 { return after[name] - before[name] }
+	return since("snapshot_replaced_replica") + since("snapshot_created_replica"), since("follower_caught_up_from_the_shelf")
+}
+
+func shortLogs(s stage) { s.limits.SegmentBytes, s.limits.LogKeepBytes = 16<<10, 64<<10 }
+
+func TestALongAbsenceCostsNoCopyAndThenNoSpace(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		s.missMuch()
+		s.terminate(s.node(1))
+		s.node(1).start(0)
+		require.NoError(t, await(func() error { return s.put("a") }))
+		copies, shelved := s.awaitReturn()
+		require.Zero(s.t, copies)
+		require.GreaterOrEqual(s.t, shelved, uint64(blockRanges))
+
+		time.Sleep(2 * time.Minute)
+		for _, m := range s.machines {
+			names, err := m.disk.List(dataDir + "/log")
+			require.NoError(s.t, err)
+			require.NotRegexp(s.t, "shelf", names)
+		}
+		s.compareReplicas()
+	})
+}
+
+func TestAnAbsenceThatOutlastsTheShelfEndsWithCopies(t *testing.T) {
+	onPreparedStage(t, 3, func(s stage) {
+		shortLogs(s)
+		s.limits.ShelfBytes = 256 << 10
+	}, func(s stage) {
+		s.missMuch()
+		copies, _ := s.awaitReturn()
+		require.GreaterOrEqual(s.t, copies, uint64(blockRanges))
+		require.LessOrEqual(s.t, copies, uint64(s.status().Ranges), "no range is copied twice, though its lease moves")
+		s.compareReplicas()
+	})
+}
