@@ -39,6 +39,12 @@ const (
 type ImportOptions struct {
 	OnExisting  OnExisting
 	OnDuplicate OnDuplicate
+	// UnchangedSince, unless it is zero, fails the import with [ErrConflict] if by its commit one of its keys, or any key
+	// of ReplaceSpan, was written or deleted after this time. The time must be within the cluster's history.
+	UnchangedSince Timestamp
+	// ReplaceSpan, unless it is nil, holds the import's rows afterwards, and no others. It must have a bound and contain
+	// them all. Until the import is decided, it can be read, but writes to it fail with [ErrSpanBusy].
+	ReplaceSpan *Span
 	// Hold leaves the import undecided once its rows are ingested, for a day at most. Decide it with
 	// [DB.CommitImport] or [DB.AbortImport].
 	Hold bool
@@ -64,6 +70,8 @@ type ImportOptions struct {
 	Format, Delimiter, Encoding string
 	// Quoting is "on" or "off", for a CSV file whose quotes may or may not be plain text.
 	Quoting string
+	// DeleteIf, as in "op=CANCEL", makes the records that have that value in that field delete their keys.
+	DeleteIf string
 }
 
 // ImportResult says what an import did.
@@ -73,24 +81,38 @@ type ImportResult struct {
 	Rows, Skipped, Duplicates uint64
 	// Timestamp is when all the rows appeared. It is zero until the import has committed.
 	Timestamp Timestamp
+	// Deleted counts the deletions. One that the input asks for counts even if its key was absent.
+	Deleted uint64
+}
+
+func (s *Span) importKeys() *api.ImportSpec_Keys {
+	if s == nil {
+		return nil
+	}
+	return &api.ImportSpec_Keys{Start: s.From, End: s.To}
 }
 
 func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 	return &api.ImportSpec{
-		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun,
+		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun, UnchangedSince: uint64(o.UnchangedSince), ReplaceSpan: o.ReplaceSpan.importKeys(),
 		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
-		Format: &api.ImportFormat{Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting},
+		Format: &api.ImportFormat{
+			Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting, DeleteIf: o.DeleteIf,
+		},
 	}
 }
 
 // ImportRows imports rows, in any order and of any total size, as one transaction. It uses their keys
 // and values, which it copies. Reads and writes of the same keys go on meanwhile, and
-// [ImportOptions.OnExisting] goes by the rows that are live when it commits. An import cannot delete, so
-// a row with Deleted set fails it with [ErrInvalid].
+// [ImportOptions.OnExisting] goes by the rows that are live when it commits. A row with Deleted set deletes
+// its key, whatever that rule says.
 //
 // The iterator runs on another goroutine. If it stops early for any reason but the end of ctx, it must yield an error.
 func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
 	const name = "rows"
+	if opts.DeleteIf != "" {
+		return ImportResult{}, api.Errorf(api.Code_INVALID, "DeleteIf is for files; set Deleted in the rows that delete their keys")
+	}
 	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})
 	return db.runImport(ctx, spec, opts, func(_ context.Context, emit emitRows) error {
 		batcher := source.NewBatcher(source.Input{Name: name, Emit: emit})
@@ -101,9 +123,11 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 				return err
 			}
 			if row.Deleted {
-				return batcher.RefuseDeletion(number)
+				err = batcher.Delete(row.Key, number)
+			} else {
+				err = batcher.Add(row.Key, row.Value, number)
 			}
-			if err := batcher.Add(row.Key, row.Value, number); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -199,7 +223,7 @@ func (db *DB) WaitImport(ctx context.Context, id JobID, watch func(Job)) (Import
 func importResult(j *api.Job) (ImportResult, error) {
 	var r api.ImportResult
 	err := resultOf(j, &r)
-	return ImportResult{JobID(j.Id), r.Rows, r.Skipped, r.Duplicates, Timestamp(r.Timestamp)}, err
+	return ImportResult{JobID(j.Id), r.Rows, r.Skipped, r.Duplicates, Timestamp(r.Timestamp), r.Deleted}, err
 }
 
 // AbortImport aborts a running or held import, and returns once its rows are cleared. It succeeds for

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -24,6 +26,9 @@ type (
 func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (ImportResult, error) {
 	// Each node of a rolling restart may take the input with it in turn.
 	const maxJobs = 10
+	if err := db.checkImport(ctx, spec); err != nil {
+		return ImportResult{}, err
+	}
 	repeatable := func() bool { return produce != nil }
 	if produce != nil {
 		produce = toItsEnd(ctx, produce)
@@ -49,6 +54,20 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 		}
 		return importResult(j)
 	}
+}
+
+// checkImport keeps a spec from nodes of an earlier release, which would ignore what they do not know of it.
+func (db *DB) checkImport(ctx context.Context, spec *api.ImportSpec) error {
+	if !spec.NeedsCheck() {
+		return nil
+	}
+	return db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := api.NewImportsClient(conn).CheckImport(ctx, spec)
+		if status.Code(err) == codes.Unimplemented {
+			return api.ErrNoBulkChanges()
+		}
+		return err
+	})
 }
 
 // toItsEnd fails an input that may have stopped early with no error: one that panics or exits its goroutine, or that

@@ -3,8 +3,10 @@ package waybill
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/slab"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -30,8 +32,8 @@ type Fingerprint struct {
 
 // ScanOption shapes a scan.
 type ScanOption struct {
-	limit   int
-	reverse bool
+	limit             int
+	reverse, keysOnly bool
 }
 
 // Limit ends a scan after n rows. Zero means no limit.
@@ -39,6 +41,19 @@ func Limit(n int) ScanOption { return ScanOption{limit: n} }
 
 // Reverse scans from the span's end to its start.
 func Reverse() ScanOption { return ScanOption{reverse: true} }
+
+// KeysOnly leaves out the rows' values. Outside a transaction, the nodes do not send them.
+func KeysOnly() ScanOption { return ScanOption{keysOnly: true} }
+
+// scannedRows returns a scan's rows as its options ask for them.
+func scannedRows(found iter.Seq2[*wire.Row, error], opts []ScanOption) iter.Seq2[Row, error] {
+	if !slices.Contains(opts, KeysOnly()) {
+		return userRows(found)
+	}
+	return func(yield func(Row, error) bool) {
+		userRows(found)(func(row Row, err error) bool { return yield(Row{Key: row.Key, Timestamp: row.Timestamp}, err) })
+	}
+}
 
 func scanOptions(at Timestamp, opts []ScanOption) kv.ScanOptions {
 	o := kv.ScanOptions{At: uint64(at)}
@@ -83,6 +98,9 @@ func (db *DB) Scan(ctx context.Context, s Span, opts ...ScanOption) iter.Seq2[Ro
 func (db *DB) History(ctx context.Context, key []byte) iter.Seq2[Row, error] {
 	return db.AsOf(0).History(ctx, key)
 }
+
+// Count returns how many rows a span has in one snapshot. The nodes count them, all at once.
+func (db *DB) Count(ctx context.Context, s Span) (uint64, error) { return db.AsOf(0).Count(ctx, s) }
 
 // Fingerprint checksums a span's rows in one snapshot.
 func (db *DB) Fingerprint(ctx context.Context, s Span) (Fingerprint, error) {
@@ -134,7 +152,14 @@ func userRowList(found []*wire.Row, err error) ([]Row, error) {
 
 // Scan is [DB.Scan] as of the snapshot.
 func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.Seq2[Row, error] {
-	return userRows(s.db.kv.Scan(ctx, span.tagged(), scanOptions(s.at, opts)))
+	o := scanOptions(s.at, opts)
+	o.KeysOnly = slices.Contains(opts, KeysOnly())
+	return scannedRows(s.db.kv.Scan(ctx, span.tagged(), o), opts)
+}
+
+// Count is [DB.Count] as of the snapshot.
+func (s Snapshot) Count(ctx context.Context, span Span) (uint64, error) {
+	return s.db.kv.Count(ctx, span.tagged(), uint64(s.at), hlc.Max)
 }
 
 // History is [DB.History] up to the snapshot.

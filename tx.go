@@ -94,7 +94,7 @@ func (tx *Tx) GetManyForUpdate(keys [][]byte) ([]Row, error) {
 // Scan streams a span's rows, with the writes that the transaction made before the loop began. If it
 // stops early, by a limit or a break, only the keys that it passed can cause a conflict.
 func (tx *Tx) Scan(s Span, opts ...ScanOption) iter.Seq2[Row, error] {
-	return userRows(tx.inner().Scan(s.tagged(), scanOptions(0, opts)))
+	return scannedRows(tx.inner().Scan(s.tagged(), scanOptions(0, opts)), opts)
 }
 
 // Put sets a key's value.

@@ -67,7 +67,7 @@ func (x ImportSpec_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportSpec_OnExisting.Descriptor instead.
 func (ImportSpec_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type ImportSpec_OnDuplicate int32
@@ -116,7 +116,43 @@ func (x ImportSpec_OnDuplicate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportSpec_OnDuplicate.Descriptor instead.
 func (ImportSpec_OnDuplicate) EnumDescriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1, 1}
+	return file_api_import_proto_rawDescGZIP(), []int{2, 1}
+}
+
+type CheckImportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckImportResponse) Reset() {
+	*x = CheckImportResponse{}
+	mi := &file_api_import_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckImportResponse) ProtoMessage() {}
+
+func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
+func (*CheckImportResponse) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{0}
 }
 
 type RunImportRequest struct {
@@ -130,7 +166,7 @@ type RunImportRequest struct {
 
 func (x *RunImportRequest) Reset() {
 	*x = RunImportRequest{}
-	mi := &file_api_import_proto_msgTypes[0]
+	mi := &file_api_import_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +178,7 @@ func (x *RunImportRequest) String() string {
 func (*RunImportRequest) ProtoMessage() {}
 
 func (x *RunImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[0]
+	mi := &file_api_import_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +191,7 @@ func (x *RunImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest.ProtoReflect.Descriptor instead.
 func (*RunImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{0}
+	return file_api_import_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RunImportRequest) GetStart() *RunImportRequest_Start {
@@ -192,14 +228,20 @@ type ImportSpec struct {
 	// Leave the import undecided once its rows are ingested.
 	Hold bool `protobuf:"varint,5,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Check everything and change nothing.
-	DryRun        bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// If not zero, the import fails with CONFLICT if one of its keys, or of replace_span, is written after this time.
+	UnchangedSince uint64 `protobuf:"fixed64,7,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// If set, these keys hold the import's rows afterwards, and no others. They refuse writes until it is decided.
+	ReplaceSpan *ImportSpec_Keys `protobuf:"bytes,8,opt,name=replace_span,json=replaceSpan,proto3" json:"replace_span,omitempty"`
+	// Takes the place of the inputs. Only hold and dry_run go with it.
+	Purge         *ImportSpec_Purge `protobuf:"bytes,9,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportSpec) Reset() {
 	*x = ImportSpec{}
-	mi := &file_api_import_proto_msgTypes[1]
+	mi := &file_api_import_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +253,7 @@ func (x *ImportSpec) String() string {
 func (*ImportSpec) ProtoMessage() {}
 
 func (x *ImportSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[1]
+	mi := &file_api_import_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +266,7 @@ func (x *ImportSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec.ProtoReflect.Descriptor instead.
 func (*ImportSpec) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1}
+	return file_api_import_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ImportSpec) GetInputs() []*ImportSpec_Input {
@@ -269,6 +311,27 @@ func (x *ImportSpec) GetDryRun() bool {
 	return false
 }
 
+func (x *ImportSpec) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
+}
+
+func (x *ImportSpec) GetReplaceSpan() *ImportSpec_Keys {
+	if x != nil {
+		return x.ReplaceSpan
+	}
+	return nil
+}
+
+func (x *ImportSpec) GetPurge() *ImportSpec_Purge {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
 // ImportFormat says how a file's records become rows. Every field may be left out.
 type ImportFormat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -282,14 +345,16 @@ type ImportFormat struct {
 	Encoding string `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// "on" reads quotes in CSV as RFC 4180 does, and "off" as plain text. The default is as "on", but takes
 	// a quote inside a tab-separated field as text, and refuses what looks like stray quotes around whole rows.
-	Quoting       string `protobuf:"bytes,5,opt,name=quoting,proto3" json:"quoting,omitempty"`
+	Quoting string `protobuf:"bytes,5,opt,name=quoting,proto3" json:"quoting,omitempty"`
+	// "COLUMN=VALUE". A record that has this value in this column deletes its key.
+	DeleteIf      string `protobuf:"bytes,6,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFormat) Reset() {
 	*x = ImportFormat{}
-	mi := &file_api_import_proto_msgTypes[2]
+	mi := &file_api_import_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +366,7 @@ func (x *ImportFormat) String() string {
 func (*ImportFormat) ProtoMessage() {}
 
 func (x *ImportFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[2]
+	mi := &file_api_import_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +379,7 @@ func (x *ImportFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFormat.ProtoReflect.Descriptor instead.
 func (*ImportFormat) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2}
+	return file_api_import_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportFormat) GetSyntax() string {
@@ -352,14 +417,22 @@ func (x *ImportFormat) GetQuoting() string {
 	return ""
 }
 
+func (x *ImportFormat) GetDeleteIf() string {
+	if x != nil {
+		return x.DeleteIf
+	}
+	return ""
+}
+
 // ImportRows is some rows of one input, in any order.
 type ImportRows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An index into ImportSpec.inputs.
 	Input uint32 `protobuf:"varint,1,opt,name=input,proto3" json:"input,omitempty"`
 	// Each row's key and then its value, with nothing between.
-	Data       []byte   `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	KeySizes   []uint32 `protobuf:"varint,3,rep,packed,name=key_sizes,json=keySizes,proto3" json:"key_sizes,omitempty"`
+	Data     []byte   `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	KeySizes []uint32 `protobuf:"varint,3,rep,packed,name=key_sizes,json=keySizes,proto3" json:"key_sizes,omitempty"`
+	// The size 4294967295 stands for a deletion, which has no value.
 	ValueSizes []uint32 `protobuf:"varint,4,rep,packed,name=value_sizes,json=valueSizes,proto3" json:"value_sizes,omitempty"`
 	// Each row's line in the input, for messages and to order duplicates.
 	Lines         []uint64 `protobuf:"varint,5,rep,packed,name=lines,proto3" json:"lines,omitempty"`
@@ -369,7 +442,7 @@ type ImportRows struct {
 
 func (x *ImportRows) Reset() {
 	*x = ImportRows{}
-	mi := &file_api_import_proto_msgTypes[3]
+	mi := &file_api_import_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +454,7 @@ func (x *ImportRows) String() string {
 func (*ImportRows) ProtoMessage() {}
 
 func (x *ImportRows) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[3]
+	mi := &file_api_import_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +467,7 @@ func (x *ImportRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRows.ProtoReflect.Descriptor instead.
 func (*ImportRows) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{3}
+	return file_api_import_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportRows) GetInput() uint32 {
@@ -437,19 +510,21 @@ type ImportResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rows written.
 	Rows uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	// Rows left out because their keys exist.
+	// Rows left out because their keys exist. For a purge, rows that it had found and that were written before its commit.
 	Skipped uint64 `protobuf:"varint,2,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// Rows left out because another row of the input has the same key.
 	Duplicates uint64 `protobuf:"varint,3,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// When the rows appeared, or zero if they have not.
-	Timestamp     uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Deletions written. One that the input asks for counts even if its key was absent.
+	Deleted       uint64 `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_import_proto_msgTypes[4]
+	mi := &file_api_import_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +536,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[4]
+	mi := &file_api_import_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +549,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{4}
+	return file_api_import_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportResult) GetRows() uint64 {
@@ -505,6 +580,13 @@ func (x *ImportResult) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *ImportResult) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
 type CommitImportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -514,7 +596,7 @@ type CommitImportRequest struct {
 
 func (x *CommitImportRequest) Reset() {
 	*x = CommitImportRequest{}
-	mi := &file_api_import_proto_msgTypes[5]
+	mi := &file_api_import_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +608,7 @@ func (x *CommitImportRequest) String() string {
 func (*CommitImportRequest) ProtoMessage() {}
 
 func (x *CommitImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[5]
+	mi := &file_api_import_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +621,7 @@ func (x *CommitImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitImportRequest.ProtoReflect.Descriptor instead.
 func (*CommitImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{5}
+	return file_api_import_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitImportRequest) GetJob() uint64 {
@@ -561,7 +643,7 @@ type RunImportRequest_Start struct {
 
 func (x *RunImportRequest_Start) Reset() {
 	*x = RunImportRequest_Start{}
-	mi := &file_api_import_proto_msgTypes[6]
+	mi := &file_api_import_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +655,7 @@ func (x *RunImportRequest_Start) String() string {
 func (*RunImportRequest_Start) ProtoMessage() {}
 
 func (x *RunImportRequest_Start) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[6]
+	mi := &file_api_import_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +668,7 @@ func (x *RunImportRequest_Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest_Start.ProtoReflect.Descriptor instead.
 func (*RunImportRequest_Start) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{0, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{1, 0}
 }
 
 func (x *RunImportRequest_Start) GetJob() uint64 {
@@ -622,7 +704,7 @@ type RunImportRequest_End struct {
 
 func (x *RunImportRequest_End) Reset() {
 	*x = RunImportRequest_End{}
-	mi := &file_api_import_proto_msgTypes[7]
+	mi := &file_api_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +716,7 @@ func (x *RunImportRequest_End) String() string {
 func (*RunImportRequest_End) ProtoMessage() {}
 
 func (x *RunImportRequest_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[7]
+	mi := &file_api_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +729,7 @@ func (x *RunImportRequest_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest_End.ProtoReflect.Descriptor instead.
 func (*RunImportRequest_End) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{0, 1}
+	return file_api_import_proto_rawDescGZIP(), []int{1, 1}
 }
 
 func (x *RunImportRequest_End) GetRows() uint64 {
@@ -676,7 +758,7 @@ type ImportSpec_Input struct {
 
 func (x *ImportSpec_Input) Reset() {
 	*x = ImportSpec_Input{}
-	mi := &file_api_import_proto_msgTypes[8]
+	mi := &file_api_import_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +770,7 @@ func (x *ImportSpec_Input) String() string {
 func (*ImportSpec_Input) ProtoMessage() {}
 
 func (x *ImportSpec_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[8]
+	mi := &file_api_import_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +783,7 @@ func (x *ImportSpec_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec_Input.ProtoReflect.Descriptor instead.
 func (*ImportSpec_Input) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ImportSpec_Input) GetName() string {
@@ -718,12 +800,120 @@ func (x *ImportSpec_Input) GetStreamed() bool {
 	return false
 }
 
+// Keys is those from start up to, but not including, end. One of the two may be empty, for no bound.
+type ImportSpec_Keys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportSpec_Keys) Reset() {
+	*x = ImportSpec_Keys{}
+	mi := &file_api_import_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportSpec_Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportSpec_Keys) ProtoMessage() {}
+
+func (x *ImportSpec_Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportSpec_Keys.ProtoReflect.Descriptor instead.
+func (*ImportSpec_Keys) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{2, 1}
+}
+
+func (x *ImportSpec_Keys) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ImportSpec_Keys) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// Purge deletes the rows whose last commit, when the import commits, lies before a time.
+type ImportSpec_Purge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *ImportSpec_Keys       `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// It must not be zero, or in the future.
+	Before        uint64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportSpec_Purge) Reset() {
+	*x = ImportSpec_Purge{}
+	mi := &file_api_import_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportSpec_Purge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportSpec_Purge) ProtoMessage() {}
+
+func (x *ImportSpec_Purge) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportSpec_Purge.ProtoReflect.Descriptor instead.
+func (*ImportSpec_Purge) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{2, 2}
+}
+
+func (x *ImportSpec_Purge) GetKeys() *ImportSpec_Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ImportSpec_Purge) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 var File_api_import_proto protoreflect.FileDescriptor
 
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xda\x02\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x15\n" +
+	"\x13CheckImportResponse\"\xda\x02\n" +
 	"\x10RunImportRequest\x128\n" +
 	"\x05start\x18\x01 \x01(\v2\".waybill.v1.RunImportRequest.StartR\x05start\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.waybill.v1.ImportRowsR\x04rows\x122\n" +
@@ -735,7 +925,7 @@ const file_api_import_proto_rawDesc = "" +
 	"await_room\x18\x03 \x01(\bR\tawaitRoom\x1aF\n" +
 	"\x03End\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
-	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xfb\x03\n" +
+	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\x9a\x06\n" +
 	"\n" +
 	"ImportSpec\x124\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1c.waybill.v1.ImportSpec.InputR\x06inputs\x120\n" +
@@ -744,10 +934,19 @@ const file_api_import_proto_rawDesc = "" +
 	"onExisting\x12E\n" +
 	"\fon_duplicate\x18\x04 \x01(\x0e2\".waybill.v1.ImportSpec.OnDuplicateR\vonDuplicate\x12\x12\n" +
 	"\x04hold\x18\x05 \x01(\bR\x04hold\x12\x17\n" +
-	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x1a7\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0funchanged_since\x18\a \x01(\x06R\x0eunchangedSince\x12>\n" +
+	"\freplace_span\x18\b \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\vreplaceSpan\x122\n" +
+	"\x05purge\x18\t \x01(\v2\x1c.waybill.v1.ImportSpec.PurgeR\x05purge\x1a7\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bstreamed\x18\x02 \x01(\bR\bstreamed\"H\n" +
+	"\bstreamed\x18\x02 \x01(\bR\bstreamed\x1a.\n" +
+	"\x04Keys\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x1aP\n" +
+	"\x05Purge\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\"H\n" +
 	"\n" +
 	"OnExisting\x12\x11\n" +
 	"\rEXISTING_FAIL\x10\x00\x12\x11\n" +
@@ -756,13 +955,14 @@ const file_api_import_proto_rawDesc = "" +
 	"\vOnDuplicate\x12\x12\n" +
 	"\x0eDUPLICATE_FAIL\x10\x00\x12\x13\n" +
 	"\x0fDUPLICATE_FIRST\x10\x01\x12\x12\n" +
-	"\x0eDUPLICATE_LAST\x10\x02\"\x9d\x01\n" +
+	"\x0eDUPLICATE_LAST\x10\x02\"\xba\x01\n" +
 	"\fImportFormat\x12\x16\n" +
 	"\x06syntax\x18\x01 \x01(\tR\x06syntax\x12!\n" +
 	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\tR\tdelimiter\x12\x1a\n" +
 	"\bencoding\x18\x04 \x01(\tR\bencoding\x12\x18\n" +
-	"\aquoting\x18\x05 \x01(\tR\aquoting\"\x8a\x01\n" +
+	"\aquoting\x18\x05 \x01(\tR\aquoting\x12\x1b\n" +
+	"\tdelete_if\x18\x06 \x01(\tR\bdeleteIf\"\x8a\x01\n" +
 	"\n" +
 	"ImportRows\x12\x14\n" +
 	"\x05input\x18\x01 \x01(\rR\x05input\x12\x12\n" +
@@ -770,19 +970,21 @@ const file_api_import_proto_rawDesc = "" +
 	"\tkey_sizes\x18\x03 \x03(\rR\bkeySizes\x12\x1f\n" +
 	"\vvalue_sizes\x18\x04 \x03(\rR\n" +
 	"valueSizes\x12\x14\n" +
-	"\x05lines\x18\x05 \x03(\x04R\x05lines\"z\n" +
+	"\x05lines\x18\x05 \x03(\x04R\x05lines\"\x94\x01\n" +
 	"\fImportResult\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x18\n" +
 	"\askipped\x18\x02 \x01(\x04R\askipped\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x03 \x01(\x04R\n" +
 	"duplicates\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\"'\n" +
+	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\x04R\adeleted\"'\n" +
 	"\x13CommitImportRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job2\x8b\x01\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job2\xd3\x01\n" +
 	"\aImports\x12>\n" +
 	"\tRunImport\x12\x1c.waybill.v1.RunImportRequest\x1a\x0f.waybill.v1.Job(\x010\x01\x12@\n" +
-	"\fCommitImport\x12\x1f.waybill.v1.CommitImportRequest\x1a\x0f.waybill.v1.JobB#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"\fCommitImport\x12\x1f.waybill.v1.CommitImportRequest\x1a\x0f.waybill.v1.Job\x12F\n" +
+	"\vCheckImport\x12\x16.waybill.v1.ImportSpec\x1a\x1f.waybill.v1.CheckImportResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_import_proto_rawDescOnce sync.Once
@@ -797,41 +999,49 @@ func file_api_import_proto_rawDescGZIP() []byte {
 }
 
 var file_api_import_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_import_proto_goTypes = []any{
 	(ImportSpec_OnExisting)(0),     // 0: waybill.v1.ImportSpec.OnExisting
 	(ImportSpec_OnDuplicate)(0),    // 1: waybill.v1.ImportSpec.OnDuplicate
-	(*RunImportRequest)(nil),       // 2: waybill.v1.RunImportRequest
-	(*ImportSpec)(nil),             // 3: waybill.v1.ImportSpec
-	(*ImportFormat)(nil),           // 4: waybill.v1.ImportFormat
-	(*ImportRows)(nil),             // 5: waybill.v1.ImportRows
-	(*ImportResult)(nil),           // 6: waybill.v1.ImportResult
-	(*CommitImportRequest)(nil),    // 7: waybill.v1.CommitImportRequest
-	(*RunImportRequest_Start)(nil), // 8: waybill.v1.RunImportRequest.Start
-	(*RunImportRequest_End)(nil),   // 9: waybill.v1.RunImportRequest.End
-	(*ImportSpec_Input)(nil),       // 10: waybill.v1.ImportSpec.Input
-	(*Error)(nil),                  // 11: waybill.v1.Error
-	(*Job)(nil),                    // 12: waybill.v1.Job
+	(*CheckImportResponse)(nil),    // 2: waybill.v1.CheckImportResponse
+	(*RunImportRequest)(nil),       // 3: waybill.v1.RunImportRequest
+	(*ImportSpec)(nil),             // 4: waybill.v1.ImportSpec
+	(*ImportFormat)(nil),           // 5: waybill.v1.ImportFormat
+	(*ImportRows)(nil),             // 6: waybill.v1.ImportRows
+	(*ImportResult)(nil),           // 7: waybill.v1.ImportResult
+	(*CommitImportRequest)(nil),    // 8: waybill.v1.CommitImportRequest
+	(*RunImportRequest_Start)(nil), // 9: waybill.v1.RunImportRequest.Start
+	(*RunImportRequest_End)(nil),   // 10: waybill.v1.RunImportRequest.End
+	(*ImportSpec_Input)(nil),       // 11: waybill.v1.ImportSpec.Input
+	(*ImportSpec_Keys)(nil),        // 12: waybill.v1.ImportSpec.Keys
+	(*ImportSpec_Purge)(nil),       // 13: waybill.v1.ImportSpec.Purge
+	(*Error)(nil),                  // 14: waybill.v1.Error
+	(*Job)(nil),                    // 15: waybill.v1.Job
 }
 var file_api_import_proto_depIdxs = []int32{
-	8,  // 0: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
-	5,  // 1: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
-	9,  // 2: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
-	10, // 3: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
-	4,  // 4: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
+	9,  // 0: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
+	6,  // 1: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
+	10, // 2: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
+	11, // 3: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
+	5,  // 4: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
 	0,  // 5: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
 	1,  // 6: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
-	3,  // 7: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
-	11, // 8: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
-	2,  // 9: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
-	7,  // 10: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
-	12, // 11: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
-	12, // 12: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 7: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
+	13, // 8: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
+	4,  // 9: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
+	14, // 10: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
+	12, // 11: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
+	3,  // 12: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
+	8,  // 13: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
+	4,  // 14: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
+	15, // 15: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
+	15, // 16: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
+	2,  // 17: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_import_proto_init() }
@@ -847,7 +1057,7 @@ func file_api_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_import_proto_rawDesc), len(file_api_import_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Imports_RunImport_FullMethodName    = "/waybill.v1.Imports/RunImport"
 	Imports_CommitImport_FullMethodName = "/waybill.v1.Imports/CommitImport"
+	Imports_CheckImport_FullMethodName  = "/waybill.v1.Imports/CheckImport"
 )
 
 // ImportsClient is the client API for Imports service.
@@ -36,6 +37,9 @@ type ImportsClient interface {
 	RunImport(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RunImportRequest, Job], error)
 	// CommitImport lets a held import go on to commit, and returns at once.
 	CommitImport(ctx context.Context, in *CommitImportRequest, opts ...grpc.CallOption) (*Job, error)
+	// CheckImport fails unless the cluster would start an import with this spec. A node of an earlier release ignores
+	// unchanged_since, replace_span and delete_if, and lacks this call, so make it before using one of those.
+	CheckImport(ctx context.Context, in *ImportSpec, opts ...grpc.CallOption) (*CheckImportResponse, error)
 }
 
 type importsClient struct {
@@ -69,6 +73,16 @@ func (c *importsClient) CommitImport(ctx context.Context, in *CommitImportReques
 	return out, nil
 }
 
+func (c *importsClient) CheckImport(ctx context.Context, in *ImportSpec, opts ...grpc.CallOption) (*CheckImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckImportResponse)
+	err := c.cc.Invoke(ctx, Imports_CheckImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ImportsServer is the server API for Imports service.
 // All implementations must embed UnimplementedImportsServer
 // for forward compatibility.
@@ -82,6 +96,9 @@ type ImportsServer interface {
 	RunImport(grpc.BidiStreamingServer[RunImportRequest, Job]) error
 	// CommitImport lets a held import go on to commit, and returns at once.
 	CommitImport(context.Context, *CommitImportRequest) (*Job, error)
+	// CheckImport fails unless the cluster would start an import with this spec. A node of an earlier release ignores
+	// unchanged_since, replace_span and delete_if, and lacks this call, so make it before using one of those.
+	CheckImport(context.Context, *ImportSpec) (*CheckImportResponse, error)
 	mustEmbedUnimplementedImportsServer()
 }
 
@@ -97,6 +114,9 @@ func (UnimplementedImportsServer) RunImport(grpc.BidiStreamingServer[RunImportRe
 }
 func (UnimplementedImportsServer) CommitImport(context.Context, *CommitImportRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitImport not implemented")
+}
+func (UnimplementedImportsServer) CheckImport(context.Context, *ImportSpec) (*CheckImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckImport not implemented")
 }
 func (UnimplementedImportsServer) mustEmbedUnimplementedImportsServer() {}
 func (UnimplementedImportsServer) testEmbeddedByValue()                 {}
@@ -144,6 +164,24 @@ func _Imports_CommitImport_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Imports_CheckImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportSpec)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ImportsServer).CheckImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Imports_CheckImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ImportsServer).CheckImport(ctx, req.(*ImportSpec))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Imports_ServiceDesc is the grpc.ServiceDesc for Imports service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -154,6 +192,10 @@ var Imports_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitImport",
 			Handler:    _Imports_CommitImport_Handler,
+		},
+		{
+			MethodName: "CheckImport",
+			Handler:    _Imports_CheckImport_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -76,10 +76,12 @@ type ImportStep_Step int32
 
 const (
 	// Announces the import and its rule. Fails with SPAN_BUSY if it overlaps another that is undecided,
-	// and one of the two has the rule RESERVE.
+	// and one of the two has the rule RESERVE or REPLACE_SPAN.
 	ImportStep_BEGIN ImportStep_Step = 0
 	// Adds the rows of block that lie in the span, hidden and tagged with the import.
 	ImportStep_INGEST ImportStep_Step = 1
+	// Under the rules PURGE and REPLACE_SPAN: adds a hidden deletion for each live row that the rule dooms.
+	ImportStep_DELETE ImportStep_Step = 9
 	// Ends ingestion, and applies the rule again to the keys that have changed since it began.
 	ImportStep_RECONCILE ImportStep_Step = 6
 	// Makes requests that touch the import's rows wait for the outcome, and applies the rule a last time.
@@ -104,6 +106,7 @@ var (
 	ImportStep_Step_name = map[int32]string{
 		0: "BEGIN",
 		1: "INGEST",
+		9: "DELETE",
 		6: "RECONCILE",
 		2: "PROMISE",
 		3: "COMMIT",
@@ -115,6 +118,7 @@ var (
 	ImportStep_Step_value = map[string]int32{
 		"BEGIN":     0,
 		"INGEST":    1,
+		"DELETE":    9,
 		"RECONCILE": 6,
 		"PROMISE":   2,
 		"COMMIT":    3,
@@ -211,7 +215,7 @@ func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 1}
 }
 
-// OnExisting is an import's rule for a key that has a live row when it commits.
+// OnExisting is an import's rule for a key that has a live row when it commits. A deletion heeds only PURGE.
 type ImportStep_OnExisting int32
 
 const (
@@ -223,6 +227,10 @@ const (
 	// There can be none: BEGIN names any live row of the span as for FAIL, and the span refuses writes
 	// until the outcome.
 	ImportStep_RESERVE ImportStep_OnExisting = 3
+	// All the import's rows are deletions. One lies dormant if its key was written after unchanged_since.
+	ImportStep_PURGE ImportStep_OnExisting = 4
+	// As REPLACE, and the span's other rows are deleted. It refuses writes until the outcome.
+	ImportStep_REPLACE_SPAN ImportStep_OnExisting = 5
 )
 
 // Enum value maps for ImportStep_OnExisting.
@@ -232,12 +240,16 @@ var (
 		1: "SKIP",
 		2: "REPLACE",
 		3: "RESERVE",
+		4: "PURGE",
+		5: "REPLACE_SPAN",
 	}
 	ImportStep_OnExisting_value = map[string]int32{
-		"FAIL":    0,
-		"SKIP":    1,
-		"REPLACE": 2,
-		"RESERVE": 3,
+		"FAIL":         0,
+		"SKIP":         1,
+		"REPLACE":      2,
+		"RESERVE":      3,
+		"PURGE":        4,
+		"REPLACE_SPAN": 5,
 	}
 )
 
@@ -707,6 +719,8 @@ type Response struct {
 	// ImportStep INGEST and COUNT: how many rows are dormant because their keys exist.
 	// Export: how many stored entries the page visited.
 	Skipped uint64 `protobuf:"varint,16,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Scan: the rows that count_up_to asks for. ImportStep DELETE: the import's deletions among the keys covered.
+	Counted uint64 `protobuf:"varint,90,opt,name=counted,proto3" json:"counted,omitempty"`
 	// ImportStep INGEST: the rows land among live ones, so the next should come a few at a time.
 	AmongLive bool `protobuf:"varint,24,opt,name=among_live,json=amongLive,proto3" json:"among_live,omitempty"`
 	// ImportStep, with a key that exists in rows: the origin of the import's row for that key.
@@ -904,6 +918,13 @@ func (x *Response) GetDiverged() bool {
 func (x *Response) GetSkipped() uint64 {
 	if x != nil {
 		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Response) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
 	}
 	return 0
 }
@@ -1266,7 +1287,11 @@ type Scan struct {
 	LockOwner uint64 `protobuf:"fixed64,5,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	Claim     *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The sender only wants to know where ranges and live rows lie, so a restore's target counts as empty and not as busy.
-	Survey        bool `protobuf:"varint,7,opt,name=survey,proto3" json:"survey,omitempty"`
+	Survey bool `protobuf:"varint,7,opt,name=survey,proto3" json:"survey,omitempty"`
+	// The rows need no values. A holder of protocol 4 sends them all the same.
+	KeysOnly bool `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// If not zero, the rows are left out, and those committed at or before this are counted. A holder of protocol 4 sends them instead.
+	CountUpTo     uint64 `protobuf:"fixed64,21,opt,name=count_up_to,json=countUpTo,proto3" json:"count_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1348,6 +1373,20 @@ func (x *Scan) GetSurvey() bool {
 		return x.Survey
 	}
 	return false
+}
+
+func (x *Scan) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *Scan) GetCountUpTo() uint64 {
+	if x != nil {
+		return x.CountUpTo
+	}
+	return 0
 }
 
 // Observe returns a timestamp at or above every commit acknowledged in the span.
@@ -2557,7 +2596,7 @@ func (x *Witness) GetRacingSince() uint64 {
 }
 
 // ImportStep takes a span one step through an import. A step may be sent only once the one before it has
-// covered the import's whole span: BEGIN, INGEST, RECONCILE, PROMISE, COMMIT, COUNT and CLEAR or, from
+// covered the import's whole span: BEGIN, INGEST, DELETE, RECONCILE, PROMISE, COMMIT, COUNT and CLEAR or, from
 // anywhere before COMMIT, FENCE and CLEAR.
 type ImportStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2568,6 +2607,9 @@ type ImportStep struct {
 	Block []byte `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
 	// For BEGIN.
 	OnExisting ImportStep_OnExisting `protobuf:"varint,4,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
+	// For BEGIN. Unless it is zero or the rule is PURGE, the step that finds one of the import's keys written after
+	// this time fails with CONFLICT.
+	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
@@ -2636,6 +2678,13 @@ func (x *ImportStep) GetOnExisting() ImportStep_OnExisting {
 		return x.OnExisting
 	}
 	return ImportStep_FAIL
+}
+
+func (x *ImportStep) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
 }
 
 func (x *ImportStep) GetTimestamp() uint64 {
@@ -3171,7 +3220,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xea\a\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x84\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3195,7 +3244,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"introduced\x12/\n" +
 	"\areached\x18P \x03(\v2\x15.waybill.wire.ReachedR\areached\x12\x1a\n" +
 	"\bdiverged\x18\x1c \x01(\bR\bdiverged\x12\x18\n" +
-	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x1d\n" +
+	"\askipped\x18\x10 \x01(\x04R\askipped\x12\x18\n" +
+	"\acounted\x18Z \x01(\x04R\acounted\x12\x1d\n" +
 	"\n" +
 	"among_live\x18\x18 \x01(\bR\tamongLive\x12\x16\n" +
 	"\x06origin\x18( \x01(\x04R\x06origin\x124\n" +
@@ -3232,7 +3282,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xdf\x01\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\x9c\x02\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -3241,7 +3291,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\x05 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\x06 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x16\n" +
-	"\x06survey\x18\a \x01(\bR\x06survey\"\t\n" +
+	"\x06survey\x18\a \x01(\bR\x06survey\x12\x1b\n" +
+	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnly\x12\x1e\n" +
+	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\"\t\n" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
@@ -3339,23 +3391,26 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x96\x04\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xe8\x04\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x1d.waybill.wire.ImportStep.StepR\x04step\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12D\n" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
-	"onExisting\x12\x1c\n" +
+	"onExisting\x12'\n" +
+	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +
 	"statusTime\x12)\n" +
-	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"s\n" +
+	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"\x7f\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
-	"\x06INGEST\x10\x01\x12\r\n" +
+	"\x06INGEST\x10\x01\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\t\x12\r\n" +
 	"\tRECONCILE\x10\x06\x12\v\n" +
 	"\aPROMISE\x10\x02\x12\n" +
 	"\n" +
@@ -3370,13 +3425,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bPROMISED\x10\x02\x12\t\n" +
 	"\x05SHOWN\x10\x03\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x04\":\n" +
+	"\x06FENCED\x10\x04\"W\n" +
 	"\n" +
 	"OnExisting\x12\b\n" +
 	"\x04FAIL\x10\x00\x12\b\n" +
 	"\x04SKIP\x10\x01\x12\v\n" +
 	"\aREPLACE\x10\x02\x12\v\n" +
-	"\aRESERVE\x10\x03\"C\n" +
+	"\aRESERVE\x10\x03\x12\t\n" +
+	"\x05PURGE\x10\x04\x12\x10\n" +
+	"\fREPLACE_SPAN\x10\x05\"C\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +

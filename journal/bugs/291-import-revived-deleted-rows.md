@@ -8,6 +8,8 @@ A file from `changes --csv` did the same, and so did a JSON line with `"deleted"
 **Fix.** Such a row fails the import with `invalid`, which names its line. Files, local or in blob storage, share that check with Go's rows. Any text in the
 field `deleted` but a plain no counts as the mark, since a spreadsheet may have translated it. With `--key` the field is the user's own data, and stays in the value.
 
+Since [imports can delete](../decisions/bulk-changes.md), a plain yes deletes the key, and only other text fails.
+
 **Cost.** A file with the fields `key`, `value` and an unrelated `deleted` must rename the last.
 
-**Test.** `TestARowMarkedAsDeletedIsRefused`, `TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack`.
+**Test.** `TestMarkedRecordsDeleteTheirKeys`, `TestMarksThatAreNotPlainAreRefused`, `TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack`.

@@ -111,7 +111,7 @@ func (c *checker) count(op *Op) {
 
 // checkOutcome checks that a write has one outcome, however often it is sent or asked about.
 func (c *checker) checkOutcome(op *Op) {
-	if op.Outcome == Unknown && (len(op.Writes) > 0 || op.Kind == Restore) {
+	if op.Outcome == Unknown && (len(op.Writes) > 0 || op.Kind == Restore || op.Clears != nil) {
 		c.violate("P4", "settled", evidence(op), "the outcome of %q could not be learned", op.TxnID)
 	}
 	if op.changes() && op.Timestamp == 0 {

@@ -113,10 +113,11 @@ func (c *checker) replay() {
 }
 
 func (c *checker) apply(op *Op) {
-	written := 0
+	written := c.clear(op)
 	for _, w := range op.Writes {
 		before := c.model.timelines[w.Key].seenBy(op, op.Timestamp)
-		if op.Kind == Import && before.live {
+		c.checkUnchanged(op, w.Key, before)
+		if op.Kind == Import && before.live && w.Verb != Delete {
 			if op.OnExisting == SkipExisting {
 				continue
 			}
@@ -132,6 +133,31 @@ func (c *checker) apply(op *Op) {
 	}
 	if op.Written != nil && *op.Written != written {
 		c.violate("P6", "on-existing", evidence(op), "an import reported %d rows, and had to write %d", *op.Written, written)
+	}
+}
+
+// clear deletes the rows that a purge or a replacement does not name, and counts them.
+func (c *checker) clear(op *Op) (deleted int) {
+	if op.Clears == nil {
+		return 0
+	}
+	for key, t := range c.model.timelines {
+		if !op.clears(key) {
+			continue
+		}
+		before := t.seenBy(op, op.Timestamp)
+		c.checkUnchanged(op, key, before)
+		if before.live && (op.Before == 0 || before.at < op.Before) {
+			c.write(op, key, "", false)
+			deleted++
+		}
+	}
+	return deleted
+}
+
+func (c *checker) checkUnchanged(op *Op, key string, before version) {
+	if op.UnchangedSince != 0 && before.at > op.UnchangedSince {
+		c.violate("P6", "unchanged-since", evidence(op, before.op), "an import committed, though %q had changed", key)
 	}
 }
 

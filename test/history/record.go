@@ -8,6 +8,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -125,7 +126,12 @@ type Op struct {
 	Repeats []Reply `json:",omitempty"`
 
 	OnExisting OnExisting `json:",omitempty"`
-	// Written is how many rows an import said that it wrote, if it said.
+	// Clears is the span whose other rows an import deletes: those last written before Before or, if that is zero, all.
+	Clears *Span  `json:",omitempty"`
+	Before uint64 `json:",omitempty"`
+	// UnchangedSince, if not zero, is the time after which none of an import's keys may have been written.
+	UnchangedSince uint64 `json:",omitempty"`
+	// Written is how many rows an import said that it wrote or deleted, if it said.
 	Written *int    `json:",omitempty"`
 	Source  *Source `json:",omitempty"`
 }
@@ -212,7 +218,14 @@ type Sum struct {
 }
 
 // changes reports whether the Op took effect on any key.
-func (o *Op) changes() bool { return o.Outcome == OK && (len(o.Writes) > 0 || o.Kind == Restore) }
+func (o *Op) changes() bool {
+	return o.Outcome == OK && (len(o.Writes) > 0 || o.Kind == Restore || o.Clears != nil)
+}
+
+// clears reports whether the Op may delete a key that it does not name.
+func (o *Op) clears(key string) bool {
+	return o.Clears != nil && o.Clears.Contains(key) && !slices.ContainsFunc(o.Writes, func(w Write) bool { return w.Key == key })
+}
 
 func (o *Op) String() string {
 	var b strings.Builder

@@ -5,7 +5,7 @@ import "slices"
 // checkRefusal checks that an error which blames the data has a cause in the record.
 func (c *checker) checkRefusal(op *Op) {
 	switch {
-	case op.Code == Conflict && len(op.Writes) > 0 && len(op.Reads) == 0 && !op.Fresh:
+	case op.Code == Conflict && len(op.Writes) > 0 && len(op.Reads) == 0 && !op.Fresh && op.UnchangedSince == 0:
 		c.violate("P2", "refusal", evidence(op), "a transaction that read nothing had a conflict")
 	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget) && !c.mayHaveMetARestore(op):
 		c.violate("P6", "refusal", evidence(op), "keys that no restore was filling were busy: %s", op.Message)
@@ -18,7 +18,9 @@ func (c *checker) checkRefusal(op *Op) {
 }
 
 func (c *checker) inATarget(w Write) bool {
-	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Restore && op.Source.Target().Contains(w.Key) })
+	return slices.ContainsFunc(c.Ops, func(op *Op) bool {
+		return op.Kind == Restore && op.Source.Target().Contains(w.Key) || op.Clears != nil && op.Before == 0 && op.Clears.Contains(w.Key)
+	})
 }
 
 func (c *checker) mayHaveMetARestore(scan *Op) bool {

@@ -74,6 +74,13 @@ func (c *checker) accesses() map[string][]access {
 			byKey[op.Reads[0].From] = append(byKey[op.Reads[0].From], a)
 		}
 	}
+	for key, versions := range c.model.timelines {
+		for _, v := range versions {
+			if v.op.clears(key) {
+				byKey[key] = append(byKey[key], access{writes: true, wrote: stateOf("", false), op: v.op})
+			}
+		}
+	}
 	maps.DeleteFunc(byKey, func(key string, _ []access) bool {
 		t := c.model.timelines[key]
 		return other[key] || len(t) > 0 && t[0].op.Kind == Restore

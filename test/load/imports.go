@@ -15,11 +15,15 @@ func (c *client) importRows(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
 	op := c.recorder.Begin(history.Import, "import")
-	options := c.planImport(op)
+	c.runImport(ctx, op, c.planImport(op))
+}
+
+// runImport imports an Op's writes, of which the first is a witness.
+func (c *client) runImport(ctx context.Context, op *history.Op, options waybill.ImportOptions) {
 	c.Before(Moment{Step: Decision, Key: op.Writes[0].Key})
 	result, err := c.db.ImportRows(ctx, func(yield func(waybill.Row, error) bool) {
 		for _, w := range op.Writes {
-			if !yield(waybill.Row{Key: []byte(w.Key), Value: []byte(w.Value)}, nil) {
+			if !yield(waybill.Row{Key: []byte(w.Key), Value: []byte(w.Value), Deleted: w.Verb == history.Delete}, nil) {
 				return
 			}
 		}
@@ -32,7 +36,7 @@ func (c *client) endImport(ctx context.Context, op *history.Op, options waybill.
 	switch {
 	case !options.Hold:
 		if c.end(op, result.Timestamp, err); err == nil {
-			op.TxnID, op.Written = result.Job.String(), new(int(result.Rows))
+			op.TxnID, op.Written = result.Job.String(), new(int(result.Rows+result.Deleted))
 		} else if op.Outcome == history.Unknown {
 			c.doubtJob(op, history.Key(op.Writes[0].Key))
 		}
@@ -69,13 +73,20 @@ func (c *client) planImport(op *history.Op) waybill.ImportOptions {
 	for i, key := range keys {
 		op.Writes = append(op.Writes, history.Write{Verb: history.Put, Key: key, Value: value(op, i)})
 	}
+	for n := first + size; n < min(first+size+op.ID%4, bulk().size); n++ {
+		op.Writes = append(op.Writes, history.Write{Verb: history.Delete, Key: c.keys.of(bulk(), n)})
+	}
 	return options
 }
 
 // decide ends a held import. Its rows must not appear before this.
 func (c *client) decide(ctx context.Context, op *history.Op, job waybill.JobID) {
 	op.Call = c.recorder.Time()
-	c.Before(Moment{Step: Decision, Key: op.Writes[c.IntN(len(op.Writes))].Key})
+	if len(op.Writes) == 0 {
+		c.Before(Moment{Step: Decision, Key: op.Clears.From})
+	} else {
+		c.Before(Moment{Step: Decision, Key: op.Writes[c.IntN(len(op.Writes))].Key})
+	}
 	if c.oneIn(3) {
 		op.Name += "-abort"
 		c.end(op, 0, errors.Join(c.db.AbortImport(ctx, job), waybill.ErrAborted))

@@ -193,6 +193,7 @@ func (l *Load) Run(ctx context.Context) {
 	if l.Open != nil {
 		repeat(l.JobPause/2, (*client).arrive)
 	}
+	repeat(2*l.JobPause, (*client).changeInBulk)
 	if l.Moves > 0 {
 		wg.Go(func() { l.client(next).moveLeases(ctx) })
 	}

@@ -1,5 +1,7 @@
 package main
 
+const importerTests = "./internal/jobs/importer"
+
 const abortedRowsTest = "TestOldLinksNeverReplayAnAbortedImportsRows"
 
 // These are failures that bite at scale. Each guard against aborted rows is removed by itself.
@@ -25,6 +27,31 @@ var importBugs = []bug{
 	restoreIgnoresStatuses,
 	restoreIgnoresIntroductions,
 	rowLostBesideTombstones,
+	{
+		"I11", "an import's deletion is taken for a dormant row",
+		[]edit{{"internal/base/rows/rows.go", "e.Deleted && !e.Deletes()", "e.Deleted"}},
+		importerTests, "TestDeletionsHeedNoRuleForExistingKeys",
+	},
+	{
+		"I11", "a purge deletes a row that was written after it had found it",
+		[]edit{{"internal/ranges/holder/reconcile.go", " || contest.Written > imp.UnchangedSince", ""}},
+		importerTests, "TestPurgeSparesRowsThatAreNewOrWrittenMeanwhile",
+	},
+	{
+		"I11", "scans pass over purged rows from before the purge's commit",
+		[]edit{{"internal/storage/mvcc/walk.go", "c.Deleted && by.outcomes.visible(&c.Entry, by.at) != 0", "c.Deleted && c.Timestamp <= by.at"}},
+		importerTests, "TestLargePurgeBesideWritesIsExactAtEveryTime",
+	},
+	{
+		"I12", "keys are not checked again once their rows are ingested",
+		[]edit{{"internal/ranges/holder/unchanged.go", "lastJudged(imp), written)", "lastJudged(imp), nil)"}},
+		importerTests, "TestUnchangedSinceKeepsLaterWrites",
+	},
+	{
+		"I13", "a span that is being replaced takes writes",
+		[]edit{{"internal/ranges/holder/evaluate.go", "(*command.Import).Excludes", "(*command.Import).Reserves"}},
+		importerTests, "TestReplacingLeavesASpanWithTheInputsRowsAlone",
+	},
 	{
 		"I1", "a split drops an import's fence",
 		[]edit{{"internal/ranges/command/imports.go", "len(imp.Spans) == 0 && imp.Phase != Import_FENCED", "len(imp.Spans) == 0 || imp.Phase == Import_FENCED"}},
@@ -52,7 +79,7 @@ var importBugs = []bug{
 	},
 	{
 		"I4", "a row that was skipped at first stays skipped",
-		[]edit{{"internal/ranges/holder/reconcile.go", "row.Deleted = dormant", "row.Deleted = row.Deleted || dormant"}},
+		[]edit{{"internal/ranges/holder/reconcile.go", "row.WithDormant(dormant)", "row.WithDormant(row.Dormant() || dormant)"}},
 		storeTests, "TestSkipGoesByWhatIsLiveAtTheCommit",
 	},
 	{

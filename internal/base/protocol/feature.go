@@ -7,6 +7,9 @@ type Feature uint32
 // In reports whether a cluster of the given version has the feature.
 func (f Feature) In(version uint32) bool { return version >= uint32(f) }
 
+// BulkChanges lets imports delete, purge, replace a span and ask for unchanged keys. An earlier node would take a deletion for a dormant row.
+const BulkChanges Feature = V5
+
 // BusyReads has holders refuse reads of a restore's target. Earlier nodes scan there to split it, and would fail the restore.
 const BusyReads Feature = V5
 

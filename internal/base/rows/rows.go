@@ -31,9 +31,28 @@ const FlagBits = 0xff
 
 const attributesMark = "\x80\x00"
 
-// Dormant reports whether e is an import's row that does not show even if the import commits. An import
-// deletes nothing, so such a row has Deleted set, and keeps its value.
-func (e Entry) Dormant() bool { return e.Import != 0 && e.Deleted }
+// DeletesFlag tells an import's deletion from a dormant row, in the engine and in a block that is to be ingested.
+// Exports hold no dormant rows, so they leave it out: in a feed or a backup, Deleted always means a deletion.
+const DeletesFlag = 1
+
+// Deletion returns the row with which an import deletes a key.
+func Deletion(key []byte) Entry { return Entry{Key: key, Deleted: true, Attributes: DeletesFlag} }
+
+// Deletes reports whether e is such a row.
+func (e Entry) Deletes() bool { return e.Attributes&DeletesFlag != 0 }
+
+// Dormant reports whether a stored version is an import's row that does not show even if the import commits.
+// Such a row keeps its value.
+func (e Entry) Dormant() bool { return e.Import != 0 && e.Deleted && !e.Deletes() }
+
+// WithDormant returns an import's row as dormant or not. A deletion that has been made dormant cannot be woken.
+func (e Entry) WithDormant(dormant bool) Entry {
+	if dormant {
+		e.Attributes &^= DeletesFlag
+	}
+	e.Deleted = dormant || e.Deletes()
+	return e
+}
 
 // Origin says where in its import's input a row came from, or is zero. Only a block that is to be ingested
 // has origins. Its request names the import, so they travel in that field.

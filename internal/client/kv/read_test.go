@@ -208,7 +208,7 @@ func TestRevert(t *testing.T) {
 	require.Equal(t, "new", f.text(f.AsOf(before).Get(f.ctx, []byte("k2"))), "history stays")
 }
 
-func TestLargeRevertTakesSeveralTransactions(t *testing.T) {
+func TestLargeRevertHasOneTimestamp(t *testing.T) {
 	f := start(t, 1, nil)
 	var then waybill.Timestamp
 	drop := waybill.NewTxn()
@@ -223,7 +223,7 @@ func TestLargeRevertTakesSeveralTransactions(t *testing.T) {
 	require.NoError(t, err)
 	first, err := f.GetRow(f.ctx, []byte("0"))
 	require.NoError(t, err)
-	require.Less(t, first.Timestamp, done.Timestamp)
+	require.Equal(t, first.Timestamp, done.Timestamp)
 	want, err := f.AsOf(then).Fingerprint(f.ctx, waybill.Span{})
 	require.NoError(t, err)
 	got, err := f.Fingerprint(f.ctx, waybill.Span{})

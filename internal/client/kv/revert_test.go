@@ -24,8 +24,7 @@ func (c watchedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// A time such as -10m may lie after the mistake by the second run, which would then put the mistake back.
-func TestRevertThatStopsPartWayNamesItsTimestamp(t *testing.T) {
+func TestLargeRevertAppliesAtOneTimestampOrNotAtAll(t *testing.T) {
 	f := start(t, 1, nil)
 	var then waybill.Timestamp
 	drop := waybill.NewTxn()
@@ -47,8 +46,20 @@ func TestRevertThatStopsPartWayNamesItsTimestamp(t *testing.T) {
 		}}, err
 	}))
 	_, err = db.Revert(ctx, waybill.Span{}, then)
-	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
-	require.ErrorContains(t, err, "the timestamp "+then.String())
+	require.ErrorContains(t, err, "nothing was imported")
+	left, err := f.Count(f.ctx, waybill.Span{})
+	require.NoError(t, err)
+	require.Zero(t, left)
+
+	f.put("added", "later")
+	done, err := f.Revert(f.ctx, waybill.Span{}, then)
+	require.NoError(t, err)
+	require.Equal(t, waybill.Reverted{Puts: 10, Deletes: 1, Timestamp: done.Timestamp}, done)
+	for at, want := range map[waybill.Timestamp]uint64{done.Timestamp - 1: 1, done.Timestamp: 10} {
+		rows, err := f.AsOf(at).Count(f.ctx, waybill.Span{})
+		require.NoError(t, err)
+		require.Equal(t, want, rows)
+	}
 }
 
 // Ranges collect their history at different moments, and such a revert could never be finished.

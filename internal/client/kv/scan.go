@@ -26,12 +26,18 @@ type ScanOptions struct {
 	FreshRange bool
 	// Begun says that the scan goes on with an earlier one, and so is not new work.
 	Begun bool
+	// KeysOnly says that the rows need no values. Some may have them all the same.
+	KeysOnly bool
+	// countUpTo is that of wire.Scan.
+	countUpTo hlc.Timestamp
 }
 
 // Page is some of a scan's rows, perhaps none, and the timestamp of its snapshot.
 type Page struct {
 	Rows []*wire.Row
 	At   hlc.Timestamp
+	// counted is for countUpTo.
+	counted uint64
 }
 
 // Scan yields a span's live rows from one snapshot. An error ends it.
@@ -83,7 +89,7 @@ func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield 
 		at = cmp.Or(at, resp.Timestamp)
 		c.pass(resp)
 		c.left -= len(resp.Rows)
-		page := Page{Rows: resp.Rows, At: at}
+		page := Page{Rows: resp.Rows, At: at, counted: resp.Counted}
 		if c.done() {
 			yield(page, nil)
 			return
@@ -133,12 +139,13 @@ type cursor struct {
 	rest    span.Span
 	left    int // rows still wanted
 	reverse bool
-	// freshRange and begun are those of ScanOptions.
-	freshRange, begun bool
+	// These are those of ScanOptions.
+	freshRange, begun, keysOnly bool
+	countUpTo                   hlc.Timestamp
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
-	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun}
+	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}
@@ -151,7 +158,7 @@ func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 func (c *cursor) done() bool { return c.left <= 0 || c.rest.Empty() }
 
 func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
-	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse}
+	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse, KeysOnly: c.keysOnly, CountUpTo: c.countUpTo}
 	if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}

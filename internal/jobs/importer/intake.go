@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,8 @@ type intake struct {
 	read   func(context.Context, emitFunc) error
 	// progress is told of each further number of rows.
 	progress func(rows uint64)
+	// mayDelete fails unless the cluster takes deletions.
+	mayDelete func() error
 }
 
 // sort adds all of an intake to the job's run set, or nothing of it.
@@ -41,6 +44,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	defer s.sorts.Release(1)
 	sorter := s.scratch.NewSorter(ctx)
 	defer sorter.Close()
+	in.mayDelete = sync.OnceValue(func() error { return s.checkUpgraded(ctx) })
 	batches := make(chan *api.ImportRows, batchesAhead)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -81,16 +85,23 @@ func (in *intake) add(sorter *extsort.Sorter, batch *api.ImportRows) error {
 	}
 	tag := keys.User(nil)
 	tagged := slices.Clone(tag)
-	return source.Unpack(batch, func(key, value []byte, line uint64) error {
+	return source.Unpack(batch, func(key, value []byte, deleted bool, line uint64) error {
 		if line>>lineBits != 0 {
 			return api.Errorf(api.Code_INVALID, "the line number %d is too large", line)
 		}
 		if err := source.CheckRow(key, value); err != nil {
 			return api.Errorf(api.Code_INVALID, "%s: %v", source.Place(in.name(batch.Input), line), err)
 		}
+		order := orderOf(batch.Input, line)
+		if deleted {
+			if err := in.mayDelete(); err != nil {
+				return api.Errorf(api.AsError(err).Code, "%s: this row deletes its key: %v", source.Place(in.name(batch.Input), line), err)
+			}
+			order |= deletionBit
+		}
 		tagged = append(tagged[:len(tag)], key...)
 		count(input, tagged)
-		return sorter.Add(extsort.Row{Key: tagged, Value: value, Order: orderOf(batch.Input, line)})
+		return sorter.Add(extsort.Row{Key: tagged, Value: value, Order: order})
 	})
 }
 

@@ -11,10 +11,16 @@ import (
 const (
 	lineBits  = 47
 	maxInputs = 1 << 16
+	// deletionBit, above both, carries the mark of a deletion through the sorts.
+	deletionBit = 1 << 63
 )
 
 func orderOf(input uint32, line uint64) uint64 { return uint64(input)<<lineBits | line }
-func inputOf(order uint64) uint64              { return order >> lineBits }
+func inputOf(order uint64) uint64              { return order &^ deletionBit >> lineBits }
+func deletes(order uint64) bool                { return order&deletionBit != 0 }
+
+// precedes reports whether one row comes before another in the input.
+func precedes(a, b uint64) bool { return a&^deletionBit < b&^deletionBit }
 
 // originOf packs an order into as small a number as so many inputs allow, since ranges store it. It is never zero.
 func originOf(order, inputs uint64) uint64 { return order&(1<<lineBits-1)*inputs + inputOf(order) + 1 }

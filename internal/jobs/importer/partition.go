@@ -121,13 +121,17 @@ func each[T any](receive func() (T, error), take func(T) error) error {
 func (p *partition) ingest(ctx context.Context, result *api.ImportResult) error {
 	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
 	err := p.distinct(result, func(row *extsort.Row) error {
+		if deletes(row.Order) {
+			result.Deleted++
+			return w.Delete(row.Key)
+		}
 		if p.Rules.OnExisting != api.ImportSpec_EXISTING_FAIL {
 			return w.Add(row.Key, row.Value)
 		}
 		return w.AddFrom(p.origin(row), row.Key, row.Value)
 	})
 	counts, closeErr := w.Close()
-	result.Rows, result.Skipped, err = counts.Written, counts.Skipped, cmp.Or(err, closeErr)
+	result.Rows, result.Skipped, err = counts.Written-result.Deleted, counts.Skipped, cmp.Or(err, closeErr)
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
 		return clashError{&wire.IngestPartitionResponse_Clash{Key: exists.Key, Origin: exists.Origin}}
 	}
@@ -142,11 +146,16 @@ func (p *partition) distinct(result *api.ImportResult, take func(*extsort.Row) e
 	err := p.sorter.Sorted(func(row *extsort.Row) error {
 		if bytes.Equal(row.Key, kept.Key) {
 			result.Duplicates++
-			switch p.Rules.OnDuplicate {
-			case api.ImportSpec_DUPLICATE_FIRST:
+			// A key's deletions sort after its values, wherever they stood.
+			first, last := &kept, row
+			if precedes(row.Order, kept.Order) {
+				first, last = row, &kept
+			}
+			switch rule := p.Rules.OnDuplicate; {
+			case rule == api.ImportSpec_DUPLICATE_FAIL:
+				return clashError{&wire.IngestPartitionResponse_Clash{Key: kept.Key, Origin: p.origin(last), Repeats: p.origin(first)}}
+			case rule == api.ImportSpec_DUPLICATE_FIRST && row != first, rule == api.ImportSpec_DUPLICATE_LAST && row != last:
 				return nil
-			case api.ImportSpec_DUPLICATE_FAIL:
-				return clashError{&wire.IngestPartitionResponse_Clash{Key: kept.Key, Origin: p.origin(row), Repeats: p.origin(&kept)}}
 			}
 		} else if kept.Key != nil {
 			if err := take(&kept); err != nil {

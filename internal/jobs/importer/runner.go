@@ -76,7 +76,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		}
 	}
 	if !t.spec.DryRun && !t.saved.Empty {
-		if err := r.cfg.Protocol.Staged(ctx, h.ID(), result.Rows+result.Skipped); err != nil {
+		if err := r.cfg.Protocol.Staged(ctx, h.ID(), staged(result)); err != nil {
 			return nil, err
 		}
 	}
@@ -145,9 +145,12 @@ func (t *task) commit(ctx context.Context, ingested *api.ImportResult) (_ *api.I
 	if exists, ok := errors.AsType[*ingest.ExistsError](err); ok {
 		return nil, explain(t.spec, &wire.IngestPartitionResponse_Clash{Key: exists.Key, Origin: exists.Origin})
 	}
+	if t.spec.Purge != nil {
+		return &api.ImportResult{Deleted: ingested.Deleted - committed.Skipped, Skipped: committed.Skipped, Timestamp: committed.At}, err
+	}
 	return &api.ImportResult{
 		Rows: ingested.Rows + ingested.Skipped - committed.Skipped, Skipped: committed.Skipped,
-		Duplicates: ingested.Duplicates, Timestamp: committed.At,
+		Deleted: ingested.Deleted, Duplicates: ingested.Duplicates, Timestamp: committed.At,
 	}, err
 }
 
@@ -164,11 +167,17 @@ func (t *task) recount(ctx context.Context) ([]byte, error) {
 		}
 		result.Rows++
 	}
+	if result.Deleted, err = t.cfg.Protocol.Deleted(ctx, t.job.ID()); err != nil {
+		return nil, err
+	}
 	return result.MarshalVT()
 }
 
 // load has all input sorted and then ingested, and whatever is lost on the way sorted again.
 func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
+	if t.spec.Purge != nil {
+		return t.purge(ctx)
+	}
 	for setbacks := 0; ; {
 		before := accounted(t.saved.SoFar)
 		err := t.attempt(ctx)
@@ -205,6 +214,9 @@ func (t *task) attempt(ctx context.Context) error {
 	case t.saved.Checksums != nil && !slices.Equal(t.saved.Checksums, have.checksums()):
 		return api.Errorf(api.Code_REFUSED, "an input changed while the import ran; run it again")
 	}
+	if t.spec.ReplaceSpan != nil {
+		return t.replace(ctx, have)
+	}
 	if have.rows > 0 {
 		if err := t.ingest(ctx, have); err != nil {
 			return err
@@ -233,9 +245,10 @@ func (t *task) ingest(ctx context.Context, have *inventory) error {
 	if err := t.ingestPartitions(ctx, have); err != nil {
 		return err
 	}
-	if sum := t.saved.SoFar; accounted(sum) != have.rows {
+	// The dry run of a replacement counts the span's other rows among its deletions.
+	if sum := t.saved.SoFar; accounted(sum) != have.rows && (!t.spec.DryRun || t.spec.ReplaceSpan == nil) {
 		return api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
-			have.rows, sum.Rows, sum.Skipped, sum.Duplicates)
+			have.rows, sum.Rows+sum.Deleted, sum.Skipped, sum.Duplicates)
 	}
 	return nil
 }
@@ -254,5 +267,8 @@ func (t *task) begin(ctx context.Context, have *inventory) error {
 		return err
 	}
 	rule, _ := onExisting(t.spec.OnExisting)
-	return t.cfg.Protocol.Begin(ctx, t.job.ID(), have.span, rule)
+	if t.spec.ReplaceSpan != nil {
+		rule = wire.ImportStep_REPLACE_SPAN
+	}
+	return t.cfg.Protocol.BeginSince(ctx, t.job.ID(), have.span, rule, t.spec.UnchangedSince)
 }

@@ -11,9 +11,7 @@ package importer
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +22,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/cores"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
@@ -61,6 +60,8 @@ type Config struct {
 	HeapBytes, PieceBytes int64
 	// Fetch reaches any node's [Service.SendSorted].
 	Fetch wire.Fetcher
+	// Has, if it is set, reports whether the cluster has a feature.
+	Has func(context.Context, protocol.Feature) (bool, error)
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }
@@ -115,7 +116,7 @@ func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
 		return err
 	}
 	id, spec := first.Start.GetJob(), first.Start.GetSpec()
-	if err := checkSpec(spec); err != nil {
+	if _, err := s.CheckImport(ctx, spec); err != nil {
 		return err
 	}
 	if !streamed(spec) {
@@ -186,41 +187,4 @@ func (s *Service) CommitImport(ctx context.Context, req *api.CommitImportRequest
 
 func streamed(spec *api.ImportSpec) bool {
 	return slices.ContainsFunc(spec.Inputs, (*api.ImportSpec_Input).GetStreamed)
-}
-
-func checkSpec(spec *api.ImportSpec) error {
-	if n := len(spec.GetInputs()); n == 0 || n > maxInputs {
-		return api.Errorf(api.Code_INVALID, "an import starts with its spec, which names 1 to %d inputs, not %d", maxInputs, n)
-	}
-	_, knownExisting := onExisting(spec.OnExisting)
-	if _, known := api.ImportSpec_OnDuplicate_name[int32(spec.OnDuplicate)]; !known || !knownExisting {
-		return api.Errorf(api.Code_INVALID, "the rule for existing or duplicate keys is unknown")
-	}
-	for _, in := range spec.Inputs {
-		if in.Streamed {
-			continue
-		}
-		// This also keeps a URL with credentials out of the job's record.
-		if _, err := blob.ParseURL(in.Name); err != nil {
-			return err
-		}
-	}
-	_, err := source.NewFormat(spec.Format)
-	return err
-}
-
-func describe(spec *api.ImportSpec) string {
-	const shown = 3
-	var names []string
-	for _, in := range spec.Inputs[:min(len(spec.Inputs), shown)] {
-		names = append(names, in.Name)
-	}
-	text := strings.Join(names, ", ")
-	if more := len(spec.Inputs) - shown; more > 0 {
-		text += fmt.Sprintf(" and %d more", more)
-	}
-	if spec.DryRun {
-		text += " (dry run)"
-	}
-	return text
 }

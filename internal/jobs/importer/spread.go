@@ -26,12 +26,11 @@ func (t *task) ingestPartitions(ctx context.Context, have *inventory) error {
 	if err != nil {
 		return err
 	}
-	p := &progress{task: t, total: have.rows, saver: job.NewSaver(saveEvery)}
-	for _, s := range t.saved.Done {
-		p.done = append(p.done, s.Span())
+	p := t.newProgress(have.rows)
+	rules := &api.ImportSpec{
+		OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun,
+		UnchangedSince: t.spec.UnchangedSince, ReplaceSpan: t.spec.ReplaceSpan,
 	}
-	p.report()
-	rules := &api.ImportSpec{OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun}
 	var tasks []dispatch.Task
 	for _, partition := range partitions {
 		for _, gap := range p.done.Gaps(partition) {
@@ -90,6 +89,16 @@ type progress struct {
 	done span.Set
 }
 
+// newProgress goes on from the checkpoint. A total of zero is unknown.
+func (t *task) newProgress(total uint64) *progress {
+	p := &progress{task: t, total: total, saver: job.NewSaver(saveEvery)}
+	for _, s := range t.saved.Done {
+		p.done = append(p.done, s.Span())
+	}
+	p.report()
+	return p
+}
+
 func (p *progress) report() {
 	phase := api.PhaseIngesting
 	if p.spec.DryRun {
@@ -99,7 +108,10 @@ func (p *progress) report() {
 }
 
 // accounted returns how many rows of the input a result stands for.
-func accounted(r *api.ImportResult) uint64 { return r.GetRows() + r.GetSkipped() + r.GetDuplicates() }
+func accounted(r *api.ImportResult) uint64 { return staged(r) + r.GetDuplicates() }
+
+// staged returns how many of them the ranges have taken.
+func staged(r *api.ImportResult) uint64 { return r.GetRows() + r.GetSkipped() + r.GetDeleted() }
 
 func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, req *wire.IngestPartitionRequest) error {
 	resp, err := wire.NewImportWorkerClient(conn).IngestPartition(ctx, req)
@@ -126,6 +138,7 @@ func (p *progress) finish(partition span.Span, result *api.ImportResult) {
 	defer p.mu.Unlock()
 	sum := p.saved.SoFar
 	sum.Rows, sum.Skipped, sum.Duplicates = sum.Rows+result.GetRows(), sum.Skipped+result.GetSkipped(), sum.Duplicates+result.GetDuplicates()
+	sum.Deleted += result.GetDeleted()
 	p.done, p.saved.Done = span.NewSet(append(slices.Clone(p.done), partition)...), nil
 	for _, s := range p.done {
 		p.saved.Done = append(p.saved.Done, wire.NewSpan(s))

@@ -201,12 +201,17 @@ func (p *Protocol) Shown(ctx context.Context, id uint64) iter.Seq2[*wire.Row, er
 			return
 		}
 		for row, err := range p.statuses.db.Scan(ctx, spanOf(entry).Intersect(keys.Users), kv.ScanOptions{At: entry.GetTimestamp()}) {
-			if api.HasCode(err, api.Code_NOT_COVERED) {
-				err = job.Partial(fmt.Sprintf("job %d committed at %d, but the cluster has lost the count of its rows: check them", id, entry.GetTimestamp()))
-			}
-			if (err != nil || row.Timestamp == entry.GetTimestamp()) && !yield(row, err) {
+			if (err != nil || row.Timestamp == entry.GetTimestamp()) && !yield(row, errUncounted(entry, err)) {
 				return
 			}
 		}
 	}
+}
+
+// errUncounted explains a read of a committed import's rows that failed for lack of history. It returns any other error as it is.
+func errUncounted(entry *wire.ImportEntry, err error) error {
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		return job.Partial(fmt.Sprintf("job %d committed at %d, but the cluster has lost the count of its rows: check them", entry.GetId(), entry.GetTimestamp()))
+	}
+	return err
 }

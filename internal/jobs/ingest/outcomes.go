@@ -87,7 +87,7 @@ func (o outcomes) add(value []byte, written hlc.Timestamp) error {
 	}
 	outcome.Partial, outcome.OwnIds = len(entry.Lost) > 0, spanOf(entry).Overlaps(keys.Txns)
 	// How many rows a committed import skipped is known a little later.
-	if counting := entry.Timestamp != 0 && entry.OnExisting == wire.ImportStep_SKIP && !entry.Counted; entry.Rows != nil && !counting && !outcome.Partial {
+	if counting := entry.Timestamp != 0 && entry.OnExisting.Skips() && !entry.Counted; entry.Rows != nil && !counting && !outcome.Partial {
 		outcome.Rows = new(*entry.Rows - entry.Skipped)
 	}
 	o[entry.Id] = outcome

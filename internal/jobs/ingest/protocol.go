@@ -1,4 +1,4 @@
-// Package ingest adds many rows to a span as one transaction. Imports and restores both use it.
+// Package ingest changes many rows of a span as one transaction. Imports, purges and restores all use it.
 //
 // Begin names the span, Writers add hidden rows that are tagged with the import's ID, and Commit or
 // Abort decides. Transactions and other imports go on in the span throughout. The decision is one
@@ -98,15 +98,21 @@ func New(db *kv.DB, limits Limits) *Protocol {
 // RESERVE it fails with an ExistsError if the span has any. Outcomes under callers' own IDs
 // are always replaced. After any failure, call Abort.
 func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) error {
-	return p.begin(ctx, id, s, rule, 0)
+	return p.BeginSince(ctx, id, s, rule, 0)
+}
+
+// BeginSince is Begin for an import that goes by whether its keys are written after a time. Under the rule PURGE it
+// leaves such keys alone. Under any other it fails with CONFLICT, unless the time is zero.
+func (p *Protocol) BeginSince(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, since hlc.Timestamp) error {
+	return p.begin(ctx, id, s, rule, 0, since)
 }
 
 // Reserve is Begin for a restore, which takes the outcomes under own IDs, if it has those, back to a time (X6).
 func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf hlc.Timestamp) error {
-	return p.begin(ctx, id, s, wire.ImportStep_RESERVE, asOf)
+	return p.begin(ctx, id, s, wire.ImportStep_RESERVE, asOf, 0)
 }
 
-func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
+func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, asOf, since hlc.Timestamp) error {
 	for {
 		// The status table comes first, so that Abort knows of every range that the import may have reached.
 		undecidedAt, err := p.statuses.open(ctx, id, s, rule)
@@ -115,7 +121,7 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.
 		}
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
 			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
-				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
+				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf, UnchangedSince: since,
 			})
 			return err
 		}
@@ -141,7 +147,7 @@ func (p *Protocol) Staged(ctx context.Context, id, rows uint64) error {
 // Committed is the outcome of an import that committed.
 type Committed struct {
 	At hlc.Timestamp
-	// Skipped counts the rows that did not appear, because their keys had live rows just before At.
+	// Skipped counts the rows that did not appear, because their keys had live rows just before At or, in a purge, had been written.
 	Skipped uint64
 }
 
@@ -295,7 +301,7 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 		if entry, err = p.show(ctx, entry, decided); err == nil {
 			entry, err = p.count(ctx, entry)
 		}
-	case entry.Promising || entry.OnExisting == wire.ImportStep_RESERVE:
+	case entry.Promising || entry.OnExisting.Excludes():
 		err = p.announce(ctx, s, fence)
 	default:
 		_, err = p.gradually(ctx, s, fence)
@@ -318,7 +324,7 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 // count records how many rows a committed import skipped. Clearing starts only after that, so the first
 // count to be recorded is whole.
 func (p *Protocol) count(ctx context.Context, entry *wire.ImportEntry) (*wire.ImportEntry, error) {
-	if entry.OnExisting != wire.ImportStep_SKIP || entry.Counted {
+	if !entry.OnExisting.Skips() || entry.Counted {
 		return entry, nil
 	}
 	sum, err := p.gradually(ctx, spanOf(entry), &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COUNT})

@@ -92,6 +92,14 @@ func (w *Writer) Add(key, value []byte) error { return w.AddFrom(0, key, value) 
 
 // AddFrom is Add for a row whose origin an ExistsError should give. That is stored with the row, as a varint.
 func (w *Writer) AddFrom(origin uint64, key, value []byte) error {
+	return w.add(rows.Entry{Key: key, Value: value}.WithOrigin(origin))
+}
+
+// Delete is Add for a deletion. It counts as written, whatever the import's rule.
+func (w *Writer) Delete(key []byte) error { return w.add(rows.Deletion(key)) }
+
+func (w *Writer) add(row rows.Entry) error {
+	key := row.Key
 	if bytes.Compare(key, w.last) <= 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
 	}
@@ -100,8 +108,8 @@ func (w *Writer) AddFrom(origin uint64, key, value []byte) error {
 			return err
 		}
 	}
-	w.reserve(len(key) + len(value))
-	w.block = rows.Append(w.block, rows.Entry{Key: key, Value: value}.WithOrigin(origin))
+	w.reserve(len(key) + len(row.Value))
+	w.block = rows.Append(w.block, row)
 	w.added++
 	w.last = append(w.last[:0], key...)
 	return nil

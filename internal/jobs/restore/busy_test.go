@@ -107,6 +107,8 @@ func TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack(t *testing.T) {
 	since := c.now("").at
 	c.write(state{"a": "booked", "k": ""})
 	events := c.db.Changes(t.Context(), waybill.Span{}, since, c.now("").at)
+	want := c.scan("")
+	c.write(state{"a": "changed", "k": "back"})
 	_, err := c.db.ImportRows(t.Context(), func(yield func(waybill.Row, error) bool) {
 		for e, err := range events {
 			if e.Resolved == 0 && !yield(e.Row, err) {
@@ -114,7 +116,6 @@ func TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack(t *testing.T) {
 			}
 		}
 	}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting})
-	require.ErrorIs(t, err, waybill.ErrInvalid)
-	require.ErrorContains(t, err, "marked as deleted")
-	require.Equal(t, c.record, c.scan(""))
+	require.NoError(t, err)
+	require.Equal(t, want, c.scan(""))
 }

@@ -31,7 +31,7 @@ func (inc *incarnation) startServices(n *Node) {
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
 	imports := importer.New(importer.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})

@@ -101,7 +101,7 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 			case e.Cursor != "":
 				return showCursor(e.Cursor)
 			case e.Deleted:
-				return showTime(e.Timestamp) + "\tdelete\t" + showBytes(e.Key)
+				return showTime(e.Timestamp) + "\tdelete\t" + showBytes(e.Key) + showImport(e.Import)
 			}
 			return showTime(e.Timestamp) + "\tput\t" + showBytes(e.Key) + "\t" + showBytes(e.Value) + showImport(e.Import)
 		},
@@ -131,36 +131,6 @@ func showCursor(cursor waybill.Cursor) string { return "\tcursor\t" + string(cur
 
 func addWithCursorFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("with-cursor", false, "end with the cursor from which the span's changes go on")
-}
-
-// printScan prints a scan's rows and then, unless it is empty or the scan fails, its cursor.
-func (a *app) printScan(scan iter.Seq2[waybill.Row, error], cursor waybill.Cursor) error {
-	if cursor == "" {
-		return a.printRows(scan)
-	}
-	// The cursor's line is the row without a key.
-	return listing[waybill.Row]{
-		columns: []string{"key", "value", "cursor"},
-		object: func(row waybill.Row) apijson.Object {
-			if row.Key == nil {
-				return apijson.Cursor(string(cursor))
-			}
-			return apijson.Row(row.Key, row.Value)
-		},
-		line: func(row waybill.Row) string {
-			if row.Key == nil {
-				return showCursor(cursor)
-			}
-			return showBytes(row.Key) + "\t" + showBytes(row.Value)
-		},
-	}.print(a, func(yield func(waybill.Row, error) bool) {
-		for row, err := range scan {
-			if !yield(row, err) || err != nil {
-				return
-			}
-		}
-		yield(waybill.Row{}, nil)
-	})
 }
 
 // showImport ends the line of a version that an import or a restore wrote.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,7 +19,7 @@ import (
 func importCommands(a *app) []*cobra.Command {
 	group := &cobra.Command{Use: "import", Short: "Load files of rows as one transaction"}
 	group.AddCommand(importRunCommand(a), &cobra.Command{
-		Use: "commit JOB", Short: "Commit a held import", Args: oneJob,
+		Use: "commit JOB", Short: "Commit a held import or purge", Args: oneJob,
 		Example: "  waybill import commit 7546055405369590866",
 		RunE: a.job(withJob(func(ctx context.Context, db *waybill.DB, id waybill.JobID) error {
 			if _, err := db.CommitImport(ctx, id); err != nil {
@@ -40,11 +41,14 @@ func importCommands(a *app) []*cobra.Command {
 			return a.print(apijson.Object{}, "import %s aborted, and its rows cleared", id)
 		})),
 	})
-	return []*cobra.Command{group}
+	return []*cobra.Command{group, purgeCommand(a)}
 }
 
 func importRunCommand(a *app) *cobra.Command {
 	var opts waybill.ImportOptions
+	var replaceSpan bool
+	var keys spanFlags
+	var unchangedSince *timeFlag
 	cmd := &cobra.Command{
 		Use:   "run FILE...",
 		Short: "Import CSV or JSON Lines files, plain or compressed, local or at s3:// URLs",
@@ -52,19 +56,30 @@ func importRunCommand(a *app) *cobra.Command {
 
 Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
 All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
-and --on-existing goes by the rows that are live when the import commits.`,
+and --on-existing goes by the rows that are live when the import commits.
+A record whose field deleted is true, or that meets --delete-if, deletes its key.`,
 		Example: `  waybill import run rows.csv more.jsonl.gz
   waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
+  waybill import run night.csv --key 'shipment/{id}' --on-existing replace --delete-if op=CANCEL --unchanged-since -1h
+  waybill import run rates.csv --replace-span --prefix rate/
   waybill import run s3://drop/night.csv.gz --hold`,
 		Args: cobra.MinimumNArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
 				opts.Delimiter = "\t"
 			}
+			if replaceSpan != keys.named() {
+				return usagef("--replace-span and a span go together: name the span by --prefix, or --from and --to")
+			}
+			if replaceSpan {
+				opts.ReplaceSpan = new(keys.span())
+			}
+			opts.UnchangedSince = unchangedSince.at
 			_, err := source.NewFormat(&api.ImportFormat{
 				Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding, Quoting: opts.Quoting,
+				DeleteIf: opts.DeleteIf,
 			})
-			return err
+			return cmp.Or(err, keys.check())
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
 			if i := slices.Index(files, "-"); i >= 0 {
@@ -88,6 +103,12 @@ and --on-existing goes by the rows that are live when the import commits.`,
 	flags.Var(choice[waybill.OnDuplicate]{&opts.OnDuplicate, []string{
 		waybill.FailDuplicate: "fail", waybill.KeepFirst: "first", waybill.KeepLast: "last",
 	}}, "on-duplicate", "what to do about a key that the files hold more than once")
+	flags.StringVar(&opts.DeleteIf, "delete-if", "", "a record that meets `COLUMN=VALUE` deletes its key")
+	unchangedSince = addTimeFlag(cmd, "unchanged-since", "fail if one of the keys is written after this time")
+	flags.BoolVar(&replaceSpan, "replace-span", false, "delete all other rows of the span that --prefix, or --from and --to, name")
+	flags.StringVar(&keys.prefix, "prefix", "", "replace the keys that start with `P`")
+	flags.StringVar(&keys.from, "from", "", "replace the keys from `K` on")
+	flags.StringVar(&keys.to, "to", "", "replace the keys before `K`")
 	flags.BoolVar(&opts.Hold, "hold", false, "ingest the rows but leave the import undecided, for a day at most")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the files and count their rows, and change nothing")
 	flags.BoolVar(&opts.Detach, "detach", false, "print the job's ID and return once the cluster has all the input")
@@ -103,8 +124,11 @@ func (a *app) printImport(r waybill.ImportResult, opts waybill.ImportOptions) er
 	if opts.Detach {
 		return a.print(object, "%s", r.Job)
 	}
-	object = object.With("rows", r.Rows).With("skipped", r.Skipped).With("duplicates", r.Duplicates)
+	object = object.With("rows", r.Rows).With("skipped", r.Skipped).With("duplicates", r.Duplicates).With("deleted", r.Deleted)
 	rows := fmt.Sprintf("%d rows", r.Rows)
+	if r.Deleted > 0 {
+		rows += fmt.Sprintf(" and %d deletions", r.Deleted)
+	}
 	if r.Skipped+r.Duplicates > 0 {
 		rows += fmt.Sprintf(" (leaving out %d existing and %d duplicate)", r.Skipped, r.Duplicates)
 	}

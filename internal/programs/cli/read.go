@@ -14,7 +14,7 @@ import (
 )
 
 func readCommands(a *app) []*cobra.Command {
-	return []*cobra.Command{getCommand(a), scanCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a)}
+	return []*cobra.Command{getCommand(a), scanCommand(a), countCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a)}
 }
 
 func getCommand(a *app) *cobra.Command {
@@ -45,17 +45,21 @@ func scanCommand(a *app) *cobra.Command {
 Without --timeout, a scan may take any time as long as each page comes within 30s.`,
 		Example: `  waybill scan --prefix shipment/
   waybill scan --prefix shipment/1/ --reverse --limit 5
+  waybill scan --prefix shipment/ --csv --fields status,depot
   waybill scan --from a --to m --as-of 2027-01-05T09:30:00Z --json`,
 		Args: cobra.NoArgs,
 	}
 	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
 	limit := cmd.Flags().Uint32("limit", 0, "stop after `N` rows (default: no limit)")
 	reverse := cmd.Flags().Bool("reverse", false, "start at the span's end")
-	withCursor := addWithCursorFlag(cmd)
+	withCursor, view := addWithCursorFlag(cmd), addViewFlags(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) (err error) {
 		opts := []waybill.ScanOption{waybill.Limit(int(*limit))}
 		if *reverse {
 			opts = append(opts, waybill.Reverse())
+		}
+		if view.keysOnly {
+			opts = append(opts, waybill.KeysOnly())
 		}
 		snapshot, cursor := db.AsOf(asOf.at), waybill.Cursor("")
 		if *withCursor {
@@ -63,7 +67,25 @@ Without --timeout, a scan may take any time as long as each page comes within 30
 				return err
 			}
 		}
-		return a.printScan(snapshot.Scan(ctx, keys.span(), opts...), cursor)
+		return a.printView(snapshot.Scan(ctx, keys.span(), opts...), view, cursor)
+	})
+	return cmd
+}
+
+func countCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "count",
+		Short:   "Count the rows of a span in one snapshot, on the nodes",
+		Example: "  waybill count --prefix shipment/",
+		Args:    cobra.NoArgs,
+	}
+	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+		rows, err := db.AsOf(asOf.at).Count(ctx, keys.span())
+		if err != nil {
+			return err
+		}
+		return a.print(apijson.Object{}.With("rows", rows), "%d", rows)
 	})
 	return cmd
 }
@@ -135,15 +157,6 @@ func (a *app) printRow(row waybill.Row) error {
 	return a.print(apijson.Row(row.Key, row.Value).Time("timestamp", uint64(row.Timestamp)), "%s", value)
 }
 
-// printRows prints a scan.
-func (a *app) printRows(rows iter.Seq2[waybill.Row, error]) error {
-	return listing[waybill.Row]{
-		columns: []string{"key", "value"},
-		object:  func(row waybill.Row) apijson.Object { return apijson.Row(row.Key, row.Value) },
-		line:    func(row waybill.Row) string { return showBytes(row.Key) + "\t" + showBytes(row.Value) },
-	}.print(a, rows)
-}
-
 // printHistory prints a key's versions.
 func (a *app) printHistory(versions iter.Seq2[waybill.Row, error]) error {
 	return listing[waybill.Row]{
@@ -153,7 +166,7 @@ func (a *app) printHistory(versions iter.Seq2[waybill.Row, error]) error {
 		},
 		line: func(row waybill.Row) string {
 			if row.Deleted {
-				return showTime(row.Timestamp) + "\tdelete"
+				return showTime(row.Timestamp) + "\tdelete" + showImport(row.Import)
 			}
 			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value) + showImport(row.Import)
 		},

@@ -434,9 +434,11 @@ type Import struct {
 	// The ImportStep.status_time of the step that brought the outcome.
 	Decided uint64 `protobuf:"fixed64,11,opt,name=decided,proto3" json:"decided,omitempty"`
 	// For a restore of own IDs, the time of the cluster's own history that it goes back to, if that is known.
-	AsOf          uint64 `protobuf:"fixed64,12,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AsOf uint64 `protobuf:"fixed64,12,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// As in the step that began it.
+	UnchangedSince uint64 `protobuf:"fixed64,13,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -549,6 +551,13 @@ func (x *Import) GetDecided() uint64 {
 func (x *Import) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Import) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
 	}
 	return 0
 }
@@ -1520,7 +1529,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xe2\x03\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x8b\x04\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -1535,7 +1544,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06learnt\x18\n" +
 	" \x01(\x06R\x06learnt\x12\x18\n" +
 	"\adecided\x18\v \x01(\x06R\adecided\x12\x13\n" +
-	"\x05as_of\x18\f \x01(\x06R\x04asOf\"F\n" +
+	"\x05as_of\x18\f \x01(\x06R\x04asOf\x12'\n" +
+	"\x0funchanged_since\x18\r \x01(\x06R\x0eunchangedSince\"F\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

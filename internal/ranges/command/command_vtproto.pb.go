@@ -169,6 +169,7 @@ func (m *Import) CloneVT() *Import {
 	r.Learnt = m.Learnt
 	r.Decided = m.Decided
 	r.AsOf = m.AsOf
+	r.UnchangedSince = m.UnchangedSince
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*wire.Span, len(rhs))
 		for k, v := range rhs {
@@ -970,6 +971,12 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnchangedSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnchangedSince))
+		i--
+		dAtA[i] = 0x69
 	}
 	if m.AsOf != 0 {
 		i -= 8
@@ -2296,6 +2303,9 @@ func (m *Import) SizeVT() (n int) {
 	if m.AsOf != 0 {
 		n += 9
 	}
+	if m.UnchangedSince != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3618,6 +3628,16 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AsOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnchangedSince", wireType)
+			}
+			m.UnchangedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnchangedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -6762,6 +6782,16 @@ func (m *Import) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AsOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnchangedSince", wireType)
+			}
+			m.UnchangedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnchangedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

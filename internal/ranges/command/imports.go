@@ -240,7 +240,15 @@ func (imp *Import) Undecided() bool {
 // Promised reports whether requests wait for the import's outcome.
 func (imp *Import) Promised() bool { return imp.Phase == Import_PROMISED }
 
-// Reserves reports whether the import keeps all other writers out of its spans while it is undecided.
+// Excludes reports whether the import keeps all other writers out of its spans while it is undecided.
+func (imp *Import) Excludes() bool { return imp.OnExisting.Excludes() }
+
+// Guarded reports whether the import fails if one of its keys is written after UnchangedSince.
+func (imp *Import) Guarded() bool {
+	return imp.UnchangedSince != 0 && imp.OnExisting != wire.ImportStep_PURGE
+}
+
+// Reserves reports whether the import is a restore, whose spans have no rows until it commits.
 func (imp *Import) Reserves() bool { return imp.OnExisting == wire.ImportStep_RESERVE }
 
 // Enter starts a phase at ts.

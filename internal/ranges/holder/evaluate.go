@@ -146,8 +146,8 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 
 func (h *committer) writable(e *evaluation) error {
 	for _, w := range e.plan.Writes {
-		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Reserves); imp != nil {
-			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore, has ended", keys.Bare(w.Key), imp.Id)
+		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Excludes); imp != nil {
+			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore or replacement, has ended", keys.Bare(w.Key), imp.Id)
 		}
 		if !w.Deleted && keys.Users.Contains(w.Key) && e.noRoom != nil {
 			return e.noRoom

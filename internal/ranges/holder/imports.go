@@ -39,6 +39,8 @@ func (h *importer) importStep(c *Call) Wait {
 		return h.beginImport(c)
 	case wire.ImportStep_INGEST:
 		return h.ingest(c)
+	case wire.ImportStep_DELETE:
+		return h.stageDeletions(c)
 	case wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE:
 		return h.reconcile(c)
 	case wire.ImportStep_COMMIT:
@@ -92,15 +94,15 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 		return refuse(api.Errorf(api.Code_CONFLICT, "job %d may have been decided since it asked to begin", step.Import))
 	}
 	if other := h.state.Undecided(s.Start, s.End, func(other *command.Import) bool {
-		return other.Id != step.Import && (other.Reserves() || step.OnExisting == wire.ImportStep_RESERVE)
+		return other.Id != step.Import && (other.Excludes() || step.OnExisting.Excludes())
 	}); other != nil {
 		return refuse(api.Errorf(api.Code_SPAN_BUSY,
-			"job %d is loading keys from %q on, and a restore shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
+			"job %d is loading keys from %q on, and a restore or a replacement shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
 	}
 	ts := h.highWater.Next(now)
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		if imp.Cover(s); imp.Opened == 0 {
-			imp.OnExisting, imp.AsOf = step.OnExisting, step.Timestamp
+			imp.OnExisting, imp.AsOf, imp.UnchangedSince = step.OnExisting, step.Timestamp, step.UnchangedSince
 			imp.Enter(command.Import_OPEN, ts)
 		}
 	})})
@@ -117,6 +119,9 @@ func (h *importer) beginImport(c *Call) Wait {
 		case imp.GetPhase() == command.Import_FENCED || !open && !covered:
 			return outOfStep(step, imp)
 		case !covered:
+			if v := h.closeTime(req, now); v.stops() {
+				return v
+			}
 			return h.openImport(step, r.span, now)
 		case !open || !imp.Reserves():
 			return h.stepDone(c, 0)
@@ -167,6 +172,9 @@ func (h *importer) ingest(c *Call) Wait {
 	}
 	checked := r
 	block, response, err := h.share(req, checked)
+	if err == nil {
+		err = h.checkUnchanged(checked, step.Import, block)
+	}
 	if err == nil {
 		block, response, err = h.applyRule(step.Import, checked.state, block, response)
 	}
@@ -224,22 +232,24 @@ func (h *importer) share(req *wire.Request, r reading) (block []byte, _ *wire.Re
 // A row that is skipped lies dormant, in case its key is deleted before the commit.
 func (h *importer) applyRule(id uint64, state *command.State, block []byte, response *wire.Response) ([]byte, *wire.Response, error) {
 	imp := state.Import(id)
-	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Reserves() {
+	if imp.OnExisting == wire.ImportStep_REPLACE || imp.Excludes() {
 		return block, response, nil
 	}
 	existing, err := h.env.Engine.Existing(block, state.Committed)
 	if err != nil || len(existing) == 0 {
 		return block, response, err
 	}
-	response.Skipped = uint64(len(existing))
 	tagged := make([]byte, 0, len(block))
 	for e, err := range rows.All(block) {
 		if err != nil {
 			return nil, nil, err
 		}
-		_, e.Deleted = slices.BinarySearchFunc(existing, e.Key, bytes.Compare)
-		if e.Deleted && imp.OnExisting != wire.ImportStep_SKIP {
-			return nil, exists(e), nil
+		if _, live := slices.BinarySearchFunc(existing, e.Key, bytes.Compare); live && !e.Deletes() {
+			if imp.OnExisting != wire.ImportStep_SKIP {
+				return nil, exists(e), nil
+			}
+			e = e.WithDormant(true)
+			response.Skipped++
 		}
 		tagged = rows.Append(tagged, e)
 	}
@@ -256,8 +266,8 @@ func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if bytes.Compare(e.Key, last) <= 0 || e.Deleted || e.Timestamp != 0 {
-			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values with no timestamp, in key order, each key once")
+		if bytes.Compare(e.Key, last) <= 0 || e.Deleted != e.Deletes() || e.Timestamp != 0 {
+			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values or deletions with no timestamp, in key order, each key once")
 		}
 		if bytes.Compare(e.Key, s.End) >= 0 {
 			break

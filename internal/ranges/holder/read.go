@@ -120,7 +120,7 @@ func (h *reader) scan(c *Call) Wait {
 	}
 	page, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{
 		At: r.at, UncertainUntil: uncertainUntil(scan.Timestamp, scan.UncertainUntil),
-		Brief: c.Brief, Reverse: scan.Reverse, Limit: int(scan.Limit),
+		Brief: c.Brief, Reverse: scan.Reverse, Limit: int(scan.Limit), KeysOnly: scan.KeysOnly, CountUpTo: scan.CountUpTo,
 		MaxBytes: h.env.PageBytes, MaxScanned: h.env.PageScanned, Outcomes: r.state.Committed,
 	})
 	if errors.Is(err, mvcc.ErrWouldWait) {
@@ -137,7 +137,7 @@ func (h *reader) scan(c *Call) Wait {
 	if err == nil && !scan.Survey {
 		err = h.checkFilled(r.state, toldOf(covered, scan, page.Rows), seesUpTo(scan.Timestamp, scan.UncertainUntil))
 	}
-	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
+	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Counted: page.Counted, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
 	if scan.Reverse {
 		response.Bound = r.state.Range.Start
 	}

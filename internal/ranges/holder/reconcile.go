@@ -38,6 +38,9 @@ func (h *importer) reconcile(c *Call) Wait {
 		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp, r.span),
 		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
 	})
+	if err == nil {
+		err = h.checkStillUnchanged(r, imp, contests)
+	}
 	block, beaten := judge(imp, contests)
 	if err != nil || beaten.Key != nil {
 		return h.finish(c, r, exists(beaten), err)
@@ -102,13 +105,18 @@ func undecided(imp *command.Import) mvcc.Undecided {
 	return mvcc.Undecided{Import: imp.Id, Positions: []hlc.Timestamp{imp.Closed, imp.Opened}}
 }
 
+// lastJudged returns a time up to which the import's rule has been applied to all writes.
+func lastJudged(imp *command.Import) hlc.Timestamp {
+	if imp.Promised() {
+		return imp.Closed
+	}
+	return imp.Opened
+}
+
 // changesAbove returns a timestamp above which each key of s has a version if it has changed since the rule was
 // last applied to it.
 func changesAbove(state *command.State, imp *command.Import, s span.Span) hlc.Timestamp {
-	since := imp.Opened
-	if imp.Promised() {
-		since = imp.Closed
-	}
+	since := lastJudged(imp)
 	if since < state.Oldest {
 		return 0 // A deletion may have been collected, which leaves no trace.
 	}
@@ -123,16 +131,28 @@ func changesAbove(state *command.State, imp *command.Import, s span.Span) hlc.Ti
 func judge(imp *command.Import, contests []mvcc.Contest) (block []byte, beaten rows.Entry) {
 	for _, contest := range contests {
 		row := contest.Row
-		dormant := contest.Live && imp.OnExisting == wire.ImportStep_SKIP
+		dormant, fails := fate(imp, contest)
 		switch {
-		case contest.Live && !dormant && imp.OnExisting != wire.ImportStep_REPLACE:
+		case fails:
 			return nil, row.WithOrigin(contest.Origin)
 		case !imp.Promised() && contest.Shown > imp.Closed:
 			// The key has changed again, so PROMISE will come back to it.
 		case dormant != row.Dormant() || !dormant && contest.Shown > row.Timestamp:
-			row.Deleted = dormant
-			block = rows.Append(block, row.WithOrigin(contest.Origin))
+			block = rows.Append(block, row.WithDormant(dormant).WithOrigin(contest.Origin))
 		}
 	}
 	return block, rows.Entry{}
+}
+
+// fate says what the import's rule makes of one of its rows, given the version that reads now see under its key.
+func fate(imp *command.Import, contest mvcc.Contest) (dormant, fails bool) {
+	switch rule := imp.OnExisting; {
+	case rule == wire.ImportStep_PURGE:
+		// Only a later write can make the key live again, so a dormant deletion never has to wake (I11).
+		return contest.Row.Dormant() || !contest.Live || contest.Written > imp.UnchangedSince, false
+	case !contest.Live || contest.Row.Deletes(), rule == wire.ImportStep_REPLACE, rule == wire.ImportStep_REPLACE_SPAN:
+		return false, false
+	default:
+		return rule == wire.ImportStep_SKIP, rule != wire.ImportStep_SKIP
+	}
 }

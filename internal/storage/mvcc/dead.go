@@ -33,7 +33,7 @@ type deadSpans struct {
 	newest hlc.Timestamp
 }
 
-// deadSpan has only keys whose newest version is a transaction's deletion at or below since, or that have none.
+// deadSpan has only keys whose newest version is a deletion that was committed at or below since, or that have none.
 type deadSpan struct {
 	span.Span
 	// earliest is the lowest since of the spans that were joined to make this one.

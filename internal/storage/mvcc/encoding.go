@@ -24,7 +24,19 @@ const (
 	taggedFlag
 	originFlag
 	committedFlag
+	// deletesFlag tells an import's deletion from a dormant row, which is tagged and deleted too.
+	deletesFlag
+
+	importsDeletion = taggedFlag | deletedFlag | deletesFlag
 )
+
+func validFlags(flags byte) bool {
+	switch flags {
+	case taggedFlag | committedFlag, importsDeletion, importsDeletion | originFlag, importsDeletion | committedFlag:
+		return true
+	}
+	return flags <= deletedFlag|taggedFlag|originFlag
+}
 
 func errMalformed(stored []byte) error {
 	return api.Errorf(api.Code_DAMAGED, "the stored entry %.64q is malformed", stored)
@@ -43,6 +55,9 @@ func appendTag(dst []byte, row rows.Entry, importID uint64) []byte {
 	dst = binary.BigEndian.AppendUint64(append(dst, taggedFlag), importID)
 	if row.Deleted {
 		dst[flags] |= deletedFlag
+	}
+	if row.Deletes() {
+		dst[flags] |= importsDeletion
 	}
 	if row.Origin() != 0 {
 		dst[flags] |= originFlag
@@ -65,8 +80,8 @@ func decodeVersion(v *rows.Entry, stored entry.Entry) error {
 	if len(storedKey) == 0 || storedKey[0] != versionSpace || stored.Timestamp() == 0 {
 		return errMalformed(storedKey)
 	}
-	v.Key, v.Timestamp, v.Import, v.Committed = storedKey[1:], stored.Timestamp(), 0, 0
-	if len(storedValue) == 0 || storedValue[0] > deletedFlag|taggedFlag|originFlag && storedValue[0] != taggedFlag|committedFlag {
+	v.Key, v.Timestamp, v.Import, v.Committed, v.Attributes = storedKey[1:], stored.Timestamp(), 0, 0, 0
+	if len(storedValue) == 0 || !validFlags(storedValue[0]) {
 		return errMalformed(storedKey)
 	}
 	v.Deleted, v.Value = storedValue[0]&deletedFlag != 0, storedValue[1:]
@@ -75,6 +90,9 @@ func decodeVersion(v *rows.Entry, stored entry.Entry) error {
 			return errMalformed(storedKey)
 		}
 		v.Import, v.Value = binary.BigEndian.Uint64(v.Value), v.Value[8:]
+		if storedValue[0]&deletesFlag != 0 {
+			v.Attributes = rows.DeletesFlag
+		}
 	}
 	if storedValue[0]&committedFlag != 0 {
 		if len(v.Value) < 8 || binary.BigEndian.Uint64(v.Value) < v.Timestamp {

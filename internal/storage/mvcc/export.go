@@ -165,6 +165,7 @@ func (x *exporter) exportHeld() (finished bool) {
 }
 
 func (x *exporter) add(v rows.Entry) {
+	v.Attributes &^= rows.DeletesFlag
 	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
 		x.page.Block = rows.Spare()
 	}

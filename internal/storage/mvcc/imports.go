@@ -52,9 +52,9 @@ type Contest struct {
 	// Row has its position as its timestamp. Origin is what it was ingested with.
 	Row    rows.Entry
 	Origin uint64
-	// Shown is that version's position, or zero if there is none. Live says that it is no deletion.
-	Shown hlc.Timestamp
-	Live  bool
+	// Shown is that version's position, or zero if there is none, and Written its commit timestamp. Live says that it is no deletion.
+	Shown, Written hlc.Timestamp
+	Live           bool
 }
 
 // ContestOptions says which contests to find, and how many of them.
@@ -98,7 +98,8 @@ func (c *cursor) contest(outcomes Outcomes) Contest {
 	contest := Contest{Row: c.Entry}
 	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
 	contest.Origin = originOf(c.stored.Value())
-	if c.seek(c.held, latest); c.findVisible(latest, outcomes) != 0 {
+	c.seek(c.held, latest)
+	if contest.Written = c.findVisible(latest, outcomes); contest.Written != 0 {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
 	}
 	return contest

@@ -104,7 +104,7 @@ func (r Reads) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (
 	}
 	// No time filter helps here: a row ingested before `from` may have been committed after it.
 	c := r.e.cursorAbove(s, 0, r.brief)
-	w := keyWalk{e: r.e, c: c, span: s, at: from, maxMoves: math.MaxInt32}
+	w := keyWalk{e: r.e, c: c, span: s, sight: sight{from, outcomes}, maxMoves: math.MaxInt32}
 	for found := w.first(); found; found = w.next() {
 		if c.visibleHere(to, outcomes) > from {
 			return true, c.close()
@@ -148,8 +148,18 @@ func (e *Engine) History(key []byte, oldest, at, below hlc.Timestamp, maxBytes i
 }
 
 // Existing returns the keys of a block, which is in key order, that have a live row now. They point
-// into the block. It seeks only where stored keys lie among the block's.
-func (e *Engine) Existing(block []byte, outcomes Outcomes) (keys [][]byte, err error) {
+// into the block.
+func (e *Engine) Existing(block []byte, outcomes Outcomes) ([][]byte, error) {
+	return e.keysWhere(block, outcomes, func(_ hlc.Timestamp, deleted bool) bool { return !deleted })
+}
+
+// WrittenAfter is Existing for the keys that were written or deleted after a time.
+func (e *Engine) WrittenAfter(block []byte, ts hlc.Timestamp, outcomes Outcomes) ([][]byte, error) {
+	return e.keysWhere(block, outcomes, func(written hlc.Timestamp, _ bool) bool { return written > ts })
+}
+
+// keysWhere returns the keys of a block whose newest visible versions match. It seeks only where stored keys lie among the block's.
+func (e *Engine) keysWhere(block []byte, outcomes Outcomes, match func(written hlc.Timestamp, deleted bool) bool) (keys [][]byte, err error) {
 	covered, err := blockSpan(block)
 	if err != nil {
 		return nil, err
@@ -165,7 +175,7 @@ func (e *Engine) Existing(block []byte, outcomes Outcomes) (keys [][]byte, err e
 		}
 		if bytes.Equal(c.Key, row.Key) {
 			c.hold()
-			if c.findVisible(latest, outcomes) != 0 && !c.Deleted {
+			if written := c.findVisible(latest, outcomes); written != 0 && match(written, c.Deleted) {
 				keys = append(keys, row.Key)
 			}
 		}

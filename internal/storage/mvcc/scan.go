@@ -35,6 +35,10 @@ type ScanOptions struct {
 	Outcomes                    Outcomes
 	// Brief makes the scan fail with ErrWouldWait rather than wait for the disk, or read more than a few rows.
 	Brief bool
+	// KeysOnly leaves out the values.
+	KeysOnly bool
+	// CountUpTo, if not zero, leaves out the rows, and counts those that were committed at or before it.
+	CountUpTo hlc.Timestamp
 }
 
 // ScanPage is the live rows of a part of a span. It may have none and still not be the last.
@@ -47,6 +51,8 @@ type ScanPage struct {
 	Uncertain hlc.Timestamp
 	// Scanned is about how many entries were read for the page, old versions and deletions included.
 	Scanned int
+	// Counted is for CountUpTo.
+	Counted uint64
 }
 
 // Scan reads the first page of s or, in reverse, the last. A page always covers at least one key.
@@ -59,7 +65,7 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 		o.MaxBytes, o.MaxScanned = min(o.MaxBytes, briefValueBytes), min(o.MaxScanned, briefScanned)
 	}
 	sc := scanner{ScanOptions: o, c: e.cursorAbove(s, 0, o.Brief)}
-	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, at: o.At, maxMoves: o.MaxScanned})
+	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, sight: sight{o.At, o.Outcomes}, maxMoves: o.MaxScanned})
 	if o.Brief && sc.page.Resume != nil && len(sc.page.Rows) < sc.Limit {
 		sc.c.fail(ErrWouldWait)
 	}
@@ -91,10 +97,17 @@ func (s *scanner) full() bool {
 
 // add takes the key's visible version, where a timestamp of zero stands for none.
 func (s *scanner) add(ts hlc.Timestamp, value []byte, deleted bool) {
+	if s.KeysOnly {
+		value = nil
+	}
 	switch {
 	case ts > s.At:
 		s.page.Uncertain = max(s.page.Uncertain, ts)
 		s.Limit-- // the row would count at the higher timestamp
+	case s.CountUpTo != 0:
+		if ts != 0 && !deleted && ts <= s.CountUpTo {
+			s.page.Counted++
+		}
 	case s.Brief && ts != 0 && len(value) > briefValueBytes:
 		s.c.fail(ErrWouldWait)
 	case ts != 0 && !deleted:

@@ -18,6 +18,9 @@ func settleRow(c *cursor, b *Batch, settling Outcomes) bool {
 		b.eraseVersion(c.Key, c.Timestamp)
 	default:
 		head := binary.BigEndian.AppendUint64(append(b.head[:0], taggedFlag|committedFlag), c.Import)
+		if c.Deletes() {
+			head[0] |= importsDeletion
+		}
 		b.addVersion(c.Key, c.Timestamp, binary.BigEndian.AppendUint64(head, committed), c.Value)
 	}
 	return true

@@ -14,6 +14,12 @@ var probePassedDead = probe.New("scan_passed_deleted_rows_in_one_seek")
 // not. Beside a span that is known already, fewestDead are enough.
 const searchAfter = 256
 
+// sight is what a read sees. An import's deletion makes its key dead only from its commit on.
+type sight struct {
+	at       hlc.Timestamp
+	outcomes Outcomes
+}
+
 // keyWalk stops at the keys of a span, but passes over long stretches of those that are dead for reads at `at`. At each
 // stop its cursor is at the key's newest version, if it has one.
 type keyWalk struct {
@@ -21,7 +27,7 @@ type keyWalk struct {
 	c       *cursor
 	span    span.Span
 	reverse bool
-	at      hlc.Timestamp
+	sight
 	// The cursor's moves stay within maxMoves, if the caller stops there.
 	maxMoves int
 
@@ -35,7 +41,7 @@ func (w *keyWalk) first() bool { return w.arrive(w.c.enter(w.span, w.reverse)) }
 
 func (w *keyWalk) next() bool {
 	if w.dead >= searchAfter || w.jumped && w.dead >= fewestDead {
-		rest, moves, err := w.e.searchDead(beyond(w.span, span.Key(w.deadFrom), w.reverse, true), w.reverse, w.at, w.maxMoves-w.c.moves+w.dead)
+		rest, moves, err := w.e.searchDead(beyond(w.span, span.Key(w.deadFrom), w.reverse, true), w.reverse, w.sight, w.maxMoves-w.c.moves+w.dead)
 		w.c.moves += max(moves-w.dead, 0)
 		w.c.fail(err)
 		// The search reads a later state, and may have ended before the key that the walk is at.
@@ -51,7 +57,7 @@ func (w *keyWalk) next() bool {
 func (w *keyWalk) arrive(found bool) bool {
 	c := w.c
 	for ; found; w.jumped = true {
-		if !c.isDead(w.at) {
+		if !c.isDead(w.sight) {
 			w.deadFrom, w.dead, w.jumped = w.deadFrom[:0], 0, false
 			return c.err == nil
 		}
@@ -103,20 +109,20 @@ func (c *cursor) step(reverse bool) bool {
 }
 
 // isDead moves to the key's newest version, and reports whether only a write can show a row there to reads from `at` on.
-func (c *cursor) isDead(at hlc.Timestamp) bool {
+func (c *cursor) isDead(by sight) bool {
 	if !c.version(latest) {
 		return c.err == nil
 	}
-	return c.Deleted && c.Import == 0 && c.Timestamp <= at
+	return c.Deleted && by.outcomes.visible(&c.Entry, by.at) != 0
 }
 
 // searchDead walks s for as long as its keys are dead for reads at `at`, and remembers them. It returns what is left.
-func (e *Engine) searchDead(s span.Span, reverse bool, at hlc.Timestamp, maxMoves int) (rest span.Span, moves int, err error) {
+func (e *Engine) searchDead(s span.Span, reverse bool, by sight, maxMoves int) (rest span.Span, moves int, err error) {
 	search := e.dead.begin(s, reverse)
 	c := e.spanCursor(s)
 	var found []deadSpan
 	for rest = s; ; {
-		stretch, known := e.walkDead(c, rest, reverse, at, maxMoves)
+		stretch, known := e.walkDead(c, rest, reverse, by, maxMoves)
 		if stretch.keys == 0 {
 			break
 		}
@@ -135,14 +141,14 @@ func (e *Engine) searchDead(s span.Span, reverse bool, at hlc.Timestamp, maxMove
 }
 
 // walkDead returns the dead keys at the near end of s. If it stops because it has run into a known span, it returns that too.
-func (e *Engine) walkDead(c *cursor, s span.Span, reverse bool, at hlc.Timestamp, maxMoves int) (stretch deadSpan, known span.Span) {
+func (e *Engine) walkDead(c *cursor, s span.Span, reverse bool, by sight, maxMoves int) (stretch deadSpan, known span.Span) {
 	const keysPerLook = 16
-	for ok := c.enter(s, reverse); ok && c.moves < maxMoves && c.isDead(at); ok = c.step(reverse) {
+	for ok := c.enter(s, reverse); ok && c.moves < maxMoves && c.isDead(by); ok = c.step(reverse) {
 		if c.held = append(c.held[:0], c.key()...); c.valid {
-			stretch.since = max(stretch.since, c.Timestamp)
+			stretch.since = max(stretch.since, by.outcomes.visible(&c.Entry, by.at))
 		}
 		if stretch.keys++; stretch.keys%keysPerLook == 1 {
-			if known, ok = e.dead.around(c.held, reverse, at); ok {
+			if known, ok = e.dead.around(c.held, reverse, by.at); ok {
 				break
 			}
 		}

@@ -1,9 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -14,6 +16,9 @@ const (
 	batchRows  = 16 << 10
 	// batchAge keeps a slow input from looking like one that has stopped.
 	batchAge = time.Second
+	// deletionSize is the size of a deletion's value. A node of an earlier release refuses it, where it would ignore a
+	// new field and store a live row.
+	deletionSize = math.MaxUint32
 )
 
 // Batcher gathers an input's rows into batches. One goroutine uses it.
@@ -28,6 +33,13 @@ func NewBatcher(in Input) *Batcher { return &Batcher{in: in} }
 
 // Add checks and copies one row.
 func (b *Batcher) Add(key, value []byte, line uint64) error {
+	return b.add(key, value, uint32(len(value)), line)
+}
+
+// Delete is Add for a row that deletes its key.
+func (b *Batcher) Delete(key []byte, line uint64) error { return b.add(key, nil, deletionSize, line) }
+
+func (b *Batcher) add(key, value []byte, valueSize uint32, line uint64) error {
 	if err := CheckRow(key, value); err != nil {
 		return b.in.errorAt(line, err)
 	}
@@ -37,7 +49,7 @@ func (b *Batcher) Add(key, value []byte, line uint64) error {
 	batch := b.batch
 	batch.Data = append(append(batch.Data, key...), value...)
 	batch.KeySizes = append(batch.KeySizes, uint32(len(key)))
-	batch.ValueSizes = append(batch.ValueSizes, uint32(len(value)))
+	batch.ValueSizes = append(batch.ValueSizes, valueSize)
 	batch.Lines = append(batch.Lines, line)
 	if len(batch.Data) >= batchBytes || len(batch.Lines) >= batchRows || time.Since(b.since) >= batchAge {
 		return b.Flush()
@@ -45,9 +57,13 @@ func (b *Batcher) Add(key, value []byte, line uint64) error {
 	return nil
 }
 
-// RefuseDeletion returns the error for a row that is marked as deleted. Storing it would make its key live.
-func (b *Batcher) RefuseDeletion(line uint64) error {
-	return b.in.errorAt(line, errors.New("this row is marked as deleted, and an import cannot delete; leave it out, and delete its key in a transaction"))
+// KeepAlive is for a caller that is at work, but has no row. Now and then it emits a batch, even an empty one.
+func (b *Batcher) KeepAlive() error {
+	if time.Since(b.since) < batchAge {
+		return nil
+	}
+	b.batch, b.since = cmp.Or(b.batch, &api.ImportRows{Input: b.in.Index}), time.Now()
+	return b.Flush()
 }
 
 // Flush emits the rows gathered so far.
@@ -93,18 +109,21 @@ func CheckRow(key, value []byte) error {
 var errMalformedBatch = api.Errorf(api.Code_INVALID, "a batch of rows is malformed: its sizes and lines do not match its data")
 
 // Unpack calls take with each row of a batch.
-func Unpack(batch *api.ImportRows, take func(key, value []byte, line uint64) error) error {
+func Unpack(batch *api.ImportRows, take func(key, value []byte, deleted bool, line uint64) error) error {
 	if len(batch.KeySizes) != len(batch.Lines) || len(batch.ValueSizes) != len(batch.Lines) {
 		return errMalformedBatch
 	}
 	data := batch.Data
 	for i, line := range batch.Lines {
 		keyEnd := uint64(batch.KeySizes[i])
-		end := keyEnd + uint64(batch.ValueSizes[i])
+		end, deleted := keyEnd, batch.ValueSizes[i] == deletionSize
+		if !deleted {
+			end += uint64(batch.ValueSizes[i])
+		}
 		if end > uint64(len(data)) {
 			return errMalformedBatch
 		}
-		if err := take(data[:keyEnd], data[keyEnd:end], line); err != nil {
+		if err := take(data[:keyEnd], data[keyEnd:end], deleted, line); err != nil {
 			return err
 		}
 		data = data[end:]

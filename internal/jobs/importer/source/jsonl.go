@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
+
+	"github.com/tallowmere/waybill/api"
 )
 
 // members are those of one object. Each has a key of its own, so that a repeated name does not replace the first.
@@ -27,7 +30,19 @@ func readJSONLines(in Input, text io.Reader, m mapping) error {
 		const perMember = 160
 		return perMember * min(bytes.Count(text, []byte(",")), bytes.Count(text, []byte(":")), bytes.Count(text, quote)/2)
 	}
-	return c.parseAll(func(chunk []byte, line uint64) error { return parseJSONLines(newRowMaker(in, m), chunk, line) })
+	// Only the records that delete need the field of --delete-if. If none has it, it may well be misspelt.
+	var anyHas, anyLacks atomic.Bool
+	err := c.parseAll(func(chunk []byte, line uint64) error {
+		r := newRowMaker(in, m)
+		err := parseJSONLines(r, chunk, line)
+		anyHas.CompareAndSwap(false, r.hadColumn)
+		anyLacks.CompareAndSwap(false, r.lackedColumn)
+		return err
+	})
+	if err == nil && anyLacks.Load() && !anyHas.Load() {
+		return api.Errorf(api.Code_INVALID, "no record of %s has the field %q, which --delete-if needs", in.Name, m.deleteIf.column)
+	}
+	return err
 }
 
 func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
@@ -81,7 +96,7 @@ func (r *rowMaker) pickFields(object members) error {
 		if raw == nil || r.fields[i].null {
 			continue
 		}
-		if isValue := !r.templated() && name == "value"; !isValue && (raw[0] == '{' || raw[0] == '[') {
+		if anyJSON := !r.templated() && (name == "value" || i == cursorField); !anyJSON && (raw[0] == '{' || raw[0] == '[') {
 			return fmt.Errorf("the field %q must be a string or a number", name)
 		}
 		text, err := textOf(raw)

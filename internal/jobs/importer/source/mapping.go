@@ -3,7 +3,6 @@ package source
 import (
 	"encoding/base64"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
@@ -20,18 +19,20 @@ type field struct {
 // mapping says how a record's fields make a row.
 type mapping struct {
 	// names are the fields that it reads. Without a template they are key, key_base64, value,
-	// value_base64 and deleted.
+	// value_base64, deleted and cursor. The column of deleteIf comes last.
 	names []string
 	// literals is the template's text before each name and after the last, or nil without one.
 	literals []string
+	// deleteIf is nil unless a column's value marks the records that delete their keys.
+	deleteIf *condition
 }
 
-// deletedField is the place among those of the mark that feeds put on a deletion.
-const deletedField = 4
+// The places among those names of the mark that feeds put on a deletion, and of a feed's position.
+const deletedField, cursorField = 4, 5
 
 func newMapping(template string) (mapping, error) {
 	if template == "" {
-		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted"}}, nil
+		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted", "cursor"}}, nil
 	}
 	var m mapping
 	var literal strings.Builder
@@ -61,15 +62,26 @@ func newMapping(template string) (mapping, error) {
 
 func (m mapping) templated() bool { return m.literals != nil }
 
+// templateFields is how many of the names the template reads.
+func (m mapping) templateFields() int { return len(m.literals) - 1 }
+
 // sameName reports whether a name in a file stands for a wanted one.
 func sameName(written, wanted string) bool {
 	return strings.EqualFold(strings.TrimSpace(written), wanted)
 }
 
-// check fails if a needed field is absent.
+// check fails if a field is absent that a row needs.
 func (m mapping) check(fields []field) error {
+	if err := m.checkKey(fields); err != nil || m.templated() {
+		return err
+	}
+	return m.checkEither(fields, 2)
+}
+
+// checkKey is check for a deletion.
+func (m mapping) checkKey(fields []field) error {
 	if m.templated() {
-		for i, name := range m.names {
+		for i, name := range m.names[:m.templateFields()] {
 			if fields[i].null {
 				return fmt.Errorf("the field %q is null, and the key template needs it", name)
 			}
@@ -79,16 +91,19 @@ func (m mapping) check(fields []field) error {
 		}
 		return nil
 	}
-	for i := 0; i < deletedField; i += 2 {
-		switch {
-		case fields[i].present || fields[i+1].present:
-		case fields[i].null || fields[i+1].null:
-			return fmt.Errorf("the %s is null; give it as a string, or leave the line out", m.names[i])
-		default:
-			return fmt.Errorf("there is no field %q or %q; give the fields key and value, or build keys with --key 'prefix/{field}'", m.names[i], m.names[i+1])
-		}
+	return m.checkEither(fields, 0)
+}
+
+// checkEither fails unless field i is there, or the one after it, which has the same in base64.
+func (m mapping) checkEither(fields []field, i int) error {
+	switch {
+	case fields[i].present || fields[i+1].present:
+		return nil
+	case fields[i].null || fields[i+1].null:
+		return fmt.Errorf("the %s is null; give it as a string, or leave the line out", m.names[i])
+	default:
+		return fmt.Errorf("there is no field %q or %q; give the fields key and value, or build keys with --key 'prefix/{field}'", m.names[i], m.names[i+1])
 	}
-	return nil
 }
 
 // rowMaker turns records into rows. One goroutine uses it.
@@ -98,6 +113,8 @@ type rowMaker struct {
 	// fields is filled in for each record, in the order of mapping.names.
 	fields     []field
 	key, value []byte
+	// These say whether any record so far had the column of deleteIf, and whether any lacked it.
+	hadColumn, lackedColumn bool
 }
 
 func newRowMaker(in Input, m mapping) *rowMaker {
@@ -106,20 +123,22 @@ func newRowMaker(in Input, m mapping) *rowMaker {
 
 // addRecord adds the row that r.fields make. With a template, object is its value.
 func (r *rowMaker) addRecord(line uint64, object []byte) error {
-	if !r.templated() && marksDeletion(r.fields[deletedField].text) {
-		return r.RefuseDeletion(line)
+	if r.isPosition() {
+		return nil
 	}
-	if err := r.check(r.fields); err != nil {
+	if err := r.makeKey(); err != nil {
 		return r.in.errorAt(line, err)
 	}
-	if r.templated() {
-		if err := r.fillTemplate(); err != nil {
-			return r.in.errorAt(line, err)
-		}
+	deletes, err := r.deletes()
+	switch {
+	case err != nil:
+		return r.in.errorAt(line, err)
+	case deletes:
+		return r.Delete(r.key, line)
+	case r.templated():
 		return r.Add(r.key, object, line)
 	}
-	var err error
-	if r.key, err = r.textOrBase64(r.key[:0], 0); err != nil {
+	if err := r.check(r.fields); err != nil {
 		return r.in.errorAt(line, err)
 	}
 	if r.value, err = r.textOrBase64(r.value[:0], 2); err != nil {
@@ -128,14 +147,20 @@ func (r *rowMaker) addRecord(line uint64, object []byte) error {
 	return r.Add(r.key, r.value, line)
 }
 
-// marksDeletion takes all that does not plainly say no for a yes, since a wrong no brings a key back.
-func marksDeletion(text string) bool {
-	return text != "" && !slices.Contains([]string{"", "false", "f", "no", "n", "0"}, strings.ToLower(strings.TrimSpace(text)))
+func (r *rowMaker) makeKey() (err error) {
+	if err := r.checkKey(r.fields); err != nil {
+		return err
+	}
+	if r.templated() {
+		return r.fillTemplate()
+	}
+	r.key, err = r.textOrBase64(r.key[:0], 0)
+	return err
 }
 
 func (r *rowMaker) fillTemplate() error {
 	r.key = r.key[:0]
-	for i, f := range r.fields {
+	for i, f := range r.fields[:r.templateFields()] {
 		if f.text == "" {
 			return fmt.Errorf("the field %q is empty, and the key template needs it", r.names[i])
 		}
@@ -145,7 +170,7 @@ func (r *rowMaker) fillTemplate() error {
 		}
 		r.key = append(append(r.key, r.literals[i]...), f.text...)
 	}
-	r.key = append(r.key, r.literals[len(r.fields)]...)
+	r.key = append(r.key, r.literals[r.templateFields()]...)
 	return nil
 }
 

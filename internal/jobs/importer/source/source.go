@@ -116,7 +116,9 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 		}
 	}
 	var err error
-	f.mapping, err = newMapping(spec.GetKeyTemplate())
+	if f.mapping, err = newMapping(spec.GetKeyTemplate()); err == nil && spec.GetDeleteIf() != "" {
+		err = f.mapping.setDeleteIf(spec.DeleteIf)
+	}
 	return f, err
 }
 
@@ -154,6 +156,9 @@ func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reade
 	h, err := f.findHeader(in, head)
 	if err != nil {
 		return err
+	}
+	if c := f.mapping.deleteIf; c != nil && h.columns[len(h.columns)-1] < 0 {
+		return in.errorAt(h.line, fmt.Errorf("the header has no column %q, which --delete-if needs", c.column))
 	}
 	if err := in.checkConverted(head[h.offset:h.end], h.line); err != nil {
 		return err

@@ -35,7 +35,10 @@ func read(file io.Reader, spec *api.ImportFormat) ([]row, error) {
 	err = format.Read(Input{Name: "file", Emit: func(batch *api.ImportRows) error {
 		mu.Lock()
 		defer mu.Unlock()
-		return Unpack(batch, func(key, value []byte, line uint64) error {
+		return Unpack(batch, func(key, value []byte, deleted bool, line uint64) error {
+			if deleted {
+				value = []byte(gone)
+			}
 			rows = append(rows, row{string(key), string(value), line})
 			return nil
 		})
@@ -234,7 +237,7 @@ func TestMalformedBatchIsRefused(t *testing.T) {
 		{Data: []byte("abc"), KeySizes: []uint32{1}, ValueSizes: []uint32{1}, Lines: []uint64{1}},
 		{Data: []byte("ab"), KeySizes: []uint32{1}, Lines: []uint64{1}},
 	} {
-		require.ErrorIs(t, Unpack(batch, func(_, _ []byte, _ uint64) error { return nil }), errMalformedBatch)
+		require.ErrorIs(t, Unpack(batch, func(_, _ []byte, _ bool, _ uint64) error { return nil }), errMalformedBatch)
 	}
 }
 

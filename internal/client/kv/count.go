@@ -1,0 +1,65 @@
+package kv
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A count asks countsPerStore ranges at once for each store.
+const countsPerStore = 2
+
+// Count returns how many of a span's rows as of at, or at present if that is zero, were committed at or before upTo.
+// The holders count them.
+func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (uint64, error) {
+	var total atomic.Uint64
+	width := max(countsPerStore*len(db.router.Stores()), fingerprintWidth)
+	err := db.eachRange(ctx, s, at, width, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
+		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, countUpTo: upTo}) {
+			if err != nil {
+				return err
+			}
+			total.Add(page.counted)
+			// A holder of protocol 4 sends its rows instead.
+			for _, row := range page.Rows {
+				if row.Timestamp <= upTo {
+					total.Add(1)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return total.Load(), nil
+}
+
+// eachRange cuts a span where its ranges end, and has up to width pieces read at once, all from one snapshot. read gets
+// its timestamp, which is zero if there is only one piece and that is read at present.
+func (db *DB) eachRange(ctx context.Context, s span.Span, at hlc.Timestamp, width int, read func(context.Context, span.Span, hlc.Timestamp) error) (err error) {
+	if err := checkSpan(s); err != nil {
+		return err
+	}
+	pieces := []span.Span{s}
+	if !s.Empty() {
+		listing, cancel := db.pageContext(ctx)
+		defer cancel()
+		if pieces, err = cut(s, db.router.Ranges(listing, s), noLimit); err != nil {
+			return err
+		}
+	}
+	present := at == 0
+	if present && len(pieces) > 1 {
+		if at, err = db.observe(ctx, false, s); err != nil {
+			return err
+		}
+	}
+	err = inParallel(ctx, len(pieces), width, func(ctx context.Context, i int) error { return read(ctx, pieces[i], at) })
+	if present {
+		return ifAhead(err, at)
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+)
+
+// CheckImport implements api.ImportsServer.
+func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.CheckImportResponse, error) {
+	if err := checkSpec(spec); err != nil {
+		return nil, err
+	}
+	if spec.NeedsCheck() {
+		if err := s.checkUpgraded(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &api.CheckImportResponse{}, s.checkPast(ctx, max(spec.UnchangedSince, spec.Purge.GetBefore()))
+}
+
+func (s *Service) checkUpgraded(ctx context.Context) error {
+	if s.cfg.Has == nil {
+		return nil
+	}
+	if has, err := s.cfg.Has(ctx, protocol.BulkChanges); has || err != nil {
+		return err
+	}
+	return api.ErrNoBulkChanges()
+}
+
+// checkPast refuses a time that no node's clock can have reached.
+func (s *Service) checkPast(ctx context.Context, at hlc.Timestamp) error {
+	router := s.cfg.DB.Router()
+	if at <= router.Time() {
+		return nil
+	}
+	now, err := router.Now(ctx)
+	if err == nil && at > hlc.Add(now, hlc.MaxOffset) {
+		return api.Errorf(api.Code_INVALID, "%s lies in the future: the cluster's time is %s", hlc.Format(at), hlc.Format(now))
+	}
+	return err
+}
+
+func checkSpec(spec *api.ImportSpec) error {
+	switch purge := spec.GetPurge(); {
+	case purge == nil && spec.GetReplaceSpan() == nil:
+		return checkInputs(spec)
+	case purge == nil && spec.OnExisting == api.ImportSpec_EXISTING_SKIP:
+		return api.Errorf(api.Code_INVALID, "an import that replaces a span cannot skip the keys that exist")
+	case purge == nil:
+		return cmp.Or(checkKeys(spec.ReplaceSpan), checkInputs(spec))
+	case len(spec.Inputs) > 0 || spec.ReplaceSpan != nil || spec.UnchangedSince != 0 || purge.Before == 0:
+		return api.Errorf(api.Code_INVALID, "a purge needs its keys and a time, and takes no input, span to replace or other time")
+	default:
+		return checkKeys(purge.Keys)
+	}
+}
+
+// checkKeys refuses the spans that a variable which was never set would give.
+func checkKeys(k *api.ImportSpec_Keys) error {
+	switch start, end := len(k.GetStart()), len(k.GetEnd()); {
+	case start+end == 0:
+		return api.Errorf(api.Code_INVALID, "name the span whose rows are to go, by a prefix or a bound")
+	case max(start, end) > api.MaxKeyBytes+1:
+		return api.Errorf(api.Code_INVALID, "a bound of the span has %d bytes, and a key has at most %d", max(start, end), api.MaxKeyBytes)
+	case spanOf(k).Empty():
+		return api.Errorf(api.Code_INVALID, "the span of %s is empty", describeKeys(k))
+	}
+	return nil
+}
+
+func describeKeys(k *api.ImportSpec_Keys) string {
+	if len(k.End) == 0 {
+		return fmt.Sprintf("the keys from %.100q on", k.Start)
+	}
+	return fmt.Sprintf("the keys from %.100q to %.100q", k.Start, k.End)
+}
+
+func checkInputs(spec *api.ImportSpec) error {
+	if n := len(spec.GetInputs()); n == 0 || n > maxInputs {
+		return api.Errorf(api.Code_INVALID, "an import starts with its spec, which names 1 to %d inputs, not %d", maxInputs, n)
+	}
+	_, knownExisting := onExisting(spec.OnExisting)
+	if _, known := api.ImportSpec_OnDuplicate_name[int32(spec.OnDuplicate)]; !known || !knownExisting {
+		return api.Errorf(api.Code_INVALID, "the rule for existing or duplicate keys is unknown")
+	}
+	for _, in := range spec.Inputs {
+		if in.Streamed {
+			continue
+		}
+		// This also keeps a URL with credentials out of the job's record.
+		if _, err := blob.ParseURL(in.Name); err != nil {
+			return err
+		}
+	}
+	_, err := source.NewFormat(spec.Format)
+	return err
+}
+
+func describe(spec *api.ImportSpec) string {
+	const shown = 3
+	var names []string
+	for _, in := range spec.Inputs[:min(len(spec.Inputs), shown)] {
+		names = append(names, in.Name)
+	}
+	text := strings.Join(names, ", ")
+	if more := len(spec.Inputs) - shown; more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	if purge := spec.Purge; purge != nil {
+		text = fmt.Sprintf("purge of %s, last written before %s", describeKeys(purge.Keys), hlc.Format(purge.Before))
+	}
+	if spec.ReplaceSpan != nil {
+		text += ", replacing " + describeKeys(spec.ReplaceSpan)
+	}
+	if spec.DryRun {
+		text += " (dry run)"
+	}
+	return text
+}

@@ -1,0 +1,63 @@
+package holder
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
+)
+
+// stageDeletions gives an import a hidden deletion for each row of one page that its rule dooms (I11). Like any
+// deletion, it goes on when a disk is nearly full.
+func (h *importer) stageDeletions(c *Call) Wait {
+	req, step := c.Request, c.Request.ImportStep
+	var r reading
+	var bulks uint64
+	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
+		r, bulks = h.begin(req, 0), h.log.bulks
+		return h.readyToDelete(step, r)
+	}); v.stops() {
+		return c.conclude(v)
+	}
+	imp, upTo := r.state.Import(step.Import), hlc.Max
+	if imp.OnExisting == wire.ImportStep_PURGE || imp.Guarded() {
+		upTo = imp.UnchangedSince
+	}
+	page, err := h.env.Engine.PlanPurge(r.span, mvcc.PurgeOptions{
+		Import: imp.Id, Opened: imp.Opened, UpTo: upTo, Outcomes: r.state.Committed,
+		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
+	})
+	if err == nil && imp.Guarded() {
+		err = h.refuseWritten(r, imp, imp.UnchangedSince, page.Later)
+	}
+	response := &wire.Response{Counted: page.Deletions, Resume: resume(req, r.span, page.Resume)}
+	if err != nil || len(page.Block) == 0 {
+		return h.finish(c, r, response, err)
+	}
+	cmd := &command.Command{Timestamp: imp.Opened, Ingest: command.NewIngest(imp.Id, r.span, page.Block)}
+	return h.locked(c, func(c *Call, _ hlc.Timestamp) verdict {
+		// Another copy of this request may have been answered meanwhile. Its count must stay that of all the page's deletions.
+		if h.log.exclusive != nil || h.log.bulks != bulks || h.version.Load() != r.version {
+			return waitFor(again)
+		}
+		return h.proposeBulk(c, cmd, response)
+	})
+}
+
+// readyToDelete waits until the engine has every version that may commit at or below the import's position.
+func (h *importer) readyToDelete(step *wire.ImportStep, r reading) verdict {
+	imp := h.state.Import(step.Import)
+	switch {
+	case imp == nil || imp.Phase != command.Import_OPEN:
+		return outOfStep(step, imp)
+	case imp.OnExisting != wire.ImportStep_PURGE && imp.OnExisting != wire.ImportStep_REPLACE_SPAN, len(imp.Covered().Gaps(r.span)) > 0:
+		return refuse(api.Errorf(api.Code_REFUSED, "job %d has not begun to purge or replace these keys", imp.Id))
+	case h.state.Awaits(r.span.Start, r.span.End, imp.Opened):
+		return waitFor(soon)
+	}
+	if v := h.drained(imp); v.stops() {
+		return v
+	}
+	return h.log.awaitExclusive()
+}

@@ -1,0 +1,24 @@
+# Bulk changes
+
+**Problem.** A partner's file both updates and cancels rows. It was too large for a transaction, and an import could not delete. Importing and then deleting
+overwrote 364 of 747 live postings. A purge was a client's loop at 100,000 rows a second, and a large revert could stop half way.
+
+**Decision.** Every bulk change is an import of ordinary versions. So the rules that keep an aborted import out of reads and restores cover them all, and the backups' code did not change.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How to delete a span | A deletion for each row | A range tombstone would reach every cursor, both caches, validation, exports and the feed's interface |
+| Tagged and deleted already meant dormant | A new flag on the deletion | A new flag on dormant rows would change the meaning of rows and log entries that are stored already |
+| That flag in exports | Left out, since no export holds a dormant row | With it, clients of the last release could not parse a feed's pages, for no gain |
+| Who finds a purge's rows | Each range's holder, a page at a time | Scanning them to the job's node and back sends each key twice, through one node |
+| A row written during a purge | Its deletion becomes dormant, by the check that `--on-existing skip` uses | Refusing writes makes expiry useless on live data |
+| Counting a page that is sent twice | It counts the deletions that it finds as well as those that it adds | Counting only new ones loses rows from the total, which the commit checks against the ranges (I8) |
+| Keys inserted into a replaced span | Writes are refused | A promise holds back only keys that have the import's rows (I2), so a later insert would survive |
+| When `--unchanged-since` is checked | At ingestion, and then only for keys that change | One check at the commit would read every row again, and tell a held import late |
+| A deletion in a stream of rows | A value size that no value can have | A node of the last release ignores a new field, and would store a live, empty row |
+| New options at such a node | The client first makes a call that it lacks | It would ignore them, and overwrite what they were to protect |
+| A deletion in the sort | The spare top bit of the row's order | A new layout of runs could not be exchanged with nodes of the last release |
+| A large revert | The client streams the differences into an import | Replacing the span would rewrite its unchanged rows, and refuse writes |
+
+Scans skip long stretches of deleted rows. An import's deletions join those only for a reader who knows its commit, and from that time on.
+The engine's own search knows no outcomes, so the first scan after a purge walks the deletions once.
