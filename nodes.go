@@ -31,10 +31,16 @@ type Node struct {
 	// DiskFull says that it refuses writes, and ClockBad that its clock is too far from the others' to serve.
 	DiskFull bool `json:"disk_full"`
 	ClockBad bool `json:"clock_bad"`
-	// DiskSlow says that its disk is much slower than the others', so that it gives its leases away.
+	// Slow says that it is much slower than the others, or lately was, or keeps failing, so that it gives its leases away.
+	// SlowCause is then "cpu", "writes", "reads", "link" or "relapses", unless its disk has a fault.
+	Slow      bool   `json:"slow"`
+	SlowCause string `json:"slow_cause"`
+	// DiskSlow says that it is slow because of its disk.
 	DiskSlow bool `json:"disk_slow"`
 	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// Version is that of its program. It is empty if the node is not live, or too old to say.
+	Version string `json:"version"`
 }
 
 // Nodes lists the cluster's members in order of ID, asking each one.
@@ -55,6 +61,7 @@ func publicNodes(list []*api.Node) (nodes []Node) {
 			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
 			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
 			DiskFull: n.DiskFull, DiskSlow: n.DiskSlow, ClockBad: n.ClockBad,
+			Slow: n.Slow || n.DiskSlow, SlowCause: n.SlowCause, Version: n.Version,
 		})
 	}
 	return nodes

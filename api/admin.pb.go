@@ -194,6 +194,13 @@ type Node struct {
 	NeededNodes []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	// The node's disk is much slower than most of its peers', so it gives its leases away.
 	DiskSlow bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	// The node gives its leases away, for that or another cause: "cpu", "writes", "reads", "link" or "relapses".
+	Slow      bool   `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	SlowCause string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// It is not slow at this moment, but has yet to show that this lasts.
+	OnProbation bool `protobuf:"varint,22,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// Its program's version, if it is live.
+	Version string `protobuf:"bytes,23,opt,name=version,proto3" json:"version,omitempty"`
 	// The nodes that it shares ranges with and is not in touch with.
 	UnheardNodes []uint32 `protobuf:"varint,40,rep,packed,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	// It has restarted, and some of its replicas have yet to be vouched for.
@@ -388,6 +395,34 @@ func (x *Node) GetDiskSlow() bool {
 		return x.DiskSlow
 	}
 	return false
+}
+
+func (x *Node) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *Node) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
+}
+
+func (x *Node) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
+	}
+	return false
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 func (x *Node) GetUnheardNodes() []uint32 {
@@ -1638,7 +1673,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xe2\b\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xd2\t\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1661,7 +1696,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fcertificates\x18\x1e \x03(\v2\x1c.waybill.v1.Node.CertificateR\fcertificates\x12#\n" +
 	"\rawaited_nodes\x18\x11 \x03(\rR\fawaitedNodes\x12!\n" +
 	"\fneeded_nodes\x18\x12 \x03(\rR\vneededNodes\x12\x1b\n" +
-	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12#\n" +
+	"\tdisk_slow\x18\x13 \x01(\bR\bdiskSlow\x12\x12\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18\x15 \x01(\tR\tslowCause\x12!\n" +
+	"\fon_probation\x18\x16 \x01(\bR\vonProbation\x12\x18\n" +
+	"\aversion\x18\x17 \x01(\tR\aversion\x12#\n" +
 	"\runheard_nodes\x18( \x03(\rR\funheardNodes\x12\x1c\n" +
 	"\tunvouched\x18) \x01(\bR\tunvouched\x12\x18\n" +
 	"\avoucher\x18, \x01(\rR\avoucher\x12+\n" +

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes and imports. Free some space."
 
+      - alert: WaybillNodeSlow
+        expr: waybill_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers or keeps failing, and holds no leases. 'waybill status' says why."
+
       - alert: WaybillClocksApart
         expr: max by (job) (waybill_clock_offset_seconds) > 0.1
         for: 5m

@@ -254,7 +254,8 @@ type SupportRequest struct {
 	// The requester's bound, if its clock has been set back from that, or else zero. There may be commits up to it (T2).
 	SetBackFrom uint64 `protobuf:"fixed64,12,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
 	// How many members the requester knows of, so that a store which knows of fewer takes no minority for a majority (T3).
-	Members       uint32 `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
+	Members       uint32  `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
+	Vitals        *Vitals `protobuf:"bytes,20,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +367,112 @@ func (x *SupportRequest) GetMembers() uint32 {
 	return 0
 }
 
+func (x *SupportRequest) GetVitals() *Vitals {
+	if x != nil {
+		return x.Vitals
+	}
+	return nil
+}
+
+// Vitals is what a store tells its peers, so that each can judge whether it is slow itself. Times are in nanoseconds.
+type Vitals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long its latest reads of the disk took.
+	ReadTime int64 `protobuf:"varint,1,opt,name=read_time,json=readTime,proto3" json:"read_time,omitempty"`
+	// The shortest round trip to a peer, in another zone if there is one. Zero if none is known.
+	RoundTrip int64 `protobuf:"varint,2,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// How late its timers have been, and how many cores' worth of CPU it has used, on average over the last seconds.
+	Lateness int64   `protobuf:"varint,3,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	Cores    float32 `protobuf:"fixed32,4,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The peers that it has lately lost for a second time.
+	Relapsed []uint32 `protobuf:"varint,5,rep,packed,name=relapsed,proto3" json:"relapsed,omitempty"`
+	// Most of its peers say that of it.
+	Relapsing bool `protobuf:"varint,6,opt,name=relapsing,proto3" json:"relapsing,omitempty"`
+	// It should hold no lease.
+	Slow          bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vitals) Reset() {
+	*x = Vitals{}
+	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vitals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vitals) ProtoMessage() {}
+
+func (x *Vitals) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
+func (*Vitals) Descriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Vitals) GetReadTime() int64 {
+	if x != nil {
+		return x.ReadTime
+	}
+	return 0
+}
+
+func (x *Vitals) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Vitals) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
+	}
+	return 0
+}
+
+func (x *Vitals) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Vitals) GetRelapsed() []uint32 {
+	if x != nil {
+		return x.Relapsed
+	}
+	return nil
+}
+
+func (x *Vitals) GetRelapsing() bool {
+	if x != nil {
+		return x.Relapsing
+	}
+	return false
+}
+
+func (x *Vitals) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 // SupportAnswer grants support, or says that the requester's disk is old.
 type SupportAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +493,7 @@ type SupportAnswer struct {
 
 func (x *SupportAnswer) Reset() {
 	*x = SupportAnswer{}
-	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	mi := &file_api_wire_liveness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +505,7 @@ func (x *SupportAnswer) String() string {
 func (*SupportAnswer) ProtoMessage() {}
 
 func (x *SupportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[4]
+	mi := &file_api_wire_liveness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +518,7 @@ func (x *SupportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupportAnswer.ProtoReflect.Descriptor instead.
 func (*SupportAnswer) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SupportAnswer) GetRequester() uint64 {
@@ -473,7 +580,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_wire_liveness_proto_msgTypes[5]
+	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +592,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[5]
+	mi := &file_api_wire_liveness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +605,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lineage) GetEnds() []*LogPosition {
@@ -519,7 +626,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[6]
+	mi := &file_api_wire_liveness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +638,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[6]
+	mi := &file_api_wire_liveness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +651,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogPosition) GetIncarnation() uint64 {
@@ -586,7 +693,7 @@ type LivenessNote struct {
 
 func (x *LivenessNote) Reset() {
 	*x = LivenessNote{}
-	mi := &file_api_wire_liveness_proto_msgTypes[7]
+	mi := &file_api_wire_liveness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +705,7 @@ func (x *LivenessNote) String() string {
 func (*LivenessNote) ProtoMessage() {}
 
 func (x *LivenessNote) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[7]
+	mi := &file_api_wire_liveness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +718,7 @@ func (x *LivenessNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessNote.ProtoReflect.Descriptor instead.
 func (*LivenessNote) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LivenessNote) GetVersion() uint32 {
@@ -696,7 +803,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[8]
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +815,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[8]
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +828,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerPosition) GetStore() uint32 {
@@ -764,7 +871,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xec\x02\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\x9a\x03\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -778,7 +885,17 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	" \x01(\bR\vweighsDoubt\x12'\n" +
 	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmed\x12\"\n" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
-	"\amembers\x18\r \x01(\rR\amembersJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
+	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
+	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitalsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xc4\x01\n" +
+	"\x06Vitals\x12\x1b\n" +
+	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x02 \x01(\x03R\troundTrip\x12\x1a\n" +
+	"\blateness\x18\x03 \x01(\x03R\blateness\x12\x14\n" +
+	"\x05cores\x18\x04 \x01(\x02R\x05cores\x12\x1a\n" +
+	"\brelapsed\x18\x05 \x03(\rR\brelapsed\x12\x1c\n" +
+	"\trelapsing\x18\x06 \x01(\bR\trelapsing\x12\x12\n" +
+	"\x04slow\x18\a \x01(\bR\x04slow\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +
@@ -824,33 +941,35 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 	return file_api_wire_liveness_proto_rawDescData
 }
 
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_liveness_proto_goTypes = []any{
 	(*ReadClockRequest)(nil), // 0: waybill.wire.ReadClockRequest
 	(*ClockReading)(nil),     // 1: waybill.wire.ClockReading
 	(*Heartbeat)(nil),        // 2: waybill.wire.Heartbeat
 	(*SupportRequest)(nil),   // 3: waybill.wire.SupportRequest
-	(*SupportAnswer)(nil),    // 4: waybill.wire.SupportAnswer
-	(*Lineage)(nil),          // 5: waybill.wire.Lineage
-	(*LogPosition)(nil),      // 6: waybill.wire.LogPosition
-	(*LivenessNote)(nil),     // 7: waybill.wire.LivenessNote
-	(*PeerPosition)(nil),     // 8: waybill.wire.PeerPosition
+	(*Vitals)(nil),           // 4: waybill.wire.Vitals
+	(*SupportAnswer)(nil),    // 5: waybill.wire.SupportAnswer
+	(*Lineage)(nil),          // 6: waybill.wire.Lineage
+	(*LogPosition)(nil),      // 7: waybill.wire.LogPosition
+	(*LivenessNote)(nil),     // 8: waybill.wire.LivenessNote
+	(*PeerPosition)(nil),     // 9: waybill.wire.PeerPosition
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	3, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
-	4, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	6, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	5, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	6, // 4: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	5, // 5: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	8, // 6: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	0, // 7: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	1, // 8: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
+	7, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	6, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	4, // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
+	7, // 5: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	6, // 6: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	9, // 7: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	0, // 8: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	1, // 9: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -864,7 +983,7 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

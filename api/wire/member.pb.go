@@ -393,9 +393,12 @@ type Member struct {
 	SurchargePerS uint32 `protobuf:"varint,18,opt,name=surcharge_per_s,json=surchargePerS,proto3" json:"surcharge_per_s,omitempty"`
 	// How many cores its process may use, or zero if it does not say.
 	Cores uint32 `protobuf:"varint,19,opt,name=cores,proto3" json:"cores,omitempty"`
-	// The node's disk is much slower than most of its peers', so it should hold no lease.
-	DiskSlow bool `protobuf:"varint,17,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	// What is wrong with the node's disk, if it is damaged or cannot be written. disk_slow is then set too.
+	// The node is much slower than most of its peers, or lately was, so it should hold no lease.
+	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	// As in waybill.v1.Node.
+	SlowCause   string `protobuf:"bytes,20,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	OnProbation bool   `protobuf:"varint,21,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// What is wrong with the node's disk, if it is damaged or cannot be written. slow is then set too.
 	DiskFault string `protobuf:"bytes,40,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The newest protocol version that the node's program speaks.
 	Protocol uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
@@ -571,9 +574,23 @@ func (x *Member) GetCores() uint32 {
 	return 0
 }
 
-func (x *Member) GetDiskSlow() bool {
+func (x *Member) GetSlow() bool {
 	if x != nil {
-		return x.DiskSlow
+		return x.Slow
+	}
+	return false
+}
+
+func (x *Member) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
+}
+
+func (x *Member) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
 	}
 	return false
 }
@@ -1184,7 +1201,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xf9\x06\n" +
+	"\aREMOVED\x10\x03\"\xb2\a\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1205,8 +1222,11 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"writesPerS\x12&\n" +
 	"\x0fproposals_per_s\x18\x10 \x01(\rR\rproposalsPerS\x12&\n" +
 	"\x0fsurcharge_per_s\x18\x12 \x01(\rR\rsurchargePerS\x12\x14\n" +
-	"\x05cores\x18\x13 \x01(\rR\x05cores\x12\x1b\n" +
-	"\tdisk_slow\x18\x11 \x01(\bR\bdiskSlow\x12\x1d\n" +
+	"\x05cores\x18\x13 \x01(\rR\x05cores\x12\x12\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slow\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18\x14 \x01(\tR\tslowCause\x12!\n" +
+	"\fon_probation\x18\x15 \x01(\bR\vonProbation\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18( \x01(\tR\tdiskFault\x12\x1a\n" +
 	"\bprotocol\x18\x1e \x01(\rR\bprotocol\x12-\n" +

@@ -131,7 +131,9 @@ func (m *Member) CloneVT() *Member {
 	r.ProposalsPerS = m.ProposalsPerS
 	r.SurchargePerS = m.SurchargePerS
 	r.Cores = m.Cores
-	r.DiskSlow = m.DiskSlow
+	r.Slow = m.Slow
+	r.SlowCause = m.SlowCause
+	r.OnProbation = m.OnProbation
 	r.DiskFault = m.DiskFault
 	r.Protocol = m.Protocol
 	r.RunsAt = m.RunsAt
@@ -645,6 +647,27 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OnProbation {
+		i--
+		if m.OnProbation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.SlowCause) > 0 {
+		i -= len(m.SlowCause)
+		copy(dAtA[i:], m.SlowCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowCause)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Cores != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cores))
 		i--
@@ -659,9 +682,9 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.DiskSlow {
+	if m.Slow {
 		i--
-		if m.DiskSlow {
+		if m.Slow {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1354,7 +1377,7 @@ func (m *Member) SizeVT() (n int) {
 	if m.ProposalsPerS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalsPerS))
 	}
-	if m.DiskSlow {
+	if m.Slow {
 		n += 3
 	}
 	if m.SurchargePerS != 0 {
@@ -1362,6 +1385,13 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Cores != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cores))
+	}
+	l = len(m.SlowCause)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnProbation {
+		n += 3
 	}
 	if m.Protocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Protocol))
@@ -2473,7 +2503,7 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2490,7 +2520,7 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.DiskSlow = bool(v != 0)
+			m.Slow = bool(v != 0)
 		case 18:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurchargePerS", wireType)
@@ -2529,6 +2559,58 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnProbation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnProbation = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
@@ -4649,7 +4731,7 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4666,7 +4748,7 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.DiskSlow = bool(v != 0)
+			m.Slow = bool(v != 0)
 		case 18:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurchargePerS", wireType)
@@ -4705,6 +4787,62 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SlowCause = stringValue
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnProbation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnProbation = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)

@@ -76,23 +76,3 @@ Requests counted by their number, so a hundred scans of a megabyte a second look
 | A commit of 1 write, and of 216 | 46, 706 | 2 writes on one replica, or about one on three |
 
 Samples for a split are drawn by cost too. A single pass over all keys would then have cut every range that it took two seconds over, so keys that run one way cut a range only if their number alone calls for it.
-
-## Slow disks
-
-On the fleet, a disk limited to 20 operations a second kept its leases, and raised the transactions' p99 for as long as that lasted. A disk that hangs
-loses its support, but one that takes 450 ms over a sync still asks in time.
-
-| Option | |
-|---|---|
-| A fixed limit on sync time | Every node sheds when all disks are slow, onto others that shed too |
-| Compare by gossip | Its figures are up to 16 s old, so the first of many slow nodes to notice sheds onto the rest |
-| **Compare in heartbeats** | Chosen. Each request for support follows a write, and says how long that took. Only the verdict goes by gossip |
-
-A handoff needs the old holder's synced vote, so each takes as long as a sync. At 32 at a time, 500 leases would take 8 to 16 s, so a slow
-node starts them all at once. With 300 ms syncs on one of three real nodes, its 50 leases were gone 1.7 s after the fault began.
-
-The first version took 100 ms for a second and a half as slow. On 26 two-core machines under a bulk load, six at a time then gave their leases away and
-took them back, with writes of 140 to 280 ms. Such writes must now last for 15 s.
-
-With 90 nodes on each 8-core machine, loading rows then made writes take a second for want of CPU. 82 of 270 nodes at once called their disks slow, and their lease moves
-kept the machines full: the load had not ended after two and a half minutes. A tick that is itself 15 ms late now counts for the disk, not against it. The same load then took 69 s, and no node was slow after it.

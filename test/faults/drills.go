@@ -131,9 +131,10 @@ func (s *suite) watch(ctx context.Context, c *cluster, m *member, began time.Tim
 	pace.Every(ctx, 500*time.Millisecond, func() {
 		nodes, _ := c.operator.Nodes(ctx) // A look that fails is left out.
 		for _, n := range nodes {
-			if n.ID == m.id && (n.Live != told.Live || differs(n.Leases, told.Leases) || differs(n.Replicas, told.Replicas)) {
+			if n.ID == m.id && (n.Live != told.Live || n.SlowCause != told.SlowCause || differs(n.Leases, told.Leases) || differs(n.Replicas, told.Replicas)) {
 				told = n
-				s.log.Printf("at %.1f s: %v has %d leases and %d replicas; live %t", time.Since(began).Seconds(), m, n.Leases, n.Replicas, n.Live)
+				s.log.Printf("at %.1f s: %v has %d leases and %d replicas; live %t, slow %q",
+					time.Since(began).Seconds(), m, n.Leases, n.Replicas, n.Live, n.SlowCause)
 			}
 		}
 	})

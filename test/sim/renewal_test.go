@@ -71,7 +71,9 @@ func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
 
 // disturbEachCommit has slow Updates of the keys b and z commit beside writers of b.
 func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
-	onStage(t, 3, func(s stage) {
+	// Two zones are equally far from each other, so the far node does not count as slow, and keeps its lease.
+	apart := func(s stage) { s.node(1).zone, s.node(2).zone, s.node(3).zone = "near", "far", "near" }
+	onPreparedStage(t, 3, apart, func(s stage) {
 		s.spread("a", "z")
 		s.network.mu.Lock()
 		s.network.distances = map[path]time.Duration{}
@@ -89,6 +91,7 @@ func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
 		defer moves.Wait()
 		runs := 0
 		for range 20 { // Now and then the move comes too late.
+			require.NoError(s.t, s.db.TransferLease(s.within(patience), keys[1], 2)) // Balance would take it after a minute.
 			_, err := s.db.Update(s.within(time.Minute), func(tx *waybill.Tx) error {
 				runs++
 				if _, err := tx.GetManyForUpdate(keys); err != nil {

@@ -15,12 +15,7 @@ import (
 	"github.com/tallowmere/waybill"
 )
 
-// inThreeZones puts nodes 1, 4, 7 and so on in zone "a", and the others likewise in "b" and "c".
-func inThreeZones(s stage) {
-	for i, m := range s.machines {
-		m.zone = string(rune('a' + i%3))
-	}
-}
+func inThreeZones(s stage) { s.dealZones() }
 
 func (s stage) set(name, value string) {
 	_, err := s.db.SetSetting(s.within(patience), name, value)

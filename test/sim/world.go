@@ -32,6 +32,8 @@ const (
 	hangBound = 5 * time.Second
 	// Seeds from firstHarshSeed on add failing disks, a client that uses relays, and the bound on calls.
 	firstHarshSeed = 1_000_001
+	// Seeds from firstSpellSeed on instead have six nodes in three zones, and begin with a spell.
+	firstSpellSeed = 2_000_001
 )
 
 // Reporter takes a run's diary and its failures. It is called from many goroutines.
@@ -75,7 +77,14 @@ type world struct {
 func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	d := newDice(seed)
 	w := newWorld(d.fork(), r, logLevel)
-	w.harsh = seed >= firstHarshSeed
+	hasSpell := seed >= firstSpellSeed
+	w.harsh = seed >= firstHarshSeed && !hasSpell
+	if hasSpell {
+		for len(w.machines) < 6 {
+			w.addMachine()
+		}
+		w.dealZones()
+	}
 	defer w.close()
 	if err := w.found(d.fork()); err != nil {
 		w.fail("founding the cluster: %v", err)
@@ -84,9 +93,14 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
-	if w.harsh {
+	switch {
+	case w.harsh:
 		w.failDisks(d.fork())
-	} else {
+	case hasSpell:
+		heal := w.anySpell(d.fork())
+		w.injectFaults(d.fork())
+		heal()
+	default:
 		w.injectFaults(d.fork())
 	}
 	if last := d.fork(); last.oneIn(3) {

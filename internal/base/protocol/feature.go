@@ -33,3 +33,9 @@ const Checks Feature = V5
 
 // Shelves lets a leader send shelved entries in place of a copy of a range, compress a copy, and have one declined.
 const Shelves Feature = V5
+
+// Vitals has nodes tell each other how quick they are, and why they are slow. Without it, only slow writes are found.
+const Vitals Feature = V5
+
+// Weights has nodes gossip their cores, and what their requests cost. Without it, all count alike.
+const Weights Feature = V5

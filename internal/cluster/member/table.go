@@ -202,7 +202,7 @@ func (t *Table) announce() {
 // differs reports whether two records of a node differ in more than their load.
 func differs(a, b *wire.Member) bool {
 	return a.Store != b.Store || a.Address != b.Address || a.Zone != b.Zone || a.State != b.State || a.DiskFull != b.DiskFull ||
-		a.DiskSlow != b.DiskSlow || a.Protocol != b.Protocol || findingsDiffer(a, b) || incarnation(a) != incarnation(b)
+		a.Slow != b.Slow || a.OnProbation != b.OnProbation || a.Protocol != b.Protocol || findingsDiffer(a, b) || incarnation(a) != incarnation(b)
 }
 
 func (t *Table) put(m *wire.Member, age time.Duration) {

@@ -33,8 +33,8 @@ func (s *Service) TransferLease(ctx context.Context, req *api.TransferLeaseReque
 		return nil, err
 	case s.draining(ctx, target):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is draining, and takes no leases", req.Node)
-	case s.slow(target.Store):
-		return nil, api.Errorf(api.Code_REFUSED, "node %d has a slow disk, and takes no leases until that has passed", req.Node)
+	case target.Slow && !target.OnProbation:
+		return nil, api.Errorf(api.Code_REFUSED, "node %d is slow, and takes no leases until that has passed", req.Node)
 	case !s.answers(ctx, target.Store):
 		return nil, api.Errorf(api.Code_REFUSED, "node %d is not live", req.Node)
 	}
@@ -52,7 +52,8 @@ func (s *Service) moveLease(ctx context.Context, key []byte) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder || s.slow(v) })
+	others := slices.DeleteFunc(voters(r.Range), func(v wire.StoreID) bool { return v == r.Holder })
+	others = s.quickest(others)
 	if slices.ContainsFunc(others, s.active) {
 		others = slices.DeleteFunc(others, func(v wire.StoreID) bool { return !s.active(v) })
 	} else {
@@ -89,8 +90,11 @@ func (s *Service) connectedFirst(ctx context.Context, stores []wire.StoreID) []w
 	return stores
 }
 
-func (s *Service) slow(store wire.StoreID) bool {
-	return s.cfg.Members.Node(wire.NodeOf(store)).GetDiskSlow()
+// quickest leaves out the slow stores, but not those on probation if no other could take a lease.
+func (s *Service) quickest(stores []wire.StoreID) []wire.StoreID {
+	record := func(store wire.StoreID) *wire.Member { return s.cfg.Members.Node(wire.NodeOf(store)) }
+	choice := slices.ContainsFunc(stores, func(v wire.StoreID) bool { return s.active(v) && !record(v).GetSlow() })
+	return slices.DeleteFunc(stores, func(v wire.StoreID) bool { return record(v).GetSlow() && (choice || !record(v).GetOnProbation()) })
 }
 
 // draining asks the node itself before it says yes, since gossip may lag behind an undrain.

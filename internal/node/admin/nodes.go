@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"runtime/debug"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,14 +35,27 @@ func CPUSeconds() float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
+// Version returns this program's version.
+var Version = sync.OnceValue(func() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "(devel)"
+})
+
+// DiskSlow reports whether a node gives its leases away because of its disk.
+func DiskSlow(m *wire.Member) bool {
+	return m.Slow && slowPart(m.SlowCause) == "disk"
+}
+
 func (s *Service) nodeOf(m *wire.Member) *api.Node {
 	policy := s.cfg.Members.Policy()
 	return &api.Node{
 		Id: wire.NodeOf(m.Store), Life: wire.LifeOf(m.Store), Address: m.Address, Zone: m.Zone,
 		Draining: member.Draining(policy, m), Decommissioning: policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_DECOMMISSION,
 		Replicas: m.Replicas, Leases: m.Leases, Bytes: m.Bytes, RequestsPerS: m.RequestsPerS,
-		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, DiskSlow: m.DiskSlow, ClockBad: m.ClockBad,
-		DiskFault: m.DiskFault,
+		DiskUsedBytes: m.DiskUsedBytes, DiskTotalBytes: m.DiskTotalBytes, DiskFull: m.DiskFull, DiskSlow: DiskSlow(m), ClockBad: m.ClockBad,
+		DiskFault: m.DiskFault, Slow: m.Slow, SlowCause: m.SlowCause, OnProbation: m.OnProbation,
 	}
 }
 
@@ -48,7 +63,7 @@ func (s *Service) nodeOf(m *wire.Member) *api.Node {
 func (s *Service) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.Node, error) {
 	node := s.nodeOf(s.cfg.Measure())
 	node.Live, node.CpuSeconds, node.Certificates = true, CPUSeconds(), publicCertificates(s.cfg.Certs.Expiries())
-	node.GivingUp = s.givingUp.Load()
+	node.GivingUp, node.Version = s.givingUp.Load(), Version()
 	awaited, needed := s.cfg.Absent()
 	node.AwaitedNodes, node.NeededNodes = nodesOf(awaited), nodesOf(needed)
 	node.ClockUnconfirmed = !s.router.Node().Clock.Agreed()

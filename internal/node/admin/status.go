@@ -127,8 +127,8 @@ func (f findings) judgeNodes(r report) {
 			r.problem("Node %d's disk has a fault: %s.", n.Id, n.DiskFault)
 		case n.DiskFault != "":
 			r.problem("Node %d's disk has a fault: %s. It gives its leases away meanwhile.", n.Id, n.DiskFault)
-		case n.DiskSlow:
-			r.note("Node %d's disk is much slower than the others', so it gives its leases away until that has passed.", n.Id)
+		case n.Slow || n.DiskSlow:
+			f.judgeSlow(r, n)
 		}
 		if len(n.AsidesInTheWay) > 0 {
 			r.note("Node %d has less room left than its earlier stores take, and may be unable to fill up again: %s. Move them to "+

@@ -112,8 +112,9 @@ func TestNodeWhoseReadsHangIsReported(t *testing.T) {
 	require.Positive(t, d.met.Load(), "the get went to the disk")
 	status, err := d.db.Status(d.ctx)
 	require.NoError(t, err)
-	require.Contains(t, strings.Join(status.Problems, "\n"), "Node 1's disk has a fault")
+	require.Regexp(t, "Node 1 is slow: its disk|Node 1's disk has a fault", strings.Join(status.Problems, "\n"))
 	require.NoError(t, getErr)
+	d.awaitProblem("Node 1's disk has a fault")
 }
 
 // A split reads on the range's own loop, which then can hand no lease on.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/node/diskhealth"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -30,8 +31,8 @@ type faults struct {
 	// extent is nil unless there is damage, and healed counts the times that it has ended.
 	extent atomic.Pointer[extent]
 	healed atomic.Int64
-	// readsHung and readsStuck are what watchReads has made of reads.
-	reads                 *countedReads
+	// readsHung and readsStuck are what heedHangs has made of reads.
+	reads                 *diskhealth.Reads
 	readsHung, readsStuck atomic.Bool
 }
 

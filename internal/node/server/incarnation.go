@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/monitor"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
+	"github.com/tallowmere/waybill/internal/placement/slowness"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
@@ -69,6 +70,8 @@ type incarnation struct {
 	registered chan struct{}
 	// fullStores lists the live stores whose disks are nearly full.
 	fullStores atomic.Pointer[[]wire.StoreID]
+	// verdict is the latest on whether this node is slow, if there has been one.
+	verdict atomic.Pointer[slowness.Verdict]
 	// unavailable counts the replicas whose ranges have been unserved for some seconds.
 	unavailable atomic.Int64
 	// stops undo the steps that started the incarnation, and run in reverse.
@@ -120,7 +123,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchReads)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed)
 	return inc, nil
 }
 
@@ -184,7 +187,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 }
 
 func (inc *incarnation) takesLeases(store wire.StoreID) bool {
-	return inc.members.Active(store) && !inc.members.Node(wire.NodeOf(store)).GetDiskSlow() && inc.network.Connected(store)
+	return inc.members.Active(store) && !inc.members.Node(wire.NodeOf(store)).GetSlow() && inc.network.Connected(store)
 }
 
 func (inc *incarnation) onClose(stop func()) { inc.stops = append(inc.stops, stop) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
@@ -37,7 +38,11 @@ func (inc *incarnation) measure() *wire.Member {
 func (inc *incarnation) condition() *wire.Member {
 	m := inc.ownRecord().CloneVT()
 	m.DiskFault = inc.diskFault()
-	m.ClockBad, m.DiskSlow = !inc.liveness.ClockOK(), inc.liveness.DiskSlow() || m.DiskFault != "" && !inc.onlyMending()
+	speed, faulty := inc.speed(), m.DiskFault != "" && !inc.onlyMending()
+	m.ClockBad, m.Slow = !inc.liveness.ClockOK(), speed.Slow() || faulty
+	if inc.members.Has(protocol.Vitals) && !faulty {
+		m.SlowCause, m.OnProbation = string(speed.Cause), speed.OnProbation
+	}
 	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
 	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
 		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
@@ -63,7 +68,8 @@ func (inc *incarnation) publish() {
 		inc.log.Warn("the disk crossed its limit", "full", now.DiskFull, "used", now.DiskUsedBytes, "total", now.DiskTotalBytes)
 	}
 	inc.members.Update(func(m *wire.Member) {
-		m.ClockBad, m.DiskSlow, m.DiskFault = now.ClockBad, now.DiskSlow, now.DiskFault
+		m.ClockBad, m.DiskFault = now.ClockBad, now.DiskFault
+		m.Slow, m.SlowCause, m.OnProbation = now.Slow, now.SlowCause, now.OnProbation
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = now.DiskUsedBytes, now.DiskTotalBytes, now.DiskFull
 	})
 	inc.noteFullStores()
@@ -116,8 +122,6 @@ func (inc *incarnation) keepPublishing(ctx context.Context) {
 		case <-look.C:
 			inc.publish()
 			look.Reset(inc.untilNextLook())
-		case <-inc.liveness.DiskChanged():
-			inc.publish()
 		case <-changed:
 			changed = inc.members.Changed()
 			inc.noteFullStores()

@@ -89,7 +89,8 @@ func (s scrape) node(inc *incarnation) {
 	s.gauge("disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
 	s.gauge("disk_total_bytes", "Used and available space on it.", float64(own.DiskTotalBytes))
 	s.gauge("disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))
-	s.gauge("disk_slow", "1 if the disk is much slower than most peers', so that the node gives its leases away.", oneIf(own.DiskSlow))
+	s.gauge("slow", "1 if the node is much slower than most peers, or keeps failing, so that it gives its leases away.", oneIf(own.Slow))
+	s.gauge("disk_slow", "1 if that is because of its disk.", oneIf(admin.DiskSlow(own)))
 	s.gauge("clock_ok", "1 if the clock agrees with most peers'.", oneIf(!own.ClockBad))
 	var furthest time.Duration
 	for _, offset := range inc.liveness.Offsets() {

@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/node/diskhealth"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -49,7 +50,7 @@ type Node struct {
 	clock   *hlc.Clock
 	dir     *datadir.Dir
 	sectors *sectors
-	reads   *countedReads
+	reads   *diskhealth.Reads
 	shared  *sharedListener
 
 	ctx    context.Context
@@ -87,7 +88,7 @@ func Start(cfg Config) (*Node, error) {
 	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	files := newDescriptors(cfg.Logger)
-	n.reads = &countedReads{FS: cfg.FS}
+	n.reads = &diskhealth.Reads{FS: cfg.FS}
 	n.sectors = &sectors{FS: patientFS{n.reads, files, n.ctx}}
 	n.cfg.FS, n.book = n.sectors, newBook(&cfg)
 	run := n.run

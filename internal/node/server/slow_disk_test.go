@@ -68,7 +68,7 @@ func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 	})
 	t.Logf("its leases were gone after %v", time.Since(began))
 
-	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "slow disk")
+	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "node 1 is slow")
 	for i := range slowRanges {
 		require.NoError(t, c.db.MoveLease(c.ctx, fmt.Appendf(nil, "r%03d", i)))
 		c.put(fmt.Sprint(i))
@@ -78,7 +78,7 @@ func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 	}
 	status, err := c.db.Status(c.ctx)
 	require.NoError(t, err)
-	require.Contains(t, fmt.Sprint(status.Notes), "Node 1's disk is much slower")
+	require.Contains(t, fmt.Sprint(status.Problems), "Node 1 is slow: its disk is much slower")
 
 	syncTimes[0].Store(0)
 	c.awaitNode(0, func(n waybill.Node) bool { return !n.DiskSlow && n.Leases > 0 })

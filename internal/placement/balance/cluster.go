@@ -40,8 +40,9 @@ type Store struct {
 	Live, Gone bool
 	// A Draining store gives up its leases and takes nothing. A Full one takes no replicas.
 	Draining, Full bool
-	// A Slow store's disk is much slower than the others'. It gives up its leases, and takes only what must go somewhere.
-	Slow bool
+	// A Slow store gives up its leases, and takes only what must go somewhere. One that is only OnProbation is better
+	// than the other slow ones, and keeps what an operator gives it.
+	Slow, OnProbation bool
 	// A Leaving store is Draining, and its replicas are replaced.
 	Leaving bool
 	// VacantAfter is set for a store that was removed. A node with a higher number takes its place.

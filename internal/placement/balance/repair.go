@@ -9,15 +9,16 @@ import (
 
 // drain hands every lease away while this store is draining or slow.
 func (r *planning) drain() {
-	why := "this node is draining"
-	if !r.self.Draining {
-		if why = "this node's disk is slow"; !r.self.Slow {
-			return
-		}
+	why := "this node is slow"
+	if r.self.Draining {
+		why = "this node is draining"
+	} else if !r.self.Slow {
+		return
 	}
+	keepsPlaced := r.self.OnProbation && !r.self.Draining
 	for _, ranges := range [][]candidate{r.idle, r.learning} {
 		for i := range ranges {
-			if ranges[i].Held {
+			if ranges[i].Held && (!keepsPlaced || !ranges[i].Placed) {
 				r.handOver(&ranges[i], why)
 			}
 		}
@@ -28,13 +29,16 @@ func (r *planning) drain() {
 // That one starts the copy afresh.
 func (p *Planner) HoldsUpDrain(c *Cluster, m Move) bool {
 	self := c.find(p.self)
-	return m.Add != 0 && m.Remove != p.self && (self.Draining || self.Slow) &&
+	return m.Add != 0 && m.Remove != p.self && (self.Draining || self.Slow && !self.OnProbation) &&
 		slices.ContainsFunc(m.Range.Replicas, func(r *wire.Replica) bool { return r.Store != p.self && c.find(r.Store).takesLeases() })
 }
 
 // handOver gives the lease to another voter: if possible one that has not been slow to take a lease, and then one at home.
 func (r *planning) handOver(c *candidate, why string) {
 	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
+	if len(others) == 0 && (r.self.Draining || r.self.Slow && !r.self.OnProbation) {
+		others = filter(c.voters, func(s *store) bool { return s.usable() && s.OnProbation })
+	}
 	if len(others) == 0 && r.self.Draining {
 		others = filter(c.voters, (*store).usable)
 	}

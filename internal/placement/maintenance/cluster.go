@@ -53,7 +53,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			Leaving: order.GetKind() >= wire.Order_DECOMMISSION, VacantAfter: order.GetLastNode(),
 			Replicas: int(m.Replicas), Leases: int(m.Leases), Load: float64(m.RequestsPerS) + float64(m.SurchargePerS),
 			Bytes: float64(m.Bytes), Room: Room(m.DiskUsedBytes, m.DiskTotalBytes), Cores: int(m.Cores),
-			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.DiskSlow,
+			Writes: float64(m.WritesPerS), Proposals: float64(m.ProposalsPerS), Slow: m.Slow, OnProbation: m.OnProbation,
 		}
 		switch since, known := k.silence.since[s.ID]; {
 		case order.GetKind() == wire.Order_REMOVED:

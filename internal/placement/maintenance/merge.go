@@ -95,7 +95,7 @@ func (k *Maintainer) mergeLeft(ctx context.Context, d *wire.Descriptor, room uin
 func (k *Maintainer) steady(d *wire.Descriptor) bool {
 	policy, everyone := k.Members.Policy(), k.Members.Everyone()
 	steady := slices.DeleteFunc(everyone, func(m *wire.Member) bool {
-		return d.ReplicaOn(m.Store) == nil || !k.Members.Live(m.Store) || member.Draining(policy, m) || m.DiskFull || m.DiskSlow
+		return d.ReplicaOn(m.Store) == nil || !k.Members.Live(m.Store) || member.Draining(policy, m) || m.DiskFull || m.Slow
 	})
 	return len(steady) == len(d.Replicas) && len(steady) <= balance.Replicas
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/cores"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 )
@@ -160,7 +162,7 @@ func (m *meter) all() iter.Seq[*usage] {
 }
 
 // take notes the replicas' present counts, and returns the requests a second since the last time, and their surcharge.
-func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) (requests, surcharge float64) {
+func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster, weighs bool) (requests, surcharge float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byID == nil {
@@ -178,6 +180,9 @@ func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) 
 			before = u.RangeInfo
 		}
 		rate, extra := perSecond(before.Requests, info.Requests, elapsed), perSecond(before.Surcharge, info.Surcharge, elapsed)
+		if !weighs {
+			extra = 0 // The others' loads lack it, so this node would seem the busiest.
+		}
 		requests, surcharge = requests+rate, surcharge+extra
 		switch route := info.Route; {
 		case before.Route == route:
@@ -231,7 +236,8 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, surcharge float
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	latest, latestSurcharge := k.meter.take(k.Store.EachRange(), cluster)
+	weighs := protocol.Weights.In(member.ClusterVersion(k.Members.Policy()))
+	latest, latestSurcharge := k.meter.take(k.Store.EachRange(), cluster, weighs)
 	k.flushForSizes()
 	k.takeSizes(ctx)
 	var load, surcharge, writes, proposals float64
@@ -246,8 +252,11 @@ func (k *Maintainer) measure(ctx context.Context) {
 	k.Members.Update(func(m *wire.Member) {
 		// A range that has just split or arrived has no load yet, and must not make the node look idle.
 		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load-surcharge, latest)), bytes
-		m.WritesPerS, m.ProposalsPerS, m.SurchargePerS = uint32(writes), uint32(proposals), uint32(max(surcharge, latestSurcharge))
-		m.Cores = uint32(min(cores.Available(), runtime.NumCPU())) // a small machine runs more threads than it has cores
+		m.WritesPerS, m.ProposalsPerS = uint32(writes), uint32(proposals)
+		if weighs {
+			m.SurchargePerS = uint32(max(surcharge, latestSurcharge))
+			m.Cores = uint32(min(cores.Available(), runtime.NumCPU())) // a small machine runs more threads than it has cores
+		}
 	})
 }
 

@@ -113,6 +113,8 @@ func nodeState(n waybill.Node) string {
 		return "decommissioning"
 	case n.Draining:
 		return "draining"
+	case n.Slow:
+		return "slow"
 	}
 	return "live"
 }
@@ -128,10 +130,10 @@ func nodeListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			t := a.table("ID", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "DATA", "REQUESTS/S", "DISK", "CPU")
+			t := a.table("ID", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "DATA", "REQUESTS/S", "DISK", "CPU", "VERSION")
 			for _, n := range nodes {
 				disk, cpu := fmt.Sprintf("%d%%", diskPercent(n)), fmt.Sprintf("%.1fs", n.CPUSeconds)
-				if err := t.row(n, n.ID, n.Address, n.Zone, nodeState(n), n.Replicas, n.Leases, humanize.IBytes(n.Bytes), n.RequestsPerS, disk, cpu); err != nil {
+				if err := t.row(n, n.ID, n.Address, n.Zone, nodeState(n), n.Replicas, n.Leases, humanize.IBytes(n.Bytes), n.RequestsPerS, disk, cpu, n.Version); err != nil {
 					return err
 				}
 			}

@@ -2,17 +2,13 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill/internal/node/admin"
 )
 
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		return build.Main.Version
-	}
-	return "(devel)"
-}
+func version() string { return admin.Version() }
 
 func versionCommand(a *app) *cobra.Command {
 	return &cobra.Command{

@@ -58,7 +58,7 @@ type machine struct {
 	lastEpoch uint64
 	time      *clustertime.Keeper
 	vouching  vouching
-	disk      diskHealth
+	vitals    vitals
 
 	nextTick time.Duration
 	tickDue  bool          // a tick awaits its write
@@ -161,7 +161,6 @@ func (m *machine) advance(now instant) {
 	m.judgeClock(now)
 	m.learnFates()
 	if now.mono >= m.nextTick {
-		m.judgeDisk(now)
 		m.nextTick, m.tickDue = now.mono+Tick, true
 		m.idle, m.position = m.writing == nil && now.position <= m.position+1, now.position
 		if m.idle {

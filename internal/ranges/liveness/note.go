@@ -125,7 +125,7 @@ func (m *machine) synced(now instant) {
 	}
 	m.started, m.written = true, w.began
 	m.time.Synced()
-	m.disk.writeTime = now.mono - w.began
+	m.vitals.writeTime = now.mono - w.began
 	m.supportSelf(now, w.began)
 	for _, p := range m.peers {
 		if p.askDue || (w.tick && p.active(now)) {

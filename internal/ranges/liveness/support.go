@@ -31,7 +31,8 @@ func (m *machine) ask(now instant, p *peer) {
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
-	r.WeighsDoubt, r.WriteTime = true, int64(m.disk.writeTime)
+	r.WeighsDoubt, r.WriteTime = true, int64(m.vitals.writeTime)
+	r.Vitals = m.vitals.told
 	own := m.time.OwnReading(now.clocks())
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).

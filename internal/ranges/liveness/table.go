@@ -5,7 +5,7 @@
 // monotonic clocks, and runs under an epoch that a lapse or a restart ends for good (L3). Each grant
 // carries a timestamp ceiling that the supporter will still know after a crash (L4). The same
 // heartbeats catch a store that returns with an old disk (R4) and one whose wall clock is wrong (T1).
-// They also let one peer vouch for a store that was stopped cleanly (R6), and tell any store whether its disk is slow.
+// They also let one peer vouch for a store that was stopped cleanly (R6), and carry the vitals by which a store finds that it is slow.
 // Package clustertime decides what the clocks allow.
 //
 // All decisions are made by machine, which does no I/O. Table drives it, and publishes its results
@@ -67,8 +67,7 @@ type Table struct {
 	voucher          atomic.Uint32
 	resumed          atomic.Bool
 	inquiring        atomic.Bool
-	diskSlow         atomic.Bool
-	diskChanged      chan struct{}
+	slow             atomic.Bool
 
 	mu      sync.Mutex
 	machine *machine
@@ -91,8 +90,6 @@ func Start(cfg Config) (*Table, error) {
 		closing: make(chan struct{}),
 		stopped: make(chan struct{}),
 		machine: m,
-
-		diskChanged: make(chan struct{}, 1),
 	}
 	t.stop = sync.OnceFunc(func() { close(t.closing) })
 	t.peers.Store(&map[wire.StoreID]*Peer{})
@@ -183,13 +180,6 @@ func (t *Table) announce(out output) {
 			t.cfg.Logger.Info("the clock agrees with other nodes again")
 		} else {
 			t.cfg.Logger.Error("the clock disagrees with most other nodes; not serving until it is corrected", "limit", hlc.MaxOffset)
-		}
-	}
-	if disk := &t.machine.disk; t.diskSlow.Swap(disk.slow) != disk.slow {
-		if pace.Signal(t.diskChanged); disk.slow {
-			t.cfg.Logger.Warn("the disk is much slower than other nodes'; giving leases away until it is well", "last_write", disk.writeTime)
-		} else {
-			t.cfg.Logger.Info("the disk is no longer slow; taking leases again")
 		}
 	}
 	if out.changed {
@@ -294,12 +284,6 @@ func (t *Table) Settled() bool { return t.settled.Load() }
 // ClockOK is false while the wall clock surely differs by more than hlc.MaxOffset from a majority
 // of the group made of this store and the peers and witnesses that it has heard lately (T1).
 func (t *Table) ClockOK() bool { return t.clockOK.Load() }
-
-// DiskSlow reports whether this store's disk is, or lately was, much slower than those of most of its peers.
-func (t *Table) DiskSlow() bool { return t.diskSlow.Load() }
-
-// DiskChanged is signalled when DiskSlow changes. It is meant for one receiver.
-func (t *Table) DiskChanged() <-chan struct{} { return t.diskChanged }
 
 // Offsets estimates how far ahead of this store's wall clock each lately heard peer's or witness's is.
 func (t *Table) Offsets() map[wire.StoreID]time.Duration {

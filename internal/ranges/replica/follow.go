@@ -258,11 +258,11 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 }
 
 // rank is this replica's place in the order of campaigns. The order differs from range to range, which
-// spreads a lost node's leases. A leader that gave up comes last, as does a slow disk. Nobody waits for that
+// spreads a lost node's leases. A leader that gave up comes last, as does a slow node. Nobody waits for that
 // leader or for a silent store.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
-	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term || r.env.Liveness.DiskSlow() {
+	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term || r.env.Liveness.Slow() {
 		return len(replicas)
 	}
 	for i := range replicas {

@@ -1,65 +1,67 @@
-package server
+package diskhealth
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/placement/slowness"
 )
 
 type judgedDisk struct {
-	countedReads
-	health readHealth
+	Reads
+	health *Health
 }
 
 // faulty lets some time pass, and returns for how much of it the disk had a fault.
 func (d *judgedDisk) faulty(within time.Duration) (had time.Duration) {
-	for range within / readLook {
-		if d.health.look(&d.countedReads) {
-			had += readLook
+	for range within / slowness.Look {
+		d.health.Look(&d.Reads)
+		if d.health.Hung() {
+			had += slowness.Look
 		}
 	}
 	return had
 }
 
 func (d *judgedDisk) hang(t *testing.T) {
-	defer d.begin().Add(-1)
-	require.Positive(t, d.faulty(hungRead+readLook))
+	defer d.end(d.begin())
+	require.Positive(t, d.faulty(HungRead+slowness.Look))
 }
 
 func TestDiskThatIsNeverIdleHasNoFault(t *testing.T) {
-	d := &judgedDisk{}
-	var reads []*atomic.Int32
+	d := &judgedDisk{health: NewHealth()}
+	var reads []read
 	for range 1000 {
-		if reads = append(reads, d.begin()); len(reads) > int(hungRead/readLook) {
-			reads[0].Add(-1)
+		if reads = append(reads, d.begin()); len(reads) > int(HungRead/slowness.Look) {
+			d.end(reads[0])
 			reads = reads[1:]
 		}
-		require.Zero(t, d.faulty(readLook))
+		require.Zero(t, d.faulty(slowness.Look))
 	}
 }
 
 func TestProbationAfterHungReadsGrowsAndIsForgotten(t *testing.T) {
-	d := &judgedDisk{}
+	d := &judgedDisk{health: NewHealth()}
 	for _, seconds := range []time.Duration{10, 20, 40, 80, 160, 300, 300} {
 		d.hang(t)
-		require.Equal(t, seconds*time.Second-readLook, d.faulty(seconds*time.Second+time.Minute))
+		require.Equal(t, seconds*time.Second-slowness.Look, d.faulty(seconds*time.Second+time.Minute))
 	}
-	require.Zero(t, d.faulty(longestProbation))
+	require.Zero(t, d.faulty(slowness.LongestProbation))
 	d.hang(t)
 	d.hang(t) // This is no relapse, since the fault has not ended.
-	require.Equal(t, firstProbation-readLook, d.faulty(time.Minute))
+	require.Equal(t, firstProbation-slowness.Look, d.faulty(time.Minute))
 
 	d.begin()
-	d.faulty(hungRead)
+	d.faulty(HungRead)
 	require.Equal(t, time.Hour, d.faulty(time.Hour), "a read that never ends")
 }
 
 func TestEveryKindOfReadIsCounted(t *testing.T) {
-	reads, counted := &countedReads{}, map[errorfs.OpKind]int32{}
+	reads, counted := &Reads{}, map[errorfs.OpKind]int32{}
 	reads.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		counted[op.Kind] += reads.underWay[0].Load()
 		return nil

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+)
+
+// slowestCommit returns the longest that a commit to two of the keys takes meanwhile. It makes 100 a second.
+func (s stage) slowestCommit(keys []string, meanwhile func()) (slowest time.Duration) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	key := func() []byte { return fmt.Appendf(nil, "%s/%d", keys[rand.IntN(len(keys))], rand.IntN(1000)) }
+	stop := keepCalling(10*time.Millisecond, func(context.Context) {
+		calls.Go(func() {
+			began := time.Now()
+			_, err := s.db.Exec(s.within(patience), waybill.NewTxn().Put(key(), nil).Put(key(), nil))
+			assert.NoError(s.t, err)
+			mu.Lock()
+			defer mu.Unlock()
+			slowest = max(slowest, time.Since(began))
+		})
+	})
+	meanwhile()
+	stop()
+	calls.Wait()
+	return slowest
+}
+
+func requireLeasesGoAndComeBack(t *testing.T, harm spell, named string) {
+	onPreparedStage(t, 6, inThreeZones, func(s stage) {
+		keys, aMoment := numbered(60), func() { time.Sleep(2 * time.Second) }
+		s.deal(keys)
+		s.slowestCommit(keys, aMoment)
+		before := s.slowestCommit(keys, aMoment)
+		require.Positive(t, s.status().Nodes[4].Leases)
+
+		heal := harm(s.world, s.node(5))
+		status := s.status()
+		require.Contains(t, fmt.Sprint(status.Problems, status.Notes), named)
+		for _, n := range status.Nodes {
+			require.Equal(t, n.ID == 5, n.Slow, n.ID)
+			require.Equal(t, n.ID == 5, n.Leases == 0, n.ID)
+		}
+		s.slowestCommit(keys, func() { time.Sleep(5 * time.Second) })
+		require.Less(t, s.slowestCommit(keys, aMoment), 2*before)
+
+		heal()
+		s.slowestCommit(keys, func() { time.Sleep(30 * time.Second) })
+		status = s.status()
+		require.Empty(t, status.Problems)
+		require.Positive(t, status.Nodes[4].Leases)
+	})
+}
+
+func TestLeasesLeaveASlowLinkAndComeBack(t *testing.T) {
+	requireLeasesGoAndComeBack(t, (*world).slowLink, "Node 5 is slow: its network")
+}
+
+func TestLeasesLeaveASlowDiskAndComeBack(t *testing.T) {
+	requireLeasesGoAndComeBack(t, (*world).slowWrites, "Node 5 is slow: its disk")
+}
+
+func TestLeasesLeaveANodeThatKeepsCrashingAndComeBack(t *testing.T) {
+	requireLeasesGoAndComeBack(t, (*world).flap, "Node 5 keeps failing")
+}
+
+func TestEvenlySlowClusterMovesNoLease(t *testing.T) {
+	onPreparedStage(t, 6, inThreeZones, func(s stage) {
+		keys := numbered(60)
+		s.deal(keys)
+		time.Sleep(time.Minute)
+		holders := func() (nodes []int) {
+			for _, key := range keys {
+				nodes = append(nodes, s.rangeOf(key).Leaseholder)
+			}
+			return nodes
+		}
+		before := holders()
+		for _, m := range s.machines {
+			m.syncTime.Store(int64(300 * time.Millisecond))
+			for _, other := range s.machines {
+				if m.zone != other.zone {
+					s.network.slow([]path{{m.address, other.address}}, 100*time.Millisecond)
+				}
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, before, holders())
+	})
+}
+
+func TestDecommissionOfThreeNodesHoldsUpNoCommit(t *testing.T) {
+	onPreparedStage(t, 9, inThreeZones, func(s stage) {
+		keys := numbered(150)
+		s.deal(keys)
+		slowest := s.slowestCommit(keys, func() {
+			time.Sleep(2 * time.Second)
+			require.NoError(t, s.db.DecommissionAll(s.within(10*patience), []int{1, 5, 9}, func(int, string) {}))
+			time.Sleep(5 * time.Second)
+		})
+		t.Log("the slowest commit took", slowest)
+		require.Less(t, slowest, 200*time.Millisecond)
+	})
+}
