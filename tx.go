@@ -105,6 +105,13 @@ func (tx *Tx) Put(key, value []byte) error {
 // Delete removes a key, whether or not it exists.
 func (tx *Tx) Delete(key []byte) error { return tx.inner().Delete(keys.User(key)) }
 
+// Add adds delta to a counter: a value in decimal digits, or zero if absent. It does not read the key, so any
+// number of transactions add to it at once, and none conflicts with another. A value that is no 64-bit integer,
+// or a sum that overflows, fails the whole transaction with [ErrInvalid].
+//
+// A later read of the key in the same transaction sees the sum, and contends for the key like any other.
+func (tx *Tx) Add(key []byte, delta int64) error { return tx.inner().Add(keys.User(key), delta) }
+
 // Commit ends a transaction from [DB.Begin] and returns its timestamp. After [ErrConflict] or
 // [ErrAborted] nothing was applied, and a new transaction may succeed. Inside [DB.Update] or [DB.View] it
 // fails with [ErrInvalid], and so does the transaction.

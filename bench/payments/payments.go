@@ -38,7 +38,8 @@ begin (Begin and Get, retried at once), http (retried at once) and httplock (loc
 
 Posts change a header of the caller's own, write an event, and add to counters:
   total  one counter     totals  two of four     nototal  none
-Their styles are exec (a get and a one-shot, the default) and id (the same under the caller's own ID).`
+Their styles are exec (a get and a one-shot, the default), id (the same under the caller's own ID)
+and add (Update with Add).`
 
 // transfer gives the first account an amount, which may be negative, and takes it from the second.
 type transfer struct {

@@ -155,9 +155,10 @@ func (c *cluster) transfer(ctx context.Context, style string, caller int, t tran
 
 func (c *cluster) post(ctx context.Context, style string, caller int, p post) (int, error) {
 	db, header, txn := c.handles[caller%handles], key("header", p.header), waybill.NewTxn()
-	add := txn.Add
 	switch style {
 	case "", "exec":
+	case "add":
+		return postByUpdate(ctx, db, p)
 	case "id":
 		txn.WithID(fmt.Sprint("post-", p.id))
 	default:
@@ -169,10 +170,23 @@ func (c *cluster) post(ctx context.Context, style string, caller int, p post) (i
 	}
 	txn.IfValue(header, old).Put(header, plus(old, 1)).Put(p.event())
 	for _, total := range p.totals {
-		add(key("total", total), 1)
+		txn.Add(key("total", total), 1)
 	}
 	_, err = db.Exec(ctx, txn)
 	return 1, err
+}
+
+func postByUpdate(ctx context.Context, db *waybill.DB, p post) (runs int, err error) {
+	_, err = db.Update(ctx, func(tx *waybill.Tx) error {
+		runs++
+		header := key("header", p.header)
+		old, err := tx.GetForUpdate(header)
+		for _, total := range p.totals {
+			err = cmp.Or(err, tx.Add(key("total", total), 1))
+		}
+		return cmp.Or(err, tx.Put(header, plus(old, 1)), tx.Put(p.event()))
+	})
+	return runs, err
 }
 
 func (c *cluster) audit(ctx context.Context) (wrong, rows int, _ error) {

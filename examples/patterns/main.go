@@ -69,6 +69,13 @@ func run(endpoints []string, out io.Writer) error {
 	}
 	fmt.Fprintln(out, "handled an item:", found)
 
+	if err := book(ctx, db, "1", "Hull", 900); err != nil {
+		return err
+	}
+	if _, err := deliver(ctx, db, 8, func([]byte) error { return nil }); err != nil {
+		return err
+	}
+
 	deleted, err := purge(ctx, db, waybill.Prefix("event/shipment/"), 1000)
 	if err == nil {
 		fmt.Fprintln(out, "purged:", deleted)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,7 +118,7 @@ func TestThePageShowsThisCode(t *testing.T) {
 		code = append(code, text...)
 	}
 	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllSubmatch(manual, -1)
-	require.Len(t, blocks, 5)
+	require.Len(t, blocks, 7)
 	for _, block := range blocks {
 		require.Contains(t, string(code), string(block[1]))
 	}
@@ -129,4 +130,30 @@ func TestQueueDoesNotTakeTheItemsOfOneWhoseNameStartsWithItsOwn(t *testing.T) {
 	found, err := dequeue(t.Context(), db, "a", func(*waybill.Tx, []byte) error { return nil })
 	require.NoError(t, err)
 	require.False(t, found)
+}
+
+func TestTotalsAndOutboxKeepStepWithManyWorkers(t *testing.T) {
+	const workers, each = 16, 25
+	db := open(t)
+	together(t, 2*workers, func(worker int) (err error) {
+		for i := 0; i < each && err == nil; i++ {
+			err = book(t.Context(), db, fmt.Sprint(worker/2, "-", i), "Hull", 3)
+		}
+		return err
+	})
+	for key, want := range map[string]int{"bookings/Hull": workers * each, "kilos/Hull": 3 * workers * each} {
+		total, err := db.Get(t.Context(), []byte(key))
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(want), string(total))
+	}
+	var sent atomic.Int64
+	together(t, workers, func(int) (err error) {
+		for seen := 1; seen > 0 && err == nil; {
+			seen, err = deliver(t.Context(), db, 8*workers, func([]byte) error { sent.Add(1); return nil })
+		}
+		return err
+	})
+	t.Log(sent.Load(), "sent")
+	require.GreaterOrEqual(t, sent.Load(), int64(workers*each))
+	require.Less(t, sent.Load(), int64(workers*each*3/2))
 }

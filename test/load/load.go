@@ -182,6 +182,7 @@ func (l *Load) Run(ctx context.Context) {
 	repeat(8*l.Pause, (*client).contend)
 	repeat(l.Pause, (*client).follow)
 	repeat(16*l.Pause, (*client).dependOn)
+	repeat(16*l.Pause, (*client).addAtOnce)
 	repeat(l.JobPause/2, (*client).readPeriod)
 	repeat(l.JobPause/2, (*client).readInParts)
 	repeat(l.JobPause, (*client).followInCrowd)

@@ -86,6 +86,26 @@ var hotBugs = []bug{
 		"./internal/ranges/txn", "TestBlindPartsShareAKey",
 	},
 	{
+		"X13", "a shared counter gets the sum of its part's vote",
+		[]edit{{"internal/ranges/holder/counters.go", "in.Sum(found.before)", ""}},
+		simTests, "TestRecordOfContendedKeys",
+	},
+	{
+		"X13", "a shared counter's sum leaves out a part that is still being written",
+		[]edit{{"internal/ranges/txn/counters.go", "if in.Resolving && in.Commit >", "if false && in.Commit >"}},
+		clientTests, "TestSharedCountersCountEveryAdd",
+	},
+	{
+		"X13", "parts share a counter that may overflow",
+		[]edit{{"internal/ranges/holder/part.go", "err == nil && plan.NearOverflow()", "false"}},
+		clientTests, "TestAddsAtOnceStopAtTheOverflow",
+	},
+	{
+		"X13", "parts that may commit at one timestamp share a counter",
+		[]edit{{"internal/ranges/txn/counters.go", "if !oneAnchor && slotOf", "if false && slotOf"}},
+		"./internal/ranges/txn", "TestWhichPartsShareACounter",
+	},
+	{
 		"X11", "an early vote holds beyond the lease's ceiling",
 		[]edit{{"internal/ranges/holder/gate.go", "earlyVoteTime), g.cover.Ceiling)", "earlyVoteTime), hlc.Max)"}},
 		"./internal/ranges/holder", "TestEarlyVote",

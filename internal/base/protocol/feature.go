@@ -39,3 +39,5 @@ const Vitals Feature = V5
 
 // Weights has nodes gossip their cores, and what their requests cost. Without it, all count alike.
 const Weights Feature = V5
+// SharedCounters lets the parts of any number of transactions add to one key at once.
+const SharedCounters Feature = V5

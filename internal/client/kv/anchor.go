@@ -29,24 +29,30 @@ func (h *hotKeys) has(key []byte) bool {
 
 // anchor returns the written key that others most likely want too. Nobody waits for a commit in its anchor's
 // range, as they do for its other parts, and it is validated there first. So the choice goes by what is locked,
-// then by what is known to be hot, then by what was read, and only then by the order of the writes.
+// then by counters whose sums are wanted, by what is known to be hot, by what was read, and only then by the order of the
+// writes. A counter that is shared comes last, since it is a part anyway (X13).
 func (db *DB) anchor(t *wire.Txn, locked [][]byte) []byte {
-	const wasLocked, isHot, wasRead = 4, 2, 1
-	best, highest := t.Writes[0].Key, 0
+	const wasLocked, isSummed, isHot, wasRead = 8, 4, 2, 1
+	best, highest := t.Writes[0].Key, -1
 	for i := 0; i < len(t.Writes) && len(t.Writes) > 1; i++ {
 		w, score := t.Writes[i], 0
+		if w.MayShare() {
+			continue
+		}
 		if slices.ContainsFunc(few(locked), func(key []byte) bool { return bytes.Equal(key, w.Key) }) {
 			score += wasLocked
 		}
-		if db.hot.has(w.Key) {
+		if w.Kind == wire.Write_ADD {
+			score += isSummed
+		} else if db.hot.has(w.Key) {
 			score += isHot
 		}
-		if w.Kind == wire.Write_ADD ||
-			slices.ContainsFunc(few(t.Reads), func(read *wire.Span) bool { return bytes.Equal(read.Start, w.Key) }) ||
+		if slices.ContainsFunc(few(t.Reads), func(read *wire.Span) bool { return bytes.Equal(read.Start, w.Key) }) ||
 			slices.ContainsFunc(few(t.Conditions), func(c *wire.Condition) bool { return bytes.Equal(c.Key, w.Key) }) {
 			score += wasRead
 		}
-		if score > highest {
+		// All clients must pick the same of two counters.
+		if score > highest || score == highest && w.Kind == wire.Write_ADD && bytes.Compare(w.Key, best) < 0 {
 			best, highest = w.Key, score
 		}
 	}

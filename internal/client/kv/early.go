@@ -116,7 +116,7 @@ func (tx *Tx) handOver(anchor []byte) {
 		return
 	}
 	i := tx.writes.find(b.key)
-	if i < 0 || !bytes.Equal(anchor, b.key) || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
+	if i < 0 || !bytes.Equal(anchor, b.key) || tx.writes.list[i].Kind == wire.Write_ADD || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
 		tx.leaveBatch()
 		return
 	}

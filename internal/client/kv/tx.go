@@ -28,7 +28,9 @@ type Tx struct {
 
 	snapshot snapshot
 	writes   writeSet
-	id       *wire.TxnID
+	// adds says that some of the writes may be adds.
+	adds bool
+	id   *wire.TxnID
 
 	lockOwner uint64
 	locked    [][]byte
@@ -86,8 +88,20 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 		return nil, err
 	}
 	if i := tx.writes.find(key); i >= 0 {
-		return live(writtenRow(tx.writes.list[i]))
+		return liveOr(tx.written(i, lock))
 	}
+	return liveOr(tx.fetch(key, lock))
+}
+
+func liveOr(row *wire.Row, err error) (*wire.Row, error) {
+	if err != nil {
+		return nil, err
+	}
+	return live(row)
+}
+
+// fetch reads a key in the snapshot. An absent one gives a deleted row.
+func (tx *Tx) fetch(key []byte, lock bool) (*wire.Row, error) {
 	if err := tx.confirm(); err != nil {
 		return nil, err
 	}
@@ -106,7 +120,7 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	}
 	tx.db.crowded.noteQueue(key, resp)
 	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
-	return live(rowOf(key, resp))
+	return rowOf(key, resp), nil
 }
 
 // ownLocks gives the transaction its standing in the queues for locks.
@@ -225,6 +239,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		err := tx.confirm()
 		return tx.snapshot.at, err
 	}
+	tx.unshareRead()
 	m := route.BorrowMessages()
 	defer m.Release()
 	txn := &m.Txn

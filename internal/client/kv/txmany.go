@@ -34,7 +34,10 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 			return nil, err
 		}
 		if i := tx.writes.find(key); i >= 0 {
-			rows[place] = writtenRow(tx.writes.list[i])
+			var err error
+			if rows[place], err = tx.written(i, lock); err != nil {
+				return nil, err
+			}
 		} else {
 			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.queuesFor(key)})
 		}

@@ -95,7 +95,7 @@ func (a *attempt) prepare(first bool, since hlc.Timestamp, lead *part) orders {
 	}
 	prepares := make([]*exchange, 0, len(a.others))
 	for _, p := range a.others {
-		p.req = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first, Since: since, Alone: p == lead}}
+		p.req = &wire.Request{Key: p.key, Prepare: &wire.Prepare{Id: a.commit.Id, Attempt: a.id, Txn: p.txn, MayVoteEarly: first, Since: since, Alone: p == lead, Shares: a.shares}}
 		if p != lead {
 			prepares = append(prepares, &p.exchange)
 		}
@@ -157,7 +157,7 @@ func precedence(failure error) int {
 // decide commits the anchor's part.
 func (a *attempt) decide() orders {
 	p := a.anchor
-	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id, Parts: make([][]byte, len(a.others))}
+	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id, Slotted: a.shares, Parts: make([][]byte, len(a.others))}
 	for i, other := range a.others {
 		commit.MinTimestamp, commit.Parts[i] = max(commit.MinTimestamp, other.resp.Timestamp), other.key
 		if until := other.resp.VoteUntil; until != 0 {

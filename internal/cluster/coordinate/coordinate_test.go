@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/test/bubble"
 )
@@ -44,6 +45,8 @@ func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
 func (s *script) Conclude(resp *wire.Response) (*wire.Response, bool) { return resp, resp == nil }
 
 func (s *script) Absent([]byte) bool { return false }
+
+func (s *script) Has(protocol.Feature) bool { return true }
 
 func (s *script) Cached([]byte, bool) *wire.Route { return nil }
 
@@ -262,7 +265,7 @@ func TestCutSplitsReadsAndMergeRestoresTheOrder(t *testing.T) {
 		Gets:          [][]byte{[]byte("c7"), []byte("a7"), []byte("c6")},
 		Writes:        []*wire.Write{{Key: []byte("c8"), Kind: wire.Write_ADD}, {Key: []byte("b8")}, {Key: []byte("a8"), Kind: wire.Write_ADD}},
 	}
-	parts, err := cut([]byte("b8"), txn, func(key []byte) (*wire.Route, error) {
+	parts, err := cut([]byte("b8"), txn, false, func(key []byte) (*wire.Route, error) {
 		return (&script{}).Locate(t.Context(), key, false)
 	})
 	require.NoError(t, err)

@@ -34,6 +34,8 @@ type cutting struct {
 	anchor *part // may be empty
 	others []*part
 	rows   int
+	// shares says that some of the others have counters that they may share (X13).
+	shares bool
 }
 
 // cutter builds a cutting. Once locate has failed, its work is thrown away.
@@ -44,11 +46,14 @@ type cutter struct {
 	// byKey holds the parts in key order. Routes may change during the cut, so each part keeps the bounds
 	// that it was made with: a holder knows a part by its first key, which no other part may share.
 	byKey []*part
-	spare []part
-	err   error
+	// beside has those counters in the anchor's range.
+	beside *part
+	spare  []part
+	err    error
 }
 
-func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, error)) (cutting, error) {
+// cut divides a transaction. mayShare says that all holders know of shared counters.
+func cut(anchor []byte, txn *wire.Txn, mayShare bool, locate func(key []byte) (*wire.Route, error)) (cutting, error) {
 	room := new(struct {
 		parts         [typicalParts]part
 		byKey, others [typicalParts]*part
@@ -80,6 +85,11 @@ func cut(anchor []byte, txn *wire.Txn, locate func(key []byte) (*wire.Route, err
 	}
 	for _, write := range txn.Writes {
 		p := c.partOf(write.Key)
+		if mayShare && write.MayShare() {
+			if c.shares = true; p == c.anchor {
+				p = c.besideAnchor(write.Key)
+			}
+		}
 		p.txn.Writes = append(p.txn.Writes, write)
 		if write.Kind == wire.Write_ADD {
 			c.expectRow(p)
@@ -125,19 +135,34 @@ func (c *cutter) insertPart(i int, key []byte) error {
 	if i < len(c.byKey) {
 		free.End = c.byKey[i].bounds.Start
 	}
+	p := c.newPart(key, route.Range.Span().Intersect(free), route)
+	c.byKey = slices.Insert(c.byKey, i, p)
+	return nil
+}
+
+// besideAnchor returns the part for a counter in the anchor's range. A decision could not add beside others' parts.
+func (c *cutter) besideAnchor(key []byte) *part {
+	if c.beside == nil {
+		c.beside = c.newPart(key, c.anchor.bounds, c.anchor.route)
+	} else if bytes.Compare(key, c.beside.key) < 0 {
+		c.beside.key = key
+	}
+	return c.beside
+}
+
+func (c *cutter) newPart(key []byte, bounds span.Span, route *wire.Route) *part {
 	if len(c.spare) == 0 {
 		c.spare = make([]part, typicalParts)
 	}
 	p, t := &c.spare[0], &c.spare[0].txnRoom
 	t.ReadTimestamp, t.LockOwner, t.Claim, t.Writes = c.whole.ReadTimestamp, c.whole.LockOwner, c.whole.Claim, p.writeRoom[:0]
-	p.key, p.bounds, p.route, p.txn, c.spare = key, route.Range.Span().Intersect(free), route, t, c.spare[1:]
-	c.byKey = slices.Insert(c.byKey, i, p)
+	p.key, p.bounds, p.route, p.txn, c.spare = key, bounds, route, t, c.spare[1:]
 	if c.anchor == nil {
 		c.anchor = p
 	} else {
 		c.others = append(c.others, p)
 	}
-	return nil
+	return p
 }
 
 func (c *cutter) expectRow(p *part) {

@@ -21,7 +21,7 @@ func TestRouteThatChangesDuringTheCutPutsNoKeyInTwoParts(t *testing.T) {
 		Conditions: []*wire.Condition{{Key: []byte("m"), Absent: true}},
 		Writes:     []*wire.Write{{Key: []byte("h")}, {Key: []byte("m")}},
 	}
-	parts, err := cut([]byte("a"), txn, func([]byte) (*wire.Route, error) {
+	parts, err := cut([]byte("a"), txn, false, func([]byte) (*wire.Route, error) {
 		located++
 		return &wire.Route{Range: routes[min(located, len(routes))-1]}, nil
 	})

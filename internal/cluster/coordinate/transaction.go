@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -67,10 +68,14 @@ func (t *transaction) knownRoute(key []byte) (*wire.Route, error) {
 	return nil, errNoRoute
 }
 
+func (t *transaction) mayShare() bool {
+	return slices.ContainsFunc(t.commit.Txn.Writes, (*wire.Write).MayShare) && t.router.Has(protocol.SharedCounters)
+}
+
 // start makes the first attempt.
 func (t *transaction) start() {
 	if t.small {
-		if parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.knownRoute); err == nil {
+		if parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.mayShare(), t.knownRoute); err == nil {
 			t.begin(parts)
 			return
 		}
@@ -86,7 +91,7 @@ func (t *transaction) startAside() {
 		if !t.awaitTurn(ctx) {
 			return
 		}
-		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, func(key []byte) (*wire.Route, error) {
+		parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.mayShare(), func(key []byte) (*wire.Route, error) {
 			if route, err := t.knownRoute(key); err == nil && t.failures == 0 {
 				return route, nil
 			}

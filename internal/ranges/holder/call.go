@@ -36,6 +36,8 @@ type Call struct {
 	merged uint64
 	// scanned is the entries that a read went through, and valueBytes the size of the values that it gave.
 	scanned, valueBytes int
+	// unshared says that a prepare has found one of its counters too large to share.
+	unshared bool
 	// begun says that a replica change or merge has passed its first checks.
 	begun bool
 	// awaiting is a state with a promised import that covers the call's keys, if the last try stopped at

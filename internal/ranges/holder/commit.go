@@ -69,6 +69,11 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			return h.enqueue(c, e.trial, err != nil)
 		}
 		ts := max(h.highWater.Next(now), req.MinTimestamp)
+		if req.Slotted {
+			if ts = txn.InSlot(req.Id.Anchor, ts); !h.covered(h.env.Mono(), ts) {
+				return waitFor(soon)
+			}
+		}
 		if req.MaxTimestamp != 0 && ts > req.MaxTimestamp {
 			voteRanOut.Hit()
 			return respond(&wire.Response{Yielded: true})

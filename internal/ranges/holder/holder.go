@@ -122,7 +122,7 @@ func (h *Holder) serve(c *Call) Wait {
 	case req.Prepare != nil:
 		return commits.evaluate(c, req.Prepare.Txn, commits.vote)
 	case req.Resolve != nil:
-		return h.core.locked(c, commits.resolve)
+		return commits.endPart(c)
 	case req.Finish != nil:
 		return h.core.locked(c, commits.finishAttempt)
 	case req.Settle != nil:

@@ -110,6 +110,9 @@ func settlePart(part *command.Part, spared bool) Task {
 func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	key, req := c.Request.Key, c.Request.Prepare
 	plan.Anchor = req.Id.Anchor
+	if req.Shares && !c.unshared {
+		plan.Share()
+	}
 	stale := h.staleRead(c, plan)
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
@@ -132,6 +135,10 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return waitFor(again)
 	}
+	if err == nil && plan.NearOverflow() {
+		c.unshared = true
+		return waitFor(again)
+	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if err != nil {
 			return h.report(c, e, err)
@@ -141,7 +148,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
-			Reads: plan.Reads, Writes: plan.Writes, Results: results,
+			Reads: plan.Guarded(), Writes: plan.Writes, Adds: plan.Adds, Results: results,
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
@@ -205,8 +212,8 @@ func recalled() verdict {
 
 // resolve writes or drops a part. A commit may lie below the floor, since the part's locks kept every
 // read and write that it could disturb away. It raises the floor in turn, which protects the part's
-// reads up to the commit timestamp (X1).
-func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
+// reads up to the commit timestamp (X1). It lets the request go on only to look up the part's counters.
+func (h *committer) resolve(c *Call, counters *counters) verdict {
 	req := c.Request.Resolve
 	in := h.txns.Intents.Part(c.Request.Key, req.Attempt)
 	if in == nil {
@@ -234,6 +241,9 @@ func (h *committer) resolve(c *Call, _ hlc.Timestamp) verdict {
 		if earlier := h.txns.Intents.Before(in); earlier != nil {
 			partsOrdered.Hit()
 			return await(earlier.Changed())
+		}
+		if len(in.Part.Adds) > 0 && !h.sum(in, counters) {
+			return verdict{}
 		}
 		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
 		h.txns.EndTurn(in.Came, h.env.Mono())

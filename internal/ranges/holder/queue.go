@@ -2,12 +2,14 @@ package holder
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -35,11 +37,12 @@ func (h *committer) identifyCommit(c *Call, id *wire.TxnID, attempt *wire.Attemp
 func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
 	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
 	h.identifyCommit(c, req.Id, req.Attempt, whole.Txn, cmp.Or(req.Since, req.Id.Born, req.Began))
-	crosses := !whole.Within(bounds)
+	queued := h.txns.Queue.Find(req.Id)
+	// Only a part can add beside other parts, so this one needs a coordinator too (X13).
+	crosses := !whole.Within(bounds) || req.Attempt == nil && queued == nil && h.txns.Intents.Shared(whole)
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
 		return e, h.crossesRanges()
 	}
-	queued := h.txns.Queue.Find(req.Id)
 	// An early read has had its turn at the lock, and later runs build on its commit.
 	awaitsTurn := crosses && (queued == nil || !queued.Preparing) && whole.EarlyKey() == nil
 	if (awaitsTurn || crosses && queued == nil) && !c.party.Claim.GetKeep() && h.txns.Departed.Has(req.Ticket(), mono) {
@@ -70,6 +73,9 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 	}
 	plan, blind := whole, false
 	if crosses {
+		if slices.ContainsFunc(whole.Txn.Writes, (*wire.Write).MayShare) && h.has(protocol.SharedCounters) {
+			whole.Share()
+		}
 		plan, blind = whole.Clip(h.state.Range.Span())
 	}
 	if turn := h.txns.AwaitLocks(&c.party, plan, mono); turn != nil {
@@ -82,6 +88,9 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 	if places, behind := h.txns.Places(&c.party, plan, mono); behind || crosses {
 		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes,
 			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind}
+		if crosses {
+			e.trial.Parts = whole.Footprint(bounds)
+		}
 		e.expected = h.txns.Expected(plan, mono)
 	}
 	return e, v

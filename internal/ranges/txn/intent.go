@@ -33,7 +33,8 @@ type Intent struct {
 	inWay, wide   bool
 	gone, changed Signal
 	// slot is one more than its position in the table's list, or zero.
-	slot int
+	slot   int
+	addsIn uint16
 }
 
 // Gone returns a signal for when the intent leaves its table.
@@ -73,14 +74,18 @@ func (in *Intent) Within(bounds span.Span) bool {
 // Holds reports whether a part locks the very keys that p reads and writes.
 func (in *Intent) Holds(p *Plan) bool {
 	return slices.EqualFunc(in.Writes, p.Writes, func(a, b *command.Version) bool { return bytes.Equal(a.Key, b.Key) }) &&
-		slices.EqualFunc(in.Part.Reads, p.Reads, func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
+		len(p.Reads) >= len(in.Part.Adds) &&
+		slices.EqualFunc(in.Part.Reads, p.Reads[:len(p.Reads)-len(in.Part.Adds)], func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
 }
 
 func (in *Intent) blocks(p *Plan) bool {
 	if in.Part == nil {
 		return readsAny(p.Txn.Reads, in.Writes)
 	}
-	return readsAny(p.Reads, in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes) && !in.admits(p)
+	if in.addsIn != 0 && p.addsIn != 0 && in.addsIn != p.addsIn {
+		return false
+	}
+	return readsAny(p.Guarded(), in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes) && !in.admits(p)
 }
 
 // Overwrites returns a key that the intent writes and p reads, or nil.
@@ -96,5 +101,9 @@ func (in *Intent) Overwrites(p *Plan) []byte {
 // admits reports whether p may be prepared beside a part whose keys it only writes. Commits under one anchor
 // are decided by one range, so their timestamps differ (X9).
 func (in *Intent) admits(p *Plan) bool {
-	return p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())
+	oneAnchor := p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())
+	if len(p.Adds)+len(in.Part.Adds) == 0 {
+		return oneAnchor
+	}
+	return in.admitsAdds(p, oneAnchor)
 }

@@ -8,7 +8,6 @@ package txn
 import (
 	"bytes"
 	"slices"
-	"strconv"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -25,9 +24,12 @@ type Plan struct {
 	Writes []*command.Version
 	// Reads are the transaction's own, then the keys whose present values Run looks up.
 	Reads []*wire.Span
+	// Adds are as in a part, if the plan shares its counters. Their keys are the last of Reads.
+	Adds []*command.Version
 	// Anchor is the transaction's, if the plan is to be prepared.
 	Anchor []byte
 
+	addsIn uint16
 	// covered counts, once that is needed, the transaction's reads of each written key.
 	covered []int32
 }
@@ -44,15 +46,19 @@ func NewPlan(t *wire.Txn) (*Plan, error) {
 	for _, key := range t.Gets {
 		p.Reads = append(p.Reads, &wire.Span{Start: key})
 	}
+	var shareable []*wire.Span
 	versions := make([]command.Version, len(t.Writes))
 	for i, w := range t.Writes {
 		v := &versions[i]
 		v.Key, v.Value, v.Deleted = w.Key, w.Value, w.Kind == wire.Write_DELETE
 		p.Writes[i] = v
-		if w.Kind == wire.Write_ADD {
+		if w.MayShare() {
+			shareable = append(shareable, &wire.Span{Start: w.Key})
+		} else if w.Kind == wire.Write_ADD {
 			p.Reads = append(p.Reads, &wire.Span{Start: w.Key})
 		}
 	}
+	p.Reads = append(p.Reads, shareable...)
 	slices.SortFunc(p.Writes, func(a, b *command.Version) int { return bytes.Compare(a.Key, b.Key) })
 	for i := 1; i < len(p.Writes); i++ {
 		if key := p.Writes[i].Key; bytes.Equal(key, p.Writes[i-1].Key) {
@@ -68,7 +74,7 @@ func (p *Plan) Lookups() []*wire.Span { return p.Reads[len(p.Txn.Reads):] }
 // Within reports whether all of the plan's keys lie in bounds.
 func (p *Plan) Within(bounds span.Span) bool { return within(bounds, p.Reads, p.Writes) }
 
-// Clip returns the plan for the keys in bounds, less its gets, and whether nothing is read of the others.
+// Clip returns the plan for the keys in bounds, less its gets and shared counters, and whether nothing is read of the others.
 func (p *Plan) Clip(bounds span.Span) (clipped *Plan, blind bool) {
 	t := &wire.Txn{ReadTimestamp: p.Txn.ReadTimestamp, LockOwner: p.Txn.LockOwner, Claim: p.Txn.Claim}
 	for _, read := range p.Txn.Reads {
@@ -84,7 +90,7 @@ func (p *Plan) Clip(bounds span.Span) (clipped *Plan, blind bool) {
 		}
 	}
 	for _, w := range p.Txn.Writes {
-		if bounds.Contains(w.Key) {
+		if bounds.Contains(w.Key) && (len(p.Adds) == 0 || !w.MayShare()) {
 			t.Writes = append(t.Writes, w)
 		}
 	}
@@ -148,7 +154,7 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 		if err != nil {
 			return nil, err
 		}
-		sum, err := add(row, w.Delta)
+		sum, err := row.Plus(w.Delta)
 		if err != nil {
 			return nil, err
 		}
@@ -161,21 +167,6 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 // Conflict returns the error for a transaction whose read of key no longer holds.
 func Conflict(key []byte) error {
 	return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has changed since", keys.Bare(key))
-}
-
-func add(row *wire.Row, delta int64) ([]byte, error) {
-	var old int64
-	if !row.Deleted {
-		var err error
-		if old, err = strconv.ParseInt(string(row.Value), 10, 64); err != nil {
-			return nil, api.Errorf(api.Code_INVALID, "key %q does not hold a decimal 64-bit integer", keys.Bare(row.Key))
-		}
-	}
-	sum := old + delta
-	if (sum > old) != (delta > 0) {
-		return nil, api.Errorf(api.Code_INVALID, "adding %d to key %q overflows 64 bits", delta, keys.Bare(row.Key))
-	}
-	return strconv.AppendInt(nil, sum, 10), nil
 }
 
 // find returns the first of the sorted writes that lies in [start, end), or nil.

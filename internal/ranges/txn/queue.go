@@ -48,6 +48,7 @@ type Queued struct {
 	// Crosses says that it has parts in other ranges, Blind that those read nothing, and Preparing that
 	// its coordinator has begun.
 	Crosses, Blind, Preparing bool
+	Parts                     Footprint
 	// Expires is the monotonic time from which others need not wait for it.
 	Expires time.Duration
 	// Leaves, if not zero, is when its call is sent back. It keeps its place until it expires, but since its caller
@@ -143,7 +144,7 @@ func (q *Queue) Ahead(c *Queued, now time.Duration) *Queued {
 func (q *Queue) AheadOfPrepares(c *Queued, now time.Duration) *Queued {
 	return q.ahead(c, now, func(earlier *Queued) bool {
 		shares := earlier.Blind && c.Blind && bytes.Equal(earlier.ID.Anchor, c.ID.Anchor)
-		return earlier.Crosses && !shares
+		return earlier.Crosses && !shares && !earlier.Parts.apart(c.Parts)
 	})
 }
 

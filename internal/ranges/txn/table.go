@@ -70,6 +70,7 @@ func (t *Table) Add(in *Intent) {
 	t.all = append(t.all, in)
 	if in.slot = len(t.all); in.Part != nil {
 		t.parts++
+		in.addsIn = addsIn(in.Part.Id.GetAnchor(), in.Part.Reads, in.Writes, in.Part.Adds)
 	}
 	t.byNonce.add(in.nonce(), in)
 	if in.wide = in.isWide(); in.wide {
@@ -192,15 +193,25 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 		// A large plan would meet a large intent again for each of their keys.
 		return blocker != nil && (t.parts == 0 || p.large())
 	})
+	if blocker == nil && len(p.Adds) > 0 && t.parts >= wire.MaxSharers {
+		return t.near(p, func(in *Intent) bool { return in.Part != nil && shareKey(in.Writes, p.Adds) })
+	}
 	return blocker
 }
 
 // Before returns a part that must be decided or resolved before a committed one is written, or nil. It writes
 // one of the same keys, and may commit lower. So each key's versions are stored in timestamp order (X9).
-func (t *Table) Before(part *Intent) *Intent {
-	return t.near(&Plan{Writes: part.Writes}, func(in *Intent) bool {
-		return in != part && in.Part != nil && !in.Resolving && max(in.Timestamp, in.Commit) <= part.Commit && shareKey(in.Writes, part.Writes)
+// Of several it picks the last, so that one's end does not wake all the others.
+func (t *Table) Before(part *Intent) (last *Intent) {
+	p, from := &Plan{Writes: part.Writes}, hlc.Timestamp(0)
+	t.near(p, func(in *Intent) bool {
+		at := max(in.Timestamp, in.Commit)
+		if from <= at && at <= part.Commit && in != part && in.Part != nil && !in.Resolving && shareKey(in.Writes, part.Writes) {
+			last, from = in, at+1
+		}
+		return last != nil && p.large()
 	})
+	return last
 }
 
 // near is Find for a match that only an intent which shares a key with p can meet.
@@ -211,7 +222,7 @@ func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 	if slices.ContainsFunc(p.Reads, isSpan) {
 		return t.Find(match)
 	}
-	for _, read := range p.Reads {
+	for _, read := range p.Guarded() {
 		if in := first(t.byKey.findKey(read.Start), match); in != nil {
 			return in
 		}

@@ -60,8 +60,13 @@ func Yields(a *wire.Attempt, to *Intent) bool {
 // YieldsBehind is Yields for a committed part, which is written only once those that share its keys are decided (X9).
 // To wait for it is to wait for them.
 func (t *Table) YieldsBehind(a *wire.Attempt, to *Intent) bool {
-	return a != nil && to.Commit != 0 && !to.Resolving && t.Find(func(in *Intent) bool {
-		return in.Commit == 0 && Yields(a, in) && bytes.Equal(in.Part.Id.GetAnchor(), to.Part.Id.GetAnchor())
+	if a == nil || to.Commit == 0 || to.Resolving {
+		return false
+	}
+	// By way of shared counters, it may wait for parts of any anchor.
+	counters := t.Find(func(in *Intent) bool { return len(in.Part.GetAdds()) > 0 }) != nil
+	return t.Find(func(in *Intent) bool {
+		return in.Commit == 0 && Yields(a, in) && (counters || bytes.Equal(in.Part.Id.GetAnchor(), to.Part.Id.GetAnchor()))
 	}) != nil
 }
 
@@ -88,7 +93,7 @@ func (s *Scheduler) AwaitPart(a *Party, p *Plan, part *Intent, now time.Duration
 
 func (s *Scheduler) want(a *Party, p *Plan) {
 	if a.want == nil || a.want.slot == 0 {
-		a.want = &Intent{Writes: p.Writes, Due: a.Leaves, Part: &command.Part{Id: &wire.TxnID{Anchor: p.Anchor}, Attempt: a.rank(), Reads: p.Reads}}
+		a.want = &Intent{Writes: p.Writes, Due: a.Leaves, Part: &command.Part{Id: &wire.TxnID{Anchor: p.Anchor}, Attempt: a.rank(), Reads: p.Guarded(), Adds: p.Adds}}
 		s.wants.Add(a.want)
 	}
 }
