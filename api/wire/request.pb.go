@@ -1838,11 +1838,13 @@ func (x *Condition) GetEarly() bool {
 
 // Write changes one key.
 type Write struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Kind          Write_Kind             `protobuf:"varint,3,opt,name=kind,proto3,enum=waybill.wire.Write_Kind" json:"kind,omitempty"`
-	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Kind  Write_Kind             `protobuf:"varint,3,opt,name=kind,proto3,enum=waybill.wire.Write_Kind" json:"kind,omitempty"`
+	Delta int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// With ADD: the transaction does not read the key, and needs no sum. The row that is returned for it may be wrong.
+	Commutes      bool `protobuf:"varint,5,opt,name=commutes,proto3" json:"commutes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1905,13 @@ func (x *Write) GetDelta() int64 {
 		return x.Delta
 	}
 	return 0
+}
+
+func (x *Write) GetCommutes() bool {
+	if x != nil {
+		return x.Commutes
+	}
+	return false
 }
 
 // Attempt is one try at committing a transaction across ranges.
@@ -2003,7 +2012,9 @@ type Commit struct {
 	// A condition failed in another part. The failure is stored as the outcome of a caller's own ID.
 	ConditionFailed bool `protobuf:"varint,7,opt,name=condition_failed,json=conditionFailed,proto3" json:"condition_failed,omitempty"`
 	// With a caller's own ID, the other parts' rows. They are stored with the outcome, for repeats.
-	Results       []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	// Some part shares its counters, so the commit's timestamp must be in the anchor's slot.
+	Slotted       bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2115,6 +2126,13 @@ func (x *Commit) GetResults() []*Row {
 	return nil
 }
 
+func (x *Commit) GetSlotted() bool {
+	if x != nil {
+		return x.Slotted
+	}
+	return false
+}
+
 // Prepare validates and locks one range's part, whose first key is Request.key.
 // Response.timestamp is its vote.
 type Prepare struct {
@@ -2127,7 +2145,9 @@ type Prepare struct {
 	// The transaction's age, if that is not Attempt.priority.
 	Since uint64 `protobuf:"fixed64,5,opt,name=since,proto3" json:"since,omitempty"`
 	// The transaction has no other part and no place at its anchor, so it may wait for an older one.
-	Alone         bool `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The commit will be slotted, so the part's adds that commute may share their keys with others.
+	Shares        bool `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2200,6 +2220,13 @@ func (x *Prepare) GetSince() uint64 {
 func (x *Prepare) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *Prepare) GetShares() bool {
+	if x != nil {
+		return x.Shares
 	}
 	return false
 }
@@ -3326,12 +3353,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
-	"\x05early\x18\x04 \x01(\bR\x05early\"\x99\x01\n" +
+	"\x05early\x18\x04 \x01(\bR\x05early\"\xb5\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.waybill.wire.Write.KindR\x04kind\x12\x14\n" +
-	"\x05delta\x18\x04 \x01(\x12R\x05delta\"$\n" +
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x1a\n" +
+	"\bcommutes\x18\x05 \x01(\bR\bcommutes\"$\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -3341,7 +3369,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xff\x02\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\x99\x03\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -3354,14 +3382,16 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\fmaxTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
-	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\"\xd6\x01\n" +
+	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x18\n" +
+	"\aslotted\x18\f \x01(\bR\aslotted\"\xee\x01\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
 	"\x03txn\x18\x03 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12$\n" +
 	"\x0emay_vote_early\x18\x04 \x01(\bR\fmayVoteEarly\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x06R\x05since\x12\x14\n" +
-	"\x05alone\x18\x06 \x01(\bR\x05alone\"A\n" +
+	"\x05alone\x18\x06 \x01(\bR\x05alone\x12\x16\n" +
+	"\x06shares\x18\a \x01(\bR\x06shares\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +

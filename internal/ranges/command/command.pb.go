@@ -1412,8 +1412,11 @@ type Part struct {
 	Vote    uint64                 `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Reads   []*wire.Span           `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
 	// In key order.
-	Writes        []*Version  `protobuf:"bytes,6,rep,name=writes,proto3" json:"writes,omitempty"`
-	Results       []*wire.Row `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
+	Writes  []*Version  `protobuf:"bytes,6,rep,name=writes,proto3" json:"writes,omitempty"`
+	Results []*wire.Row `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
+	// The writes that add to a shared counter, in key order, each with its delta in decimal digits. Their sums are worked out
+	// when the part is resolved.
+	Adds          []*Version `protobuf:"bytes,8,rep,name=adds,proto3" json:"adds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1496,13 @@ func (x *Part) GetWrites() []*Version {
 func (x *Part) GetResults() []*wire.Row {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Part) GetAdds() []*Version {
+	if x != nil {
+		return x.Adds
 	}
 	return nil
 }
@@ -1622,7 +1632,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\fR\x05parts\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12+\n" +
-	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\x8b\x02\n" +
+	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\xb9\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x02id\x18\x02 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -1630,7 +1640,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\x06R\x04vote\x12(\n" +
 	"\x05reads\x18\x05 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x120\n" +
 	"\x06writes\x18\x06 \x03(\v2\x18.waybill.command.VersionR\x06writes\x12+\n" +
-	"\aresults\x18\a \x03(\v2\x11.waybill.wire.RowR\aresultsB7Z5github.com/tallowmere/waybill/internal/ranges/commandb\x06proto3"
+	"\aresults\x18\a \x03(\v2\x11.waybill.wire.RowR\aresults\x12,\n" +
+	"\x04adds\x18\b \x03(\v2\x18.waybill.command.VersionR\x04addsB7Z5github.com/tallowmere/waybill/internal/ranges/commandb\x06proto3"
 
 var (
 	file_internal_ranges_command_command_proto_rawDescOnce sync.Once
@@ -1705,11 +1716,12 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	18, // 29: waybill.command.Part.reads:type_name -> waybill.wire.Span
 	8,  // 30: waybill.command.Part.writes:type_name -> waybill.command.Version
 	21, // 31: waybill.command.Part.results:type_name -> waybill.wire.Row
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 32: waybill.command.Part.adds:type_name -> waybill.command.Version
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

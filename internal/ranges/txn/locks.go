@@ -98,8 +98,8 @@ type lock struct {
 	waiters []*waiter // oldest first
 	turns   admission.Turns
 	awaited bool
-	// quit is when a caller last went away, and patience how long it had waited.
-	quit, patience time.Duration
+	// quit is when a caller last went away, and patience how long it had waited. utmost is about the longest of late.
+	quit, patience, utmost time.Duration
 }
 
 type waiter struct {

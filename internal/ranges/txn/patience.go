@@ -14,15 +14,15 @@ const quitMemory = time.Second
 // NoteQuit notes that a caller has gone away from a key's lock after some time.
 func (l *Locks) NoteQuit(key []byte, waited, now time.Duration) {
 	if k := l.find(key); k != nil && waited > 0 {
-		k.quit, k.patience = now, waited
+		k.quit, k.patience, k.utmost = now, waited, max(waited, k.utmost-(now-k.quit))
 	}
 }
 
 // deadline returns when a waiter is expected to give up, or zero. Callers that cancel, as all do over HTTP, state no
-// such time. One that has outlasted the guess is shown to be more patient, so none starves by it.
+// such time. One that has outlasted them all is shown to be more patient, so none starves by it.
 func (k *lock) deadline(w *waiter, now time.Duration) time.Duration {
 	guess := w.came + k.patience
-	if k.patience == 0 || now > k.quit+quitMemory || now > guess+k.patience/8 {
+	if k.patience == 0 || now > k.quit+quitMemory || now > w.came+k.utmost*5/4 {
 		return w.Deadline
 	}
 	return min(guess, cmp.Or(w.Deadline, guess))
