@@ -185,17 +185,15 @@ func (u *upload) run(ctx context.Context, produce produceRows) error {
 		return nil //nolint:nilerr // The job reports why it never had room for the rows.
 	}
 	end := new(api.RunImportRequest_End)
-	sending := make(chan struct{}, 1) // A stream takes one sender at a time.
-	err := produce(ctx, func(batch *api.ImportRows) error {
-		sending <- struct{}{}
-		defer func() { <-sending }()
-		end.Rows += uint64(len(batch.Lines))
-		if u.stream.Send(&api.RunImportRequest{Rows: batch}) != nil {
-			return errStreamBroke
-		}
-		return nil
-	})
-	if errors.Is(err, errStreamBroke) || ctx.Err() != nil {
+	waiting, sent := newBacklog(), make(chan bool)
+	go func() {
+		sent <- waiting.sendAll(func(batch *api.ImportRows) error {
+			end.Rows += uint64(len(batch.Lines))
+			return u.stream.Send(&api.RunImportRequest{Rows: batch})
+		})
+	}()
+	err := produce(ctx, waiting.add)
+	if waiting.end(); !<-sent || ctx.Err() != nil {
 		return nil //nolint:nilerr // The job, or the wait for it, reports why the stream ended.
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// batchesAhead is how far reading may get ahead of sorting.
-	batchesAhead = 8
+	// Reading may get so far ahead of sorting.
+	batchesAhead, bytesAhead = 8, 4 << 20
 	// Sorting a row, or parsing it, is about so many times cheaper than ingesting it among live ones.
 	sortDiscount = 8
 )
@@ -45,11 +46,15 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	sorter := s.scratch.NewSorter(ctx)
 	defer sorter.Close()
 	in.mayDelete = sync.OnceValue(func() error { return s.checkUpgraded(ctx) })
-	batches := make(chan *api.ImportRows, batchesAhead)
+	batches, room := make(chan *api.ImportRows, batchesAhead), semaphore.NewWeighted(bytesAhead)
+	weight := func(batch *api.ImportRows) int64 { return int64(min(len(batch.Data)+16*len(batch.Lines), bytesAhead)) }
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(batches)
 		return in.read(ctx, func(batch *api.ImportRows) error {
+			if err := room.Acquire(ctx, weight(batch)); err != nil {
+				return err
+			}
 			select {
 			case batches <- batch:
 				return nil
@@ -60,6 +65,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	})
 	group.Go(func() error {
 		for batch := range batches {
+			room.Release(weight(batch))
 			if err := in.add(sorter, batch); err != nil {
 				return err
 			}
