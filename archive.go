@@ -3,6 +3,7 @@ package waybill
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"sync"
 
@@ -164,11 +165,13 @@ type watchedStore struct {
 	watch func(uint64)
 }
 
-func (s *watchedStore) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
-	data, err := s.Store.GetRange(ctx, name, off, n)
+func (s *watchedStore) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	if err := s.Store.CopyRange(ctx, name, off, n, to); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.read += uint64(len(data))
+	s.read += uint64(n)
 	s.watch(s.read)
-	return data, err
+	return nil
 }

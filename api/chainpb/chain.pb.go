@@ -1216,7 +1216,9 @@ type Ref struct {
 	// The uncompressed size of the versions in or beneath the block.
 	Weight uint64 `protobuf:"varint,9,opt,name=weight,proto3" json:"weight,omitempty"`
 	// If set, the block is encrypted with this key, which serves no other.
-	Key           []byte `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
+	// Only at level 1. If not 0, all blocks beneath lie within so many bytes before this one, in its object.
+	Preceded      uint32 `protobuf:"varint,11,opt,name=preceded,proto3" json:"preceded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1321,13 @@ func (x *Ref) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Ref) GetPreceded() uint32 {
+	if x != nil {
+		return x.Preceded
+	}
+	return 0
 }
 
 // Index is the content of a block above level 0.
@@ -1767,7 +1776,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\aown_ids\x18\a \x01(\bR\x06ownIdsB\n" +
 	"\n" +
 	"\b_abortedB\a\n" +
-	"\x05_rows\"\x98\x02\n" +
+	"\x05_rows\"\xb4\x02\n" +
 	"\x03Ref\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1779,7 +1788,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05codec\x18\b \x01(\x0e2\x18.waybill.chain.Ref.CodecR\x05codec\x12\x16\n" +
 	"\x06weight\x18\t \x01(\x04R\x06weight\x12\x10\n" +
 	"\x03key\x18\n" +
-	" \x01(\fR\x03key\"\x1d\n" +
+	" \x01(\fR\x03key\x12\x1a\n" +
+	"\bpreceded\x18\v \x01(\rR\bpreceded\"\x1d\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +

@@ -125,11 +125,13 @@ func (f folder) PutIfAbsent(ctx context.Context, name string, data []byte) error
 }
 
 // Delete spares the manifests and markers of the last links.
-func (f folder) Delete(_ context.Context, name string) error {
-	if file, ok := chain.ParseName(name); ok && file.Last >= f.spareFrom {
-		return nil
+func (f folder) Delete(_ context.Context, names ...string) (err error) {
+	for _, name := range names {
+		if file, ok := chain.ParseName(name); !ok || file.Last < f.spareFrom {
+			err = errors.Join(err, os.Remove(filepath.Join(f.dir, name)))
+		}
 	}
-	return os.Remove(filepath.Join(f.dir, name))
+	return err
 }
 
 // prune does what the schedule would an hour later. It leaves 900 links' names to be listed, as many as

@@ -38,10 +38,14 @@ func (s mortalStore) Put(ctx context.Context, name string, data []byte) error {
 	return s.ifAlive(func() error { return s.Store.Put(ctx, name, data) })
 }
 
+func (s mortalStore) PutContent(ctx context.Context, name string, content blob.Content) error {
+	return s.ifAlive(func() error { return s.Store.PutContent(ctx, name, content) })
+}
+
 func (s mortalStore) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	return s.ifAlive(func() error { return s.Store.PutIfAbsent(ctx, name, data) })
 }
 
-func (s mortalStore) Delete(ctx context.Context, name string) error {
-	return s.ifAlive(func() error { return s.Store.Delete(ctx, name) })
+func (s mortalStore) Delete(ctx context.Context, names ...string) error {
+	return s.ifAlive(func() error { return s.Store.Delete(ctx, names...) })
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"io"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -23,9 +24,9 @@ type meteredSource struct {
 	bytes atomic.Int64
 }
 
-func (s *meteredSource) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+func (s *meteredSource) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
 	s.bytes.Add(n)
-	return s.Source.GetRange(ctx, name, off, n)
+	return s.Source.CopyRange(ctx, name, off, n, to)
 }
 
 func TestChangesOfABusyKeyReadItsLinkTwice(t *testing.T) {

@@ -1,9 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -82,14 +82,34 @@ func goAround(c chain.Chain, number *uint32, budget int, step func(l chain.Link,
 // See fails unless a listing from here shows all of a manifest's objects. Other nodes have stored them, and have only
 // their own servers' word for it (B3).
 func See(ctx context.Context, store blob.Store, m *chainpb.Manifest) error {
-	_, err := listLink(ctx, store, chain.Link{Manifest: m}, &wire.CheckCursor{}, new(math.MaxInt))
+	err := listWhole(ctx, store, m)
 	if api.HasCode(err, api.Code_DAMAGED) {
 		return fmt.Errorf("the storage does not show what was just stored; the URL must lead every node to the same servers: %w", err)
 	}
 	return err
 }
 
-// listLink compares the size of a link's objects with that in its manifest.
+// listWhole compares the size of a link's objects with that in its manifest.
+func listWhole(ctx context.Context, store blob.Store, m *chainpb.Manifest) error {
+	writers, found := slices.Sorted(slices.Values(m.Writers)), uint64(0)
+	err := listAll(ctx, store, foldersOf(slices.Values(writers)), func(object blob.Object) error {
+		if madeBy(writers, object.Name) {
+			found += uint64(object.Size)
+		}
+		return nil
+	})
+	return cmp.Or(err, checkSize(m, found))
+}
+
+func checkSize(m *chainpb.Manifest, found uint64) error {
+	if len(m.Writers) > 0 && found < m.Bytes {
+		return api.Errorf(api.Code_DAMAGED, "its objects under %s have %d bytes, and should have %d, so one is lost or cut off",
+			strings.Join(foldersOf(slices.Values(m.Writers)), ", "), found, m.Bytes)
+	}
+	return nil
+}
+
+// listLink is listWhole in steps.
 func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.CheckCursor, budget *int) (done bool, err error) {
 	writers := slices.Sorted(slices.Values(l.Writers))
 	servers := serversOf(store)
@@ -98,7 +118,7 @@ func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.Chec
 		if *budget <= 0 {
 			return false, nil
 		}
-		prefix, group := nextWriters(writers, int(at.ListedWriters), len(chain.DataPrefix(l.Job)), atOnce)
+		prefix, group := nextWriters(writers, int(at.ListedWriters), len(chain.FolderOf(writers[at.ListedWriters])), atOnce)
 		objects, bytes := 0, uint64(0)
 		for object, err := range store.List(ctx, prefix) {
 			if err != nil {
@@ -112,11 +132,9 @@ func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.Chec
 		*budget -= requestCost * (servers + objects/listPage)
 	}
 	found := at.ListedBytes
-	if at.ListedWriters, at.ListedBytes = 0, 0; len(writers) > 0 && found < l.Bytes {
-		return false, api.Errorf(api.Code_DAMAGED, "its objects under %s have %d bytes, and should have %d, so one is lost or cut off",
-			chain.DataPrefix(l.Job), found, l.Bytes)
-	}
-	return true, nil
+	at.ListedWriters, at.ListedBytes = 0, 0
+	err = checkSize(l.Manifest, found)
+	return err == nil, err
 }
 
 // nextWriters returns the shortest prefix of writers[from], of at least some length, that at most so many writers
@@ -141,7 +159,7 @@ func readLink(ctx context.Context, src pack.Source, l chain.Link, at *wire.Check
 	rest := span.Set{{Start: at.ReadKey, End: keys.All.End}}
 	var batch []*chainpb.Ref
 	var next []byte
-	for ref, err := range pack.Walk(ctx, src, l.Root, rest, 0) {
+	for ref, err := range pack.Walk(ctx, src, l.Root, rest) {
 		if err != nil {
 			return false, err
 		}

@@ -89,6 +89,13 @@ func (e encrypted) Put(ctx context.Context, name string, data []byte) error {
 	return e.Store.Put(ctx, name, e.encrypt(name, data))
 }
 
+func (e encrypted) PutContent(ctx context.Context, name string, content blob.Content) error {
+	if !holdsBlocks(name) {
+		return api.Errorf(api.Code_INTERNAL, "%s would be stored without encryption", name)
+	}
+	return e.Store.PutContent(ctx, name, content)
+}
+
 func (e encrypted) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	return e.Store.PutIfAbsent(ctx, name, e.encrypt(name, data))
 }

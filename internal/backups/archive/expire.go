@@ -245,7 +245,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 	// Objects go first, since only a replaced manifest says which of them were its own.
 	writers := kept.Writers()
 	slices.Sort(replaced)
-	err = result.remove(ctx, store, chain.ObjectsPrefix, x.Apply, func(name string) (_ bool, err error) {
+	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Apply, func(name string) (_ bool, err error) {
 		job, ok := chain.JobOf(name)
 		if !ok || madeBy(writers, name) {
 			return false, nil
@@ -268,7 +268,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		if err != nil {
 			return err
 		}
-		err = result.remove(ctx, store, prefix, x.Apply, func(name string) (bool, error) {
+		err = result.remove(ctx, store, []string{prefix}, x.Apply, func(name string) (bool, error) {
 			f, ok := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
 			if !ok {
 				return lapsed[name] || aborts[name], nil

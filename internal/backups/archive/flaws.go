@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
@@ -69,7 +67,7 @@ func Recheck(ctx context.Context, store blob.Store, c chain.Chain) error {
 		case flaw == nil:
 			continue
 		case flaw.Span == nil:
-			_, err = listLink(ctx, store, l, &wire.CheckCursor{}, new(math.MaxInt))
+			err = listWhole(ctx, store, l.Manifest)
 		default:
 			err = checkSpan(ctx, store, l, flaw.Span.Span())
 		}
@@ -95,7 +93,7 @@ func withdrawFlaw(ctx context.Context, store blob.Store, l chain.Link) error {
 
 // checkSpan reads what a link has of some keys.
 func checkSpan(ctx context.Context, src pack.Source, l chain.Link, within span.Span) error {
-	r := pack.NewReader(ctx, src, l.Root, span.Set{within}, maxBatchBytes)
+	r := pack.NewReader(ctx, src, l.Root, span.Set{within}, pack.Ahead{BatchBytes: maxBatchBytes})
 	defer r.Close()
 	for more := true; more; {
 		more = r.Next()

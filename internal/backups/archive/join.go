@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
@@ -71,26 +68,20 @@ func prune(ctx context.Context, store blob.Store, joined chain.Link, files []cha
 	if len(files) == 0 {
 		return nil
 	}
-	if _, err := listLink(ctx, store, joined, &wire.CheckCursor{}, new(math.MaxInt)); err != nil {
+	if err := listWhole(ctx, store, joined.Manifest); err != nil {
 		return err
 	}
-	var writers []string
-	jobs := map[uint64]bool{}
+	var writers, names []string
 	for _, f := range files {
-		for _, writer := range writersOf[f] {
-			job, _ := chain.JobOf(writer)
-			writers, jobs[job] = append(writers, writer), true
-		}
+		writers, names = append(writers, writersOf[f]...), append(names, f.Name())
 	}
 	slices.Sort(writers)
 	// Objects go first, since only a replaced manifest says which of them were its own.
-	err := inParallel(ctx, slices.Collect(maps.Keys(jobs)), func(ctx context.Context, job uint64) error {
-		return new(Swept).remove(ctx, store, chain.DataPrefix(job), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
-	})
+	err := new(Swept).remove(ctx, store, foldersOf(slices.Values(writers)), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, files, func(ctx context.Context, f chain.File) error { return store.Delete(ctx, f.Name()) })
+	return store.Delete(ctx, names...)
 }
 
 func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T) error) error {

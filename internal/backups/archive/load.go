@@ -121,7 +121,7 @@ func readAll[K comparable](ctx context.Context, store blob.Store, wanted []K, na
 	var mu sync.Mutex
 	files := make(map[K][]byte, len(wanted))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
+	group.SetLimit(parallelSmallReads)
 	for _, key := range wanted {
 		group.Go(func() error {
 			file, err := get(ctx, store, name(key))

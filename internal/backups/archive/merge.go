@@ -6,8 +6,6 @@ import (
 	"context"
 	"iter"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -17,13 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
-)
-
-const (
-	// readAheadBytes is what one merge has fetched and not yet used, however many links it reads.
-	readAheadBytes = 32 << 20
-	// maxBatchBytes keeps a short chain from waiting long for its first rows.
-	maxBatchBytes = 2 << 20
 )
 
 var probeFellBack = probe.New("merged_link_damaged")
@@ -156,36 +147,10 @@ func sharedBytes(layers []*chainpb.Layer) int {
 	return len(prefix)
 }
 
-// openReaders gives out half of the read-ahead evenly, and half by weight.
-func openReaders(ctx context.Context, src pack.Source, layers []*chainpb.Layer) []*pack.Reader {
-	src = limitedSource{src, semaphore.NewWeighted(parallelReads)}
-	total := float64(max(Weight(layers), 1))
-	readers := make([]*pack.Reader, len(layers))
-	for i, layer := range layers {
-		share := (1/float64(len(layers)) + float64(chainpb.Weight(layer.Root))/total) / 2
-		readers[i] = pack.NewReader(ctx, src, layer.Root, chainpb.Set(layer.Spans), min(int(share*readAheadBytes/2), maxBatchBytes))
-	}
-	return readers
-}
-
 // Weight returns the uncompressed size of the links that layers come from.
 func Weight(layers []*chainpb.Layer) (weight uint64) {
 	for _, layer := range layers {
 		weight += chainpb.Weight(layer.Root)
 	}
 	return weight
-}
-
-// limitedSource keeps a long chain from opening a connection for each link.
-type limitedSource struct {
-	pack.Source
-	slots *semaphore.Weighted
-}
-
-func (s limitedSource) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
-	if err := s.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.slots.Release(1)
-	return s.Source.GetRange(ctx, name, off, n)
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -32,12 +33,12 @@ type metered struct {
 	sample          func(request int64)
 }
 
-func (m *metered) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+func (m *metered) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
 	m.bytes.Add(n)
 	if request := m.requests.Add(1); m.sample != nil {
 		m.sample(request)
 	}
-	return m.Source.GetRange(ctx, name, off, n)
+	return m.Source.CopyRange(ctx, name, off, n, to)
 }
 
 func liveHeap() int64 {

@@ -96,7 +96,7 @@ func TestStripesShareTheObjectsAndOneThatIsDownNeverMeansAbsent(t *testing.T) {
 	for _, host := range []string{"a", "b"} {
 		s[host].SetFault(func(context.Context, blobtest.Call) error { return blobtest.Unreachable() })
 		requireReadFails(t, s.open(t, three), api.Code_UNAVAILABLE)
-		require.True(t, api.HasCode(Sweep(t.Context(), s.open(t, three), 1, nil), api.Code_UNAVAILABLE))
+		require.True(t, api.HasCode(Sweep(t.Context(), s.open(t, three), []string{chain.DataPrefix(1)}, nil), api.Code_UNAVAILABLE))
 		s[host].SetFault(nil)
 	}
 }
@@ -163,7 +163,7 @@ func TestSweepFollowsAListingOfSeveralPages(t *testing.T) {
 		group.Go(func() error { return store.Put(t.Context(), fmt.Sprintf("data/1/w%04d-0.pack", i), []byte("x")) })
 	}
 	require.NoError(t, group.Wait())
-	require.NoError(t, Sweep(t.Context(), store, 1, func() ([]string, error) {
+	require.NoError(t, Sweep(t.Context(), store, []string{chain.DataPrefix(1)}, func() ([]string, error) {
 		return []string{"data/1/w1050-"}, store.Put(t.Context(), "data/1/x-0.pack", []byte("a later owner's"))
 	}))
 	require.Equal(t, []string{"data/1/w1050-0.pack", "data/1/x-0.pack"}, names(t, store, ""))

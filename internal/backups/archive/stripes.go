@@ -3,7 +3,9 @@ package archive
 import (
 	"context"
 	"hash/crc32"
+	"io"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -30,6 +32,10 @@ func (s striped) Put(ctx context.Context, name string, data []byte) error {
 	return s.homes(name)[0].Put(ctx, name, data)
 }
 
+func (s striped) PutContent(ctx context.Context, name string, content blob.Content) error {
+	return s.homes(name)[0].PutContent(ctx, name, content)
+}
+
 func (s striped) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	return s.homes(name)[0].PutIfAbsent(ctx, name, data)
 }
@@ -51,6 +57,11 @@ func (s striped) GetRange(ctx context.Context, name string, off, n int64) ([]byt
 	return search(s.homes(name), func(server blob.Store) ([]byte, error) { return server.GetRange(ctx, name, off, n) })
 }
 
+func (s striped) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	_, err := search(s.homes(name), func(server blob.Store) ([]byte, error) { return nil, server.CopyRange(ctx, name, off, n, to) })
+	return err
+}
+
 // search returns the first answer other than that the file is absent.
 func search(servers []blob.Store, read func(blob.Store) ([]byte, error)) (data []byte, err error) {
 	for _, server := range servers {
@@ -61,13 +72,12 @@ func search(servers []blob.Store, read func(blob.Store) ([]byte, error)) (data [
 	return data, err
 }
 
-func (s striped) Delete(ctx context.Context, name string) error {
-	for _, server := range s.homes(name) {
-		if err := server.Delete(ctx, name); err != nil {
-			return err
-		}
+func (s striped) Delete(ctx context.Context, names ...string) error {
+	if err := s[0].Delete(ctx, names...); err != nil {
+		return err
 	}
-	return nil
+	objects := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !holdsBlocks(name) })
+	return inParallel(ctx, s[1:], func(ctx context.Context, server blob.Store) error { return server.Delete(ctx, objects...) })
 }
 
 func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,12 +14,15 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/pack"
 )
 
+// parallelDeletes is low, since S3 counts each object of a batch against its rate.
+const parallelDeletes = 4
+
 // Swept counts objects that were, or would be, deleted.
 type Swept struct{ Objects, Bytes uint64 }
 
-// Sweep deletes a job's objects, except those of the writers that keep returns, and of any that had made
+// Sweep deletes the objects in a job's folders, except those of the writers that keep returns, and of any that had made
 // none yet when keep was called.
-func Sweep(ctx context.Context, store blob.Store, job uint64, keep func() ([]string, error)) error {
+func Sweep(ctx context.Context, store blob.Store, folders []string, keep func() ([]string, error)) error {
 	writerOf := func(name string) string {
 		if writer, ok := pack.WriterOf(name); ok {
 			return writer
@@ -25,11 +30,11 @@ func Sweep(ctx context.Context, store blob.Store, job uint64, keep func() ([]str
 		return name
 	}
 	unused := map[string]bool{}
-	for object, err := range store.List(ctx, chain.DataPrefix(job)) {
-		if err != nil {
-			return err
-		}
+	if err := listAll(ctx, store, folders, func(object blob.Object) error {
 		unused[writerOf(object.Name)] = true
+		return nil
+	}); err != nil {
+		return err
 	}
 	kept, err := keep()
 	for _, writer := range kept {
@@ -38,7 +43,16 @@ func Sweep(ctx context.Context, store blob.Store, job uint64, keep func() ([]str
 	if err != nil || len(unused) == 0 {
 		return err
 	}
-	return new(Swept).remove(ctx, store, chain.DataPrefix(job), true, func(name string) (bool, error) { return unused[writerOf(name)], nil })
+	return new(Swept).remove(ctx, store, foldersOf(maps.Keys(unused)), true, func(name string) (bool, error) { return unused[writerOf(name)], nil })
+}
+
+// foldersOf returns the folders that some writers' objects are in, each once.
+func foldersOf(writers iter.Seq[string]) []string {
+	folders := map[string]bool{}
+	for writer := range writers {
+		folders[chain.FolderOf(writer)] = true
+	}
+	return slices.Sorted(maps.Keys(folders))
 }
 
 // madeBy reports whether one of the writers, which are sorted, made an object.
@@ -48,28 +62,35 @@ func madeBy(writers []string, name string) bool {
 	return ok && found
 }
 
-// remove counts the files under a prefix that are unused, and with apply deletes them.
-func (s *Swept) remove(ctx context.Context, store blob.Store, prefix string, apply bool, unused func(name string) (bool, error)) error {
+// remove counts the files under some prefixes that are unused, and with apply deletes them.
+func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string, apply bool, unused func(name string) (bool, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + parallelReads)
-	group.Go(func() error {
-		for object, err := range store.List(ctx, prefix) {
-			var goes bool
-			// A folder's marker is no object.
-			if err == nil && blob.CheckName(object.Name) == nil {
-				goes, err = unused(object.Name)
-			}
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			if goes {
-				s.Objects, s.Bytes = s.Objects+1, s.Bytes+uint64(object.Size)
-			}
-			if goes && apply {
-				group.Go(func() error { return store.Delete(ctx, object.Name) })
-			}
+	group.SetLimit(1 + parallelDeletes)
+	var batch []string
+	flush := func() {
+		if names := batch; len(names) > 0 && apply {
+			group.Go(func() error { return store.Delete(ctx, names...) })
 		}
-		return nil
+		batch = nil
+	}
+	group.Go(func() error {
+		err := listAll(ctx, store, prefixes, func(object blob.Object) error {
+			if blob.CheckName(object.Name) != nil {
+				return nil //nolint:nilerr // A folder's marker is no object.
+			}
+			if goes, err := unused(object.Name); !goes || err != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+			s.Objects, s.Bytes = s.Objects+1, s.Bytes+uint64(object.Size)
+			if batch = append(batch, object.Name); len(batch) == blob.DeleteBatch {
+				flush()
+			}
+			return ctx.Err()
+		})
+		if err == nil {
+			flush()
+		}
+		return err
 	})
 	return group.Wait()
 }

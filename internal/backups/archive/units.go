@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -24,11 +25,13 @@ type Unit struct {
 const (
 	minUnitBytes = 8 << 20
 	maxUnitBytes = 256 << 20
-	// minBytesPerLayer keeps the block of each layer that straddles a unit's bound, and so is read twice,
-	// a small part of the work.
-	minBytesPerLayer = 256 << 10
+	// minBytesPerLayer keeps requests large, since a unit makes at least one for each layer.
+	minBytesPerLayer = 2 << 20
+	maxBytesPerLayer = 12 << 20
 	// unitsPerMerge lets the nodes finish at about the same time.
 	unitsPerMerge = 3
+	// rangeUnits is how many units' worth of one range's runs make one unit all the same.
+	rangeUnits = 2
 
 	maxSections = 64
 	// minSectionUnits keeps the pause at a section's end rare.
@@ -42,7 +45,17 @@ func UnitBytes(plan *chainpb.Plan, total uint64, merges int) uint64 {
 	each := total / uint64(max(merges, 1))
 	// Every merge gets the same number of units, or most would stand idle during the last.
 	units := min(max(each/max(uint64(len(plan.Layers))*minBytesPerLayer, minUnitBytes), 1), unitsPerMerge)
-	return min(max(each/units, minUnitBytes), maxUnitBytes)
+	return min(max(each/units, minUnitBytes), maxUnitBytes+roomForIncrements(plan.Layers))
+}
+
+// roomForIncrements lets a unit have all that a heavy chain holds of one large range.
+func roomForIncrements(layers []*chainpb.Layer) uint64 {
+	var heaviest uint64
+	for _, layer := range layers {
+		heaviest = max(heaviest, chainpb.Weight(layer.Root))
+	}
+	share := 1 - float64(heaviest+1)/float64(Weight(layers)+1)
+	return uint64(share * float64(min(len(layers), chain.MaxLinks)) * maxBytesPerLayer)
 }
 
 // Sections cuts a plan coarsely, from the tops of its indexes alone, so that work on the first can start
@@ -54,22 +67,50 @@ func Sections(ctx context.Context, src pack.Source, plan *chainpb.Plan, unitByte
 // Units cuts a plan's keys into units of about unitBytes. They tile the hull of those keys whatever the
 // indexes say, so a poor cut costs time and never a row. It sweeps all links' indexes together, and
 // opens only those too heavy to place whole, so its memory does not grow with the number of spans.
-func Units(ctx context.Context, src pack.Source, plan *chainpb.Plan, unitBytes uint64) (units []Unit, err error) {
+func Units(ctx context.Context, src pack.Source, plan *chainpb.Plan, unitBytes uint64) ([]Unit, error) {
 	if len(plan.Spans) == 0 {
 		return nil, nil
 	}
-	err = OrOriginals(plan, func(plan *chainpb.Plan) error {
-		units = []Unit{{Span: chain.Hull(chainpb.Set(plan.Spans))}}
-		return sweep(ctx, src, plan.Layers, unitBytes, func(ref *chainpb.Ref) {
-			if last := &units[len(units)-1]; last.Weight >= unitBytes && last.Contains(ref.Start) && !bytes.Equal(ref.Start, last.Start) {
-				rest := Unit{Span: span.Span{Start: ref.Start, End: last.End}}
-				last.End = ref.Start
-				units = append(units, rest)
-			}
-			units[len(units)-1].Weight += ref.Weight
-		})
+	var c cutter
+	err := OrOriginals(plan, func(plan *chainpb.Plan) error {
+		c = cutter{units: []Unit{{Span: chain.Hull(chainpb.Set(plan.Spans))}}, unitBytes: unitBytes, few: max(len(plan.Layers)/8, 4)}
+		return sweep(ctx, src, plan.Layers, unitBytes, c.add)
 	})
-	return units, err
+	return c.units, err
+}
+
+// cutter ends units between runs where it can. A run is what one link has of one range: an index and its blocks, which
+// a merge fetches with one request if it wants them all. A cut through a range makes four of that, for every link.
+type cutter struct {
+	units     []Unit
+	unitBytes uint64
+	// ends has, in order, those of the runs that have begun and not ended. A cut may go through few of them.
+	ends [][]byte
+	few  int
+	// crowded says that the last unit has had more at once.
+	crowded bool
+}
+
+// add takes references in order of their first keys.
+func (c *cutter) add(ref *chainpb.Ref) {
+	for len(c.ends) > 0 && bytes.Compare(c.ends[0], ref.Start) <= 0 {
+		c.ends = c.ends[1:]
+	}
+	enough := c.unitBytes
+	if len(c.ends) > c.few {
+		c.crowded, enough = true, (rangeUnits+1)*c.unitBytes
+	} else if c.crowded {
+		enough /= 2 // The next range may be as large again.
+	}
+	if last := &c.units[len(c.units)-1]; last.Weight >= enough && last.Contains(ref.Start) && !bytes.Equal(ref.Start, last.Start) {
+		rest := Unit{Span: span.Span{Start: ref.Start, End: last.End}}
+		last.End = ref.Start
+		c.units, c.crowded = append(c.units, rest), false
+	}
+	if c.units[len(c.units)-1].Weight += ref.Weight; ref.Level == 1 {
+		i, _ := slices.BinarySearchFunc(c.ends, ref.End, bytes.Compare)
+		c.ends = slices.Insert(c.ends, i, ref.End)
+	}
 }
 
 // Total returns the weight of units.
@@ -86,14 +127,18 @@ func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBy
 	src = limitedSource{src, semaphore.NewWeighted(parallelReads)}
 	total := float64(max(Weight(layers), 1))
 	cursors := make([]refCursor, len(layers))
+	lightRun := min(rangeUnits*unitBytes/uint64(max(len(layers), 1)), unitBytes/16)
 	for i, layer := range layers {
 		// Each link may misplace its own share of half a unit.
 		grain := float64(unitBytes) / 2 * float64(chainpb.Weight(layer.Root)) / total
+		closed := func(ref *chainpb.Ref) bool {
+			return float64(ref.Weight) <= grain || ref.Level == 1 && ref.Weight <= lightRun
+		}
 		batches := make(chan []*chainpb.Ref)
 		cursors[i].batches = batches
 		group.Go(func() error {
 			defer close(batches)
-			return sendRefs(pack.Walk(ctx, src, layer.Root, chainpb.Set(layer.Spans), max(uint64(grain), 1)), batches)
+			return sendRefs(pack.WalkUpTo(ctx, src, layer.Root, chainpb.Set(layer.Spans), closed), batches)
 		})
 	}
 	firsts := make([][]byte, len(cursors))

@@ -72,7 +72,7 @@ type piece struct {
 
 func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced span.Set) (p piece, _ error) {
 	first, last, summed := t.links[0], t.links[len(t.links)-1], t.fingerprint() != nil
-	r := pack.NewReader(ctx, src, t.root, part, maxBatchBytes)
+	r := pack.NewReader(ctx, src, t.root, part, pack.Ahead{BatchBytes: maxBatchBytes})
 	defer r.Close()
 	for ; r.Next(); p.versions++ {
 		e := &r.Entry

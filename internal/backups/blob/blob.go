@@ -10,6 +10,7 @@ package blob
 
 import (
 	"context"
+	"io"
 	"io/fs"
 	"iter"
 
@@ -29,6 +30,8 @@ type Object struct {
 type Store interface {
 	// Put durably stores an object, replacing any other of that name.
 	Put(ctx context.Context, name string, data []byte) error
+	// PutContent is Put for an object that is not in memory.
+	PutContent(ctx context.Context, name string, content Content) error
 	// PutIfAbsent is Put, but fails with ALREADY_EXISTS if the name is taken. Of several racing
 	// calls, one stores its data. After a lost reply a caller can be told ALREADY_EXISTS about
 	// its own write, and tells that case apart by reading the object.
@@ -38,10 +41,12 @@ type Store interface {
 	// GetRange returns exactly n bytes from offset off. It fails with DAMAGED if the object ends
 	// before them, and with INVALID unless off >= 0 and n > 0.
 	GetRange(ctx context.Context, name string, off, n int64) ([]byte, error)
+	// CopyRange is GetRange into the start of to, parts of which it may write several times.
+	CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error
 	// List yields the objects whose names start with prefix, in byte order. It ends after an error.
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
-	// Delete removes an object. Deleting an absent one succeeds.
-	Delete(ctx context.Context, name string) error
+	// Delete removes objects, in any order. Deleting an absent one succeeds.
+	Delete(ctx context.Context, names ...string) error
 }
 
 // Opener returns the store that a URL names. [Open] is the real one.

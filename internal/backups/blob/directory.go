@@ -47,8 +47,9 @@ type directory struct {
 }
 
 func (d directory) Put(context.Context, string, []byte) error         { return d.readOnly() }
+func (d directory) PutContent(context.Context, string, Content) error { return d.readOnly() }
 func (d directory) PutIfAbsent(context.Context, string, []byte) error { return d.readOnly() }
-func (d directory) Delete(context.Context, string) error              { return d.readOnly() }
+func (d directory) Delete(context.Context, ...string) error           { return d.readOnly() }
 
 func (d directory) readOnly() error {
 	return api.Errorf(api.Code_REFUSED, "a backup in a directory, as at %s, can only be read", d.path)
@@ -71,6 +72,10 @@ func (d directory) GetRange(ctx context.Context, name string, off, n int64) ([]b
 	data := make([]byte, n)
 	_, err = file.(io.ReaderAt).ReadAt(data, off)
 	return data, d.classify(ctx, name, err)
+}
+
+func (d directory) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	return CopyWhole(ctx, d, name, off, n, to)
 }
 
 func (d directory) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {

@@ -35,8 +35,9 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 		if err == nil || replied {
 			s.answered.Store(true)
 		}
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, ErrLocal) {
+			transient = false
+			return err
 		}
 		failure := s.classify(name, err)
 		transient = failure.Code == api.Code_UNAVAILABLE

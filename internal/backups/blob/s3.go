@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"io"
 	"iter"
@@ -28,14 +30,18 @@ type s3Store struct {
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	_, err := s.put(ctx, name, data, minio.PutObjectOptions{})
+	return s.PutContent(ctx, name, contentOf(data))
+}
+
+func (s *s3Store) PutContent(ctx context.Context, name string, content Content) error {
+	_, err := s.put(ctx, name, content, minio.PutObjectOptions{})
 	return err
 }
 
 func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	doubt, err := s.put(ctx, name, data, options)
+	doubt, err := s.put(ctx, name, contentOf(data), options)
 	if doubt && err != nil && !api.HasCode(err, api.Code_ALREADY_EXISTS) && !api.HasCode(err, api.Code_UNAVAILABLE) && ctx.Err() == nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "%v, but an earlier try may still be stored", err)
 	}
@@ -43,13 +49,17 @@ func (s *s3Store) PutIfAbsent(ctx context.Context, name string, data []byte) err
 }
 
 // put also reports whether any try ended without a final answer.
-func (s *s3Store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) (doubt bool, err error) {
+func (s *s3Store) put(ctx context.Context, name string, content Content, options minio.PutObjectOptions) (doubt bool, err error) {
 	// The library sends no checksum by itself.
-	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()}
+	options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, content.Checksum))}
 	err = s.onObject(ctx, name, func(key string) error {
-		info, err := s.client.PutObject(ctx, s.loc.Bucket, key, bytes.NewReader(data), int64(len(data)), "", "", options)
+		body := &contentReader{content: content}
+		info, err := s.client.PutObject(ctx, s.loc.Bucket, key, body, content.Size, "", "", options)
+		if failure := body.failure.Load(); failure != nil {
+			return *failure
+		}
 		if err == nil && info.ETag == "" {
-			err = s.confirm(ctx, key, data)
+			err = s.confirm(ctx, key, content)
 		}
 		doubt = doubt || err != nil && s.classify(name, err).Code == api.Code_UNAVAILABLE
 		return err
@@ -59,11 +69,15 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 
 // confirm follows a write whose answer had no ETag. That is how a proxy answers that has lost its server, but also
 // how earlier releases of the blob server do.
-func (s *s3Store) confirm(ctx context.Context, key string, data []byte) error {
+func (s *s3Store) confirm(ctx context.Context, key string, content Content) error {
 	var options minio.GetObjectOptions
-	from := max(len(data)-confirmedBytes, 0)
+	from := max(content.Size-confirmedBytes, 0)
+	want, err := io.ReadAll(io.NewSectionReader(content, from, content.Size-from))
+	if err != nil {
+		return localFailure(err)
+	}
 	if from > 0 {
-		if err := options.SetRange(int64(from), 0); err != nil {
+		if err := options.SetRange(from, 0); err != nil {
 			return err
 		}
 	}
@@ -72,7 +86,7 @@ func (s *s3Store) confirm(ctx context.Context, key string, data []byte) error {
 		return errNotS3
 	}
 	defer body.Close()
-	if end, err := io.ReadAll(io.LimitReader(body, confirmedBytes+1)); err != nil || !bytes.Equal(end, data[from:]) {
+	if end, err := io.ReadAll(io.LimitReader(body, confirmedBytes+1)); err != nil || !bytes.Equal(end, want) {
 		return errNotS3
 	}
 	return nil
@@ -83,18 +97,52 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (s *s3Store) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
-	if err := CheckRange(off, n); err != nil {
-		return nil, err
-	}
-	var options minio.GetObjectOptions
-	if err := options.SetRange(off, off+n-1); err != nil {
+	options, err := rangeOptions(off, n)
+	if err != nil {
 		return nil, err
 	}
 	data, err := s.get(ctx, name, options)
 	if err == nil && int64(len(data)) != n {
-		return nil, api.Errorf(api.Code_DAMAGED, "%s gave %d of the %d bytes at offset %d", s.describe(name), len(data), n, off)
+		return nil, s.wrongSize(name, int64(len(data)), off, n)
 	}
 	return data, err
+}
+
+func (s *s3Store) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	options, err := rangeOptions(off, n)
+	if err != nil {
+		return err
+	}
+	var size int64
+	err = s.onObject(ctx, name, func(key string) error {
+		body, info, _, err := s.client.GetObject(ctx, s.loc.Bucket, key, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if size = info.Size; size != n {
+			return nil
+		}
+		return fill(to, body, n)
+	})
+	switch {
+	case err != nil || size == n:
+		return err
+	case size < 0: // Only its end tells the length of such an answer.
+		return CopyWhole(ctx, s, name, off, n, to)
+	}
+	return s.wrongSize(name, size, off, n)
+}
+
+func rangeOptions(off, n int64) (options minio.GetObjectOptions, err error) {
+	if err = CheckRange(off, n); err == nil {
+		err = options.SetRange(off, off+n-1)
+	}
+	return options, err
+}
+
+func (s *s3Store) wrongSize(name string, size, off, n int64) error {
+	return api.Errorf(api.Code_DAMAGED, "%s gave %d of the %d bytes at offset %d", s.describe(name), size, n, off)
 }
 
 func (s *s3Store) get(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, err error) {
@@ -114,16 +162,6 @@ func (s *s3Store) get(ctx context.Context, name string, options minio.GetObjectO
 		return nil, err
 	}
 	return data, nil
-}
-
-func (s *s3Store) Delete(ctx context.Context, name string) error {
-	err := s.onObject(ctx, name, func(key string) error {
-		return s.client.RemoveObject(ctx, s.loc.Bucket, key, minio.RemoveObjectOptions{})
-	})
-	if api.HasCode(err, api.Code_NOT_FOUND) {
-		return nil
-	}
-	return err
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {

@@ -12,7 +12,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strings"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -63,15 +62,6 @@ func (id ID) HeadName() string { return fmt.Sprintf("%s%06d-%06d", HeadsPrefix, 
 // BaseName returns the name of the base that replaces the link and all before it.
 func (id ID) BaseName() string {
 	return fmt.Sprintf("%s%06d-%06d.manifest", BasesPrefix, id.Chain, id.Link)
-}
-
-// DataPrefix returns what the names of all of a job's objects start with.
-func DataPrefix(job uint64) string { return fmt.Sprintf("%s%d/", ObjectsPrefix, job) }
-
-// JobOf returns the job that wrote an object.
-func JobOf(name string) (job uint64, ok bool) {
-	_, err := fmt.Sscanf(name, ObjectsPrefix+"%d/", &job)
-	return job, err == nil && strings.HasPrefix(name, DataPrefix(job))
 }
 
 // ExpiredName returns the name of the marker that says that a chain was given up.

@@ -8,16 +8,26 @@ import (
 
 // CheckBlocks fetches blocks, about batchBytes at a time, and compares them with their hashes.
 func CheckBlocks(ctx context.Context, src Source, refs []*chainpb.Ref, batchBytes int) error {
-	var batch []*block
-	size := 0
-	for i, ref := range refs {
-		batch, size = append(batch, &block{ref: ref}), size+int(ref.Size)
-		if size >= batchBytes || i == len(refs)-1 {
-			if err := fetchAll(ctx, src, batch); err != nil {
+	var memory []byte
+	for len(refs) > 0 {
+		n := 0
+		for size := 0; n < len(refs) && size < batchBytes; n++ {
+			size += int(refs[n].Size)
+		}
+		b, err := newBatch(refs[:n])
+		if err != nil {
+			return err
+		}
+		b.memory = memory
+		if err := b.fetch(ctx, src); err != nil {
+			return err
+		}
+		for _, one := range b.blocks {
+			if err := check(one.ref, b.held(one)); err != nil {
 				return err
 			}
-			batch, size = nil, 0
 		}
+		memory, refs = b.memory, refs[n:]
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func TestAnySpansOfWhatWasWrittenReadBack(t *testing.T) {
 		slices.SortFunc(entries, Compare)
 		entries = slices.CompactFunc(entries, func(a, b rows.Entry) bool { return Compare(a, b) == 0 })
 		size := rapid.IntRange(1, 300)
-		w := NewWriter(store, "p", Limits{size.Draw(t, "block"), size.Draw(t, "object"), rapid.IntRange(2, 12).Draw(t, "index")})
+		w := NewWriter(store, "p", Limits{size.Draw(t, "block"), size.Draw(t, "object"), rapid.IntRange(2, 12).Draw(t, "index"), nil})
 		var root []*chainpb.Ref
 		for run := range slices.Chunk(entries, size.Draw(t, "run")) {
 			for _, e := range run {
@@ -57,7 +57,7 @@ func TestAnySpansOfWhatWasWrittenReadBack(t *testing.T) {
 		require.NoError(t, err)
 
 		want := span.NewSet(span.Span{Start: key.Draw(t, "from"), End: key.Draw(t, "to")}, span.Key(key.Draw(t, "one")))
-		got, err := drain(NewReader(t.Context(), store, root, want, size.Draw(t, "batch")))
+		got, err := drain(NewReader(t.Context(), store, root, want, Ahead{BatchBytes: size.Draw(t, "batch")}))
 		require.NoError(t, err)
 		entries = slices.DeleteFunc(entries, func(e rows.Entry) bool { return len(want.Gaps(span.Key(e.Key))) > 0 })
 		require.Equal(t, fmt.Sprint(entries), fmt.Sprint(got))
@@ -78,7 +78,7 @@ func readAsBlock(t *testing.T, stored []byte, level uint32, codec chainpb.Ref_Co
 	require.NoError(t, store.Put(t.Context(), "object", stored))
 	return drain(NewReader(t.Context(), store, []*chainpb.Ref{{
 		Start: keys.Users.Start, End: keys.Users.End, Level: level, Object: "object", Size: uint32(len(stored)), Sha256: sum[:], Codec: codec,
-	}}, span.Set{keys.Users}, 1))
+	}}, span.Set{keys.Users}, Ahead{}))
 }
 
 func TestUnknownCodecIsRefused(t *testing.T) {

@@ -2,10 +2,7 @@ package pack
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"slices"
-	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -21,14 +18,11 @@ type Reader struct {
 	// Entry is the current version. Its slices are valid until the next call of Next.
 	Entry rows.Entry
 
-	want    span.Set
-	batches chan []*block
-	failure error // set before batches closes
-	stop    context.CancelFunc
+	want   span.Set
+	blocks *feed
 
-	batch []*block
-	ref   *chainpb.Ref
-	rest  []byte
+	ref  *chainpb.Ref
+	rest []byte
 	// wanted says that all of the block's keys are.
 	wanted bool
 	// spare takes each block that is decompressed, and lastKey the key before it.
@@ -36,16 +30,9 @@ type Reader struct {
 	err            error
 }
 
-// NewReader starts reading the keys in want. It holds two batches of about batchBytes each, or three
-// at first, and one block uncompressed. It must be closed.
-func NewReader(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, batchBytes int) *Reader {
-	ctx, stop := context.WithCancel(ctx)
-	r := &Reader{want: want, batches: make(chan []*block), stop: stop}
-	go func() {
-		defer close(r.batches)
-		r.failure = readAhead(ctx, src, root, want, batchBytes, r.batches)
-	}()
-	return r
+// NewReader starts reading the keys in want. Beside what it has fetched ahead, it holds one block. It must be closed.
+func NewReader(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, ahead Ahead) *Reader {
+	return &Reader{want: want, blocks: startFeed(ctx, src, root, want, ahead)}
 }
 
 // Next moves to the next version. When it returns false, Err tells a failure from the end.
@@ -84,22 +71,18 @@ func (r *Reader) Next() bool {
 }
 
 func (r *Reader) nextBlock() bool {
-	if len(r.batch) == 0 {
-		if r.batch = <-r.batches; r.batch == nil {
-			r.err = r.failure
-			return false
-		}
-	}
-	r.ref = r.batch[0].ref
-	r.wanted = r.want[0].Covers(r.ref.Span())
 	if r.Entry.Key != nil {
 		r.lastKey = append(r.lastKey[:0], r.Entry.Key...)
 		r.Entry.Key = r.lastKey
 	}
-	if r.rest, r.err = expand(r.ref, r.batch[0].stored, r.spare); r.ref.Codec != chainpb.Ref_NONE {
+	var stored []byte
+	if r.ref, stored, r.err = r.blocks.next(); r.ref == nil || r.err != nil {
+		return false
+	}
+	r.wanted = r.want[0].Covers(r.ref.Span())
+	if r.rest, r.err = expand(r.ref, stored, r.spare); r.ref.Codec != chainpb.Ref_NONE {
 		r.spare = r.rest
 	}
-	r.batch = r.batch[1:]
 	return r.err == nil
 }
 
@@ -107,65 +90,4 @@ func (r *Reader) nextBlock() bool {
 func (r *Reader) Err() error { return r.err }
 
 // Close ends the reading ahead, and waits for that.
-func (r *Reader) Close() {
-	r.stop()
-	for range r.batches {
-		continue
-	}
-}
-
-func readAhead(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, batchBytes int, out chan<- []*block) error {
-	var batch []*block
-	// The first batch may be twice the size, so that a part that fits in two takes one request.
-	size := -batchBytes
-	send := func() error {
-		if err := fetchAll(ctx, src, batch); err != nil || len(batch) == 0 {
-			return err
-		}
-		select {
-		case out <- batch:
-			batch, size = nil, 0
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	for ref, err := range Walk(ctx, src, root, want, 0) {
-		if err != nil {
-			return err
-		}
-		batch = append(batch, &block{ref: ref})
-		if size += int(ref.Size) + ref.SizeVT(); size >= batchBytes {
-			if err := send(); err != nil {
-				return err
-			}
-		}
-	}
-	return send()
-}
-
-// maxGap is how many unwanted bytes, such as an index block, are cheaper to read than to skip.
-const maxGap = 16 << 10
-
-// fetchAll reads a batch with one request for each stretch of an object. Neighbouring keys were
-// written by different nodes, so stretches show only once the blocks are sorted by place.
-func fetchAll(ctx context.Context, src Source, batch []*block) error {
-	byPlace := slices.SortedFunc(slices.Values(batch), func(a, b *block) int {
-		return cmp.Or(strings.Compare(a.ref.Object, b.ref.Object), cmp.Compare(a.ref.Offset, b.ref.Offset))
-	})
-	for len(byPlace) > 0 {
-		n := 1
-		for n < len(byPlace) && follows(byPlace[n-1], byPlace[n]) {
-			n++
-		}
-		if err := fetch(ctx, src, byPlace[:n]); err != nil {
-			return err
-		}
-		byPlace = byPlace[n:]
-	}
-	return nil
-}
-
-func follows(a, b *block) bool {
-	return a.ref.Object == b.ref.Object && a.end() <= b.ref.Offset && b.ref.Offset-a.end() <= maxGap
-}
+func (r *Reader) Close() { r.blocks.close() }

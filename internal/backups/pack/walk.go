@@ -2,34 +2,54 @@ package pack
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Source is the part of a blob store that reading needs.
-type Source interface {
-	GetRange(ctx context.Context, name string, off, n int64) ([]byte, error)
+// Walk yields, in key order, the blocks of versions that may hold keys in want. It ends after an error.
+func Walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) iter.Seq2[*chainpb.Ref, error] {
+	return walk(ctx, src, root, want, never, slices.All)
 }
 
-// Walk yields, in key order, references that together hold all that root has of the keys in want.
-// It opens each index that weighs more than grain or is only partly wanted, so a grain of zero yields
-// blocks of versions alone. It ends after an error.
-func Walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, grain uint64) iter.Seq2[*chainpb.Ref, error] {
-	return walk(ctx, src, root, want, grain, slices.All)
+// WalkUpTo is Walk, but yields an index in place of its blocks if it is wholly wanted and closed says so.
+func WalkUpTo(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, closed func(*chainpb.Ref) bool) iter.Seq2[*chainpb.Ref, error] {
+	return walk(ctx, src, root, want, closed, slices.All)
 }
 
 // WalkBack yields the blocks of versions that may hold keys in want, the last first.
 func WalkBack(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) iter.Seq2[*chainpb.Ref, error] {
-	return walk(ctx, src, root, want, 0, slices.Backward)
+	return walk(ctx, src, root, want, never, slices.Backward)
 }
 
-func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, grain uint64,
+// Narrow returns a root that has the same of the keys in want. It opens the indexes of indexes that are only partly wanted.
+func Narrow(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) (narrowed []*chainpb.Ref, _ error) {
+	for _, ref := range root {
+		if !chain.Overlaps(want, ref.Span()) {
+			continue
+		}
+		if ref.Level <= 1 || len(want.Gaps(ref.Span())) == 0 {
+			narrowed = append(narrowed, ref)
+			continue
+		}
+		children, err := readIndex(ctx, src, ref)
+		if err == nil {
+			children, err = Narrow(ctx, src, children, want)
+		}
+		if err != nil {
+			return nil, err
+		}
+		narrowed = append(narrowed, children...)
+	}
+	return narrowed, nil
+}
+
+func never(*chainpb.Ref) bool { return false }
+
+func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, closed func(*chainpb.Ref) bool,
 	order func([]*chainpb.Ref) iter.Seq2[int, *chainpb.Ref],
 ) iter.Seq2[*chainpb.Ref, error] {
 	return func(yield func(*chainpb.Ref, error) bool) {
@@ -37,7 +57,7 @@ func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, g
 			if !chain.Overlaps(want, ref.Span()) {
 				continue
 			}
-			if ref.Level == 0 || grain > 0 && ref.Weight <= grain && len(want.Gaps(ref.Span())) == 0 {
+			if ref.Level == 0 || closed(ref) && len(want.Gaps(ref.Span())) == 0 {
 				if !yield(ref, nil) {
 					return
 				}
@@ -48,7 +68,7 @@ func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, g
 				yield(nil, err)
 				return
 			}
-			for child, err := range walk(ctx, src, children, want, grain, order) {
+			for child, err := range walk(ctx, src, children, want, closed, order) {
 				if !yield(child, err) || err != nil {
 					return
 				}
@@ -58,44 +78,9 @@ func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, g
 }
 
 func readIndex(ctx context.Context, src Source, ref *chainpb.Ref) ([]*chainpb.Ref, error) {
-	b := &block{ref: ref}
-	if err := fetch(ctx, src, []*block{b}); err != nil {
+	stored, err := readBlock(ctx, src, ref)
+	if err != nil {
 		return nil, err
 	}
-	return decodeIndex(ref, b.stored)
-}
-
-// block is a reference and, once fetched and checked, its bytes.
-type block struct {
-	ref    *chainpb.Ref
-	stored []byte
-}
-
-func (b *block) end() uint64 { return b.ref.Offset + uint64(b.ref.Size) }
-
-// fetch reads blocks that lie in one object, in order and near each other, with one request.
-func fetch(ctx context.Context, src Source, blocks []*block) error {
-	first := blocks[0].ref
-	for _, b := range blocks {
-		if b.ref.Size == 0 || b.ref.Size > maxBlockBytes || b.ref.Offset >= 1<<62 {
-			return damaged(b.ref, "has an impossible place")
-		}
-	}
-	last := blocks[len(blocks)-1]
-	data, err := src.GetRange(ctx, first.Object, int64(first.Offset), int64(last.end()-first.Offset))
-	switch {
-	case api.HasCode(err, api.Code_NOT_FOUND):
-		return &Damage{first.Span(), api.Errorf(api.Code_DAMAGED, "the backup's object %s is missing from every server that the URL names", first.Object)}
-	case api.HasCode(err, api.Code_DAMAGED):
-		return &Damage{last.ref.Span(), fmt.Errorf("reading %s: %w", first.Object, err)}
-	case err != nil:
-		return fmt.Errorf("reading %s: %w", first.Object, err)
-	}
-	for _, b := range blocks {
-		b.stored = data[b.ref.Offset-first.Offset : b.end()-first.Offset]
-		if err := check(b.ref, b.stored); err != nil {
-			return err
-		}
-	}
-	return nil
+	return decodeIndex(ref, stored)
 }

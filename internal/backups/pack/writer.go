@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -12,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/spool"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -21,31 +21,34 @@ import (
 type Limits struct {
 	// BlockBytes is the uncompressed size at which a block ends. The default is 64 KiB.
 	BlockBytes int
-	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 4 MiB.
+	// ObjectBytes is the most that an object takes, unless one block is larger. The default is 64 MiB.
 	ObjectBytes int
 	// IndexRefs is the most references in an index block, at least 2. The default is 256.
 	IndexRefs int
+	// Spool takes all but the last few MiB of an object until it is stored. Without, objects are no larger than those.
+	Spool *spool.Spool
 }
 
 func (l Limits) withDefaults() Limits {
-	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 4<<20), max(cmp.Or(l.IndexRefs, 256), 2)}
+	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 64<<20), max(cmp.Or(l.IndexRefs, 256), 2), l.Spool}
 }
+
+func (l Limits) heldBytes() int { return min(l.ObjectBytes, heldBytes) }
 
 // maxEntryBytes bounds one version with its lengths, timestamp and tag.
 const maxEntryBytes = api.MaxKeyBytes + api.MaxValueBytes + 64
 
-// BufferBytes returns the most that a Writer holds: an object, and a block before and after compression.
+// BufferBytes returns the most that a Writer holds: an object's end, and a block before and after compression.
 func (l Limits) BufferBytes() int {
 	l = l.withDefaults()
-	return l.ObjectBytes + 2*(l.BlockBytes+maxEntryBytes)
+	return l.heldBytes() + 2*(l.BlockBytes+maxEntryBytes)
 }
 
 // Writer packs runs of versions into objects. Many runs share an object, and a run may fill many.
-// Nothing that it returns is stored until Close succeeds. After an error it must be dropped.
+// Nothing that it returns is stored until Close succeeds. After an error it must be discarded.
 type Writer struct {
-	store  blob.Store
-	prefix string
-	limits Limits
+	limits  Limits
+	objects objects
 
 	block       []byte
 	first, last rows.Entry // of the block; last stays until the run ends, to check the order
@@ -53,15 +56,14 @@ type Writer struct {
 	leaves      int // how many of the newest refs in run name blocks of versions
 
 	compressed []byte
-	object     []byte
-	objects    int
-	name       string
-	stored     uint64
 }
 
 // NewWriter returns a writer whose objects' names start with prefix, which no other writer may have.
 func NewWriter(store blob.Store, prefix string, limits Limits) *Writer {
-	return &Writer{store: store, prefix: prefix, limits: limits.withDefaults(), name: objectName(prefix, 0)}
+	limits = limits.withDefaults()
+	w := &Writer{limits: limits, objects: objects{store: store, prefix: prefix, limits: limits}}
+	w.objects.begin(nil)
+	return w
 }
 
 // Add appends a version to the run. It keeps nothing of e.
@@ -143,7 +145,23 @@ func (w *Writer) index(ctx context.Context, children []*chainpb.Ref) (*chainpb.R
 	if err != nil {
 		return nil, err
 	}
-	return ref, w.place(ctx, ref, content)
+	if err := w.place(ctx, ref, content); err != nil {
+		return nil, err
+	}
+	ref.Preceded = preceding(ref, children)
+	return ref, nil
+}
+
+// preceding returns the size of an index's blocks of versions if they lie end to end before it, or else zero.
+func preceding(index *chainpb.Ref, children []*chainpb.Ref) uint32 {
+	start := index.Offset
+	for _, child := range slices.Backward(children) {
+		if child.Level > 0 || child.Object != index.Object || child.Offset+uint64(child.Size) != start {
+			return 0
+		}
+		start = child.Offset
+	}
+	return uint32(index.Offset - start)
 }
 
 // place appends a block to the object, and notes in ref where it is.
@@ -151,40 +169,21 @@ func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) er
 	if w.compressed = s2.EncodeSnappy(w.compressed[:cap(w.compressed)], content); len(w.compressed) < len(content) {
 		content, ref.Codec = w.compressed, chainpb.Ref_SNAPPY
 	}
-	if _, secret := w.store.(Confidential); secret {
+	if _, secret := w.objects.store.(Confidential); secret {
 		ref.Key, w.compressed = encrypt(w.compressed[:0], content)
 		content = w.compressed
 	}
-	if len(w.object)+len(content) > w.limits.ObjectBytes {
-		if err := w.endObject(ctx); err != nil {
-			return err
-		}
-	}
-	// One step to the full size leaves less garbage than growing by halves.
-	if need := len(w.object) + len(content); need > cap(w.object) && need > w.limits.ObjectBytes/16 {
-		w.object = append(make([]byte, 0, max(need, w.limits.ObjectBytes)), w.object...)
-	}
+	name, offset, err := w.objects.add(ctx, content)
 	sum := sha256.Sum256(content)
-	ref.Object, ref.Offset, ref.Size, ref.Sha256 = w.name, uint64(len(w.object)), uint32(len(content)), sum[:]
-	w.object = append(w.object, content...)
-	return nil
-}
-
-func (w *Writer) endObject(ctx context.Context) error {
-	if len(w.object) == 0 {
-		return nil
-	}
-	if err := w.store.Put(ctx, w.name, w.object); err != nil {
-		return fmt.Errorf("storing %s: %w", w.name, err)
-	}
-	w.stored += uint64(len(w.object))
-	w.objects++
-	w.object, w.name = w.object[:0], objectName(w.prefix, w.objects)
-	return nil
+	ref.Object, ref.Offset, ref.Size, ref.Sha256 = name, uint64(offset), uint32(len(content)), sum[:]
+	return err
 }
 
 // Close stores the last object, after the last EndRun or Fold, and returns the size of all of them.
 func (w *Writer) Close(ctx context.Context) (uint64, error) {
-	err := w.endObject(ctx)
-	return w.stored, err
+	err := w.objects.close(ctx)
+	return w.objects.stored, err
 }
+
+// Discard ends the uploads under way, and frees the writer's room in the spool. After Close it does nothing.
+func (w *Writer) Discard() { w.objects.discard() }

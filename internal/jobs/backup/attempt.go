@@ -23,7 +23,13 @@ const (
 	maxSpansPerCall = 128
 	// fullCallsPerExport lets a node's exports of a full backup finish at about the same time.
 	fullCallsPerExport = 4
+	// shelvedSpans is the number from which a full backup spreads its objects over the shelves.
+	shelvedSpans = 64
 )
+
+// mayShelve reports whether a link's job may have objects outside its own folder. Incrementals need no shelves,
+// since a restore reads those of many jobs at once.
+func mayShelve(link *chainpb.Manifest) bool { return link.Link == 0 && link.Format != 0 }
 
 // attempt is one owner's work on the link that a draft describes.
 type attempt struct {
@@ -88,8 +94,12 @@ func (a *attempt) export(ctx context.Context) error {
 	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
 		pieces := byHolder[holder]
 		for spans := range slices.Chunk(pieces, min((len(pieces)+calls-1)/calls, maxSpansPerCall)) {
+			prefix := a.saved.Prefix
+			if mayShelve(a.link) && total >= shelvedSpans {
+				prefix = chain.Shelved(prefix, len(tasks))
+			}
 			tasks = append(tasks, dispatch.Task{Near: holder, Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
-				return a.call(ctx, conn, spans, a.Limits.inlineBytes()/len(tasks), total)
+				return a.call(ctx, conn, prefix, spans, a.Limits.inlineBytes()/len(tasks), total)
 			}})
 		}
 	}
@@ -123,9 +133,9 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 
 // call has one node export some spans. Each call has its own names, because a node that was given up
 // on may still be writing.
-func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
+func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, prefix string, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
-		Url: a.req.Url, Prefix: uniqueName(a.saved.Prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
+		Url: a.req.Url, Prefix: uniqueName(prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
 		Fingerprint: a.link.Link == 0 && a.link.Format != 0,
 	})
 	if err != nil {

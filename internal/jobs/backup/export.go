@@ -26,6 +26,7 @@ type ranges interface {
 // exportSpans copies spans to objects. It gives receipts only once the last object is stored.
 func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
+	defer w.Discard()
 	resp := &wire.ExportSpansResponse{Prefix: req.Prefix, Imports: map[uint64]hlc.Timestamp{}}
 	room := int(req.InlineBytes)
 	var state *chain.StateSum

@@ -39,7 +39,7 @@ func (s *Service) asMerge(ctx context.Context, req *wire.CompactUnitRequest, wor
 	if err != nil {
 		return nil, err
 	}
-	return work(pacedSource{store, s.mergePace}, store)
+	return work(archive.OnNode(pacedSource{store, s.mergePace}, s.cfg.Spool), store)
 }
 
 func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
@@ -47,6 +47,7 @@ func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits
 		receipt := &wire.ExportReceipt{Span: req.Span}
 		resp = &wire.ExportSpansResponse{Prefix: uniqueName(req.Prefix), Receipts: []*wire.ExportReceipt{receipt}}
 		w := pack.NewWriter(store, resp.Prefix, limits)
+		defer w.Discard()
 		var err error
 		if req.Join {
 			err = archive.Join(ctx, from, plan, w)
@@ -196,10 +197,11 @@ func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chain
 		return nil, err
 	}
 	calls, tasks := make([]*wire.ExportSpansResponse, len(requests)), make([]dispatch.Task, len(requests))
+	narrower := archive.NewNarrower(m.store)
 	for i, unit := range requests {
 		tasks[i].Do = func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 			req := unit.CloneVT()
-			req.Url, req.Plan = m.url, chain.Clip(plan, unit.Span.Span())
+			req.Url, req.Plan = m.url, narrower.Clip(ctx, plan, unit.Span.Span())
 			if calls[i], err = method(wire.NewBackupWorkerClient(conn), ctx, req); err == nil {
 				finished(len(tasks))
 			}
@@ -233,7 +235,7 @@ func (m *merger) publish(ctx context.Context, name string, manifest chain.Messag
 // tidyUp must not be called while a manifest may be on its way. It deletes only objects that it saw before
 // a save succeeded, since an owner that was replaced would otherwise delete the next one's.
 func (m *merger) tidyUp(ctx context.Context) {
-	m.tidy(ctx, m.store, m.handle.ID(), func() ([]string, error) {
+	m.tidy(ctx, m.store, m.handle.ID(), false, func() ([]string, error) {
 		if err := m.save(ctx, func(*wire.CompactCheckpoint) {}); err != nil {
 			return nil, err
 		}

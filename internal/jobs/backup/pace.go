@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -36,7 +37,7 @@ type pacedSource struct {
 	pacer *pace.Throttle
 }
 
-func (s pacedSource) GetRange(ctx context.Context, name string, off, n int64) ([]byte, error) {
+func (s pacedSource) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
 	s.pacer.Pay(ctx, pageCost+int(n))
-	return s.Source.GetRange(ctx, name, off, n)
+	return s.Source.CopyRange(ctx, name, off, n, to)
 }

@@ -35,6 +35,7 @@ func complete(ctx context.Context, draft *chainpb.Manifest, calls []*wire.Export
 	}
 	limits.BlockBytes = cmp.Or(limits.BlockBytes, inlineBlockBytes)
 	index, stored := pack.NewWriter(store, prefix, limits), &wire.ExportSpansResponse{Prefix: prefix}
+	defer index.Discard()
 	refs, err := gather(ctx, receipts, index)
 	if err != nil {
 		return err

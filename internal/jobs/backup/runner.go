@@ -117,7 +117,7 @@ func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 	if err := run.followSchedule(ctx); err != nil {
 		return nil, err
 	}
-	r.tidy(ctx, run.store, run.handle.ID(), keep(link.Writers))
+	r.tidy(ctx, run.store, run.handle.ID(), mayShelve(link.Manifest), keep(link.Writers))
 	result := link.Public(run.location.Key)
 	result.Without = run.without()
 	return result.MarshalVT()
@@ -287,15 +287,19 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		}
 		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, place))
 	default:
-		r.tidy(ctx, run.store, h.ID(), func() ([]string, error) { return catalog.Writers(), err })
+		r.tidy(ctx, run.store, h.ID(), mayShelve(run.saved.Draft), func() ([]string, error) { return catalog.Writers(), err })
 		return nil
 	}
 }
 
 // tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.
-func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, writers func() ([]string, error)) {
+func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, shelved bool, writers func() ([]string, error)) {
 	archive.Unpin(ctx, store, id)
-	if err := archive.Sweep(ctx, store, id, writers); err != nil {
+	folders := []string{chain.DataPrefix(id)}
+	if shelved {
+		folders = append(folders, chain.ShelvedPrefixes(id)...)
+	}
+	if err := archive.Sweep(ctx, store, folders, writers); err != nil {
 		c.Logger.Warn("unused backup objects remain until `waybill backup expire`", "job", strconv.FormatUint(id, 10), "error", err)
 	}
 }

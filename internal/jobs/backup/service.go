@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/backups/spool"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/protocol"
@@ -87,6 +88,7 @@ type Config struct {
 	// Blobs opens backup URLs: see archive.Opener.
 	Blobs  blob.Opener
 	Limits Limits
+	Spool  *spool.Spool
 	// Idle is how long the node has served no client. While it serves some, exports and merges each read Rate
 	// bytes a second for each core.
 	Idle   func() time.Duration
@@ -116,6 +118,7 @@ type Service struct {
 
 // New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
+	cfg.Limits.Pack.Spool = cfg.Spool
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Protocol.AskBackups = cfg.testify

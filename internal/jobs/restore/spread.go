@@ -36,7 +36,7 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
 // a later owner cuts its units.
 func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
-	p := &progress{run: r, total: archive.Total(sections), saver: job.NewSaver(r.Limits.SaveEvery)}
+	p := &progress{run: r, total: archive.Total(sections), narrower: archive.NewNarrower(store), saver: job.NewSaver(r.Limits.SaveEvery)}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
 	group, ctx := errgroup.WithContext(ctx)
@@ -106,9 +106,10 @@ func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archiv
 // progress adds finished units to a run's checkpoint.
 type progress struct {
 	*run
-	total  uint64
-	saver  *job.Saver
-	merged atomic.Uint64
+	total    uint64
+	saver    *job.Saver
+	narrower *archive.Narrower
+	merged   atomic.Uint64
 
 	mu sync.Mutex
 }
@@ -119,7 +120,7 @@ func (p *progress) report(bytes uint64) {
 }
 
 func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, plan *chainpb.Plan, unit archive.Unit) error {
-	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: chain.Clip(plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
+	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: p.narrower.Clip(ctx, plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
 	req.SumOriginal = p.sumsOriginal()
 	if !p.req.DryRun {
 		req.Import = p.handle.ID()

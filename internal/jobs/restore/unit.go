@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -26,21 +26,22 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 	if err != nil {
 		return nil, err
 	}
+	src := archive.OnNode(store, s.cfg.Spool)
 	if req.Import == 0 {
-		return copyRows(ctx, store, req, func(_, _ []byte) error { return nil })
+		return copyRows(ctx, src, req, func(_, _ []byte) error { return nil })
 	}
 	w := s.cfg.Protocol.NewWriter(ctx, req.Import, nil)
-	sum, err := copyRows(ctx, store, req, w.Add)
+	sum, err := copyRows(ctx, src, req, w.Add)
 	_, closeErr := w.Close()
 	return sum, cmp.Or(err, closeErr)
 }
 
 // copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
-func copyRows(ctx context.Context, store blob.Store, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
+func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
 	var sum, original fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
 	prefixEnd, replaced := len(key), lastReplacement(req.Plan)
-	for e, err := range archive.State(ctx, store, req.Plan) {
+	for e, err := range archive.State(ctx, src, req.Plan) {
 		if err != nil {
 			return nil, err
 		}

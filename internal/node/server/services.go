@@ -39,20 +39,20 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterImportsServer(inc.server, imports)
 	wire.RegisterImportWorkerServer(inc.server, imports)
 	inc.background(imports.SweepRunSets)
-	archives := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys)
+	archives, spool := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys), inc.newSpool()
 	readPolicy := func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) }
 	backups := backup.New(backup.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		Has:  inc.has, ReadPolicy: readPolicy,
+		Has:  inc.has, ReadPolicy: readPolicy, Spool: spool,
 		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 			return inc.admin.InTurn(next)
 		},
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
-	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has})
+	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool})
 	inc.restores = restores
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)

@@ -181,18 +181,35 @@ func (f *files) open(name string) (*os.File, fs.FileInfo, error) {
 	return file, info, nil
 }
 
-func (f *files) remove(name string) error {
-	err := f.change(name, func() error {
-		if info, err := f.root.Lstat(name); err != nil || info.IsDir() {
+func (f *files) remove(names ...string) error {
+	byDirectory := map[string][]string{}
+	for _, name := range names {
+		byDirectory[path.Dir(name)] = append(byDirectory[path.Dir(name)], name)
+	}
+	for dir, names := range byDirectory {
+		if err := f.removeFrom(dir, names); err != nil {
 			return err
 		}
-		return f.root.Remove(name)
-	})
-	if isAbsent(err) {
-		return nil
 	}
+	return nil
+}
+
+// removeFrom syncs the directory once for all names.
+func (f *files) removeFrom(dir string, names []string) error {
+	err := f.change(names[0], func() error {
+		for _, name := range names {
+			info, err := f.root.Lstat(name)
+			if err == nil && !info.IsDir() {
+				err = f.root.Remove(name)
+			}
+			if err != nil && !isAbsent(err) {
+				return err
+			}
+		}
+		return nil
+	})
 	// A continuous backup would leave thousands of empty directories a day. One that is not empty stays.
-	if dir := path.Dir(name); err == nil && strings.Contains(dir, "/") {
+	if err == nil && strings.Contains(dir, "/") {
 		if info, failure := f.root.Lstat(dir); failure == nil && info.IsDir() {
 			_ = f.root.Remove(dir + "/")
 		}

@@ -121,6 +121,8 @@ func (s *Server) serveBucket(w http.ResponseWriter, r *http.Request, bucket stri
 			XMLName xml.Name `xml:"LocationConstraint"`
 		}{})
 		return nil
+	case r.Method == http.MethodPost && query.Has("delete"):
+		return s.deleteMany(w, r, bucket)
 	case r.Method == http.MethodPut && len(query) == 0:
 		return s.files.makeDirectory(bucket)
 	case r.Method == http.MethodHead:
@@ -218,7 +220,7 @@ var (
 	errBadDigest   = fail(http.StatusBadRequest, "BadDigest", "the body does not match its checksum")
 	errNoSuchKey   = fail(http.StatusNotFound, "NoSuchKey", "the object does not exist")
 	errTaken       = fail(http.StatusPreconditionFailed, "PreconditionFailed", "the object already exists")
-	errUnsupported = fail(http.StatusNotImplemented, "NotImplemented", "this server has only PUT, GET, HEAD, DELETE and ListObjectsV2")
+	errUnsupported = fail(http.StatusNotImplemented, "NotImplemented", "this server has only PUT, GET, HEAD, DELETE, DeleteObjects and ListObjectsV2")
 )
 
 func asFailure(err error) *failure {

@@ -2,7 +2,9 @@ package blobtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"io"
 	"iter"
 	"sync"
 
@@ -127,8 +129,35 @@ func (s *faultyStore) PutIfAbsent(ctx context.Context, name string, data []byte)
 	return s.do(ctx, OpPutIfAbsent, name, bytes.Clone(data), func() error { return s.store.PutIfAbsent(ctx, name, data) })
 }
 
-func (s *faultyStore) Delete(ctx context.Context, name string) error {
-	return s.do(ctx, OpDelete, name, nil, func() error { return s.store.Delete(ctx, name) })
+func (s *faultyStore) PutContent(ctx context.Context, name string, content blob.Content) error {
+	return s.do(ctx, OpPut, name, nil, func() error { return s.store.PutContent(ctx, name, content) })
+}
+
+// Delete shows each name to the fault. Those before one that fails are deleted.
+func (s *faultyStore) Delete(ctx context.Context, names ...string) (failure error) {
+	show := func(name string, applied bool) error {
+		return s.server.inject(ctx, Call{Op: OpDelete, Path: s.root + name, Name: name, Applied: applied})
+	}
+	for i, name := range names {
+		if failure = blob.CheckName(name); failure == nil {
+			failure = show(name, false)
+		}
+		if failure != nil {
+			names = names[:i]
+			break
+		}
+	}
+	result := s.store.Delete(ctx, names...)
+	for _, name := range names {
+		if err := show(name, true); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(failure, result)
+}
+
+func (s *faultyStore) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	return s.do(ctx, OpGetRange, name, nil, func() error { return s.store.CopyRange(ctx, name, off, n, to) })
 }
 
 func (s *faultyStore) Get(ctx context.Context, name string) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -39,6 +40,14 @@ type directory struct {
 }
 
 func (d directory) Put(_ context.Context, name string, data []byte) error {
+	return d.put(name, data, true)
+}
+
+func (d directory) PutContent(_ context.Context, name string, content blob.Content) error {
+	data, err := content.Bytes()
+	if err != nil {
+		return err
+	}
 	return d.put(name, data, true)
 }
 
@@ -85,6 +94,10 @@ func (d directory) GetRange(_ context.Context, name string, off, n int64) ([]byt
 	return bytes.Clone(data[off : off+n]), nil
 }
 
+func (d directory) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
+	return blob.CopyWhole(ctx, d, name, off, n, to)
+}
+
 func (d directory) List(_ context.Context, prefix string) iter.Seq2[blob.Object, error] {
 	return func(yield func(blob.Object, error) bool) {
 		var found []blob.Object
@@ -104,9 +117,11 @@ func (d directory) List(_ context.Context, prefix string) iter.Seq2[blob.Object,
 	}
 }
 
-func (d directory) Delete(_ context.Context, name string) error {
+func (d directory) Delete(_ context.Context, names ...string) error {
 	d.server.mu.Lock()
 	defer d.server.mu.Unlock()
-	delete(d.server.objects, d.root+name)
+	for _, name := range names {
+		delete(d.server.objects, d.root+name)
+	}
 	return nil
 }
