@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -36,6 +37,12 @@ func Compare(a, b rows.Entry) int {
 		return c
 	}
 	return cmp.Compare(b.Timestamp, a.Timestamp)
+}
+
+// follows reports whether a link may have e after the version of a key at some time.
+func follows(e *rows.Entry, key []byte, at hlc.Timestamp) bool {
+	order := bytes.Compare(key, e.Key)
+	return order < 0 || order == 0 && at > e.Timestamp
 }
 
 // check reports whether stored is the block that ref names.

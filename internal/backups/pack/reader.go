@@ -44,8 +44,9 @@ func (r *Reader) Next() bool {
 			}
 			continue
 		}
-		e, rest, err := rows.Cut(r.rest)
-		if err != nil || r.Entry.Key != nil && Compare(r.Entry, e) >= 0 {
+		e, lastKey, lastTime := &r.Entry, r.Entry.Key, r.Entry.Timestamp
+		rest, err := e.Cut(r.rest)
+		if err != nil || lastKey != nil && !follows(e, lastKey, lastTime) {
 			r.err = damaged(r.ref, "holds malformed or unordered versions")
 			return false
 		}
@@ -53,11 +54,11 @@ func (r *Reader) Next() bool {
 			r.err = api.Errorf(api.Code_REFUSED, "%s holds a version with flags that this program does not know: use a newer one", r.ref.Object)
 			return false
 		}
-		if first, last := r.Entry.Key == nil, len(rest) == 0; (first || last) && !r.ref.Span().Contains(e.Key) {
+		if first, last := lastKey == nil, len(rest) == 0; (first || last) && !r.ref.Span().Contains(e.Key) {
 			r.err = damaged(r.ref, "holds keys outside its bounds")
 			return false
 		}
-		if r.Entry, r.rest = e, rest; r.wanted {
+		if r.rest = rest; r.wanted {
 			return true
 		}
 		for len(r.want) > 0 && bytes.Compare(r.want[0].End, e.Key) <= 0 {

@@ -68,7 +68,7 @@ func NewWriter(store blob.Store, prefix string, limits Limits) *Writer {
 
 // Add appends a version to the run. It keeps nothing of e.
 func (w *Writer) Add(ctx context.Context, e rows.Entry) error {
-	if len(w.last.Key) > 0 && Compare(w.last, e) >= 0 {
+	if len(w.last.Key) > 0 && !follows(&e, w.last.Key, w.last.Timestamp) {
 		return api.Errorf(api.Code_INTERNAL, "the version of %q at %d was exported out of order", keys.Bare(e.Key), e.Timestamp)
 	}
 	if len(w.block) == 0 {

@@ -6,6 +6,7 @@
 package rows
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -95,35 +96,58 @@ var errMalformed = api.Errorf(api.Code_DAMAGED, "a block of rows is malformed")
 
 // Cut returns a block's first entry, which points into the block, and the entries after it.
 func Cut(block []byte) (first Entry, rest []byte, err error) {
-	var attributes uint64
-	if len(block) > len(attributesMark) && string(block[:len(attributesMark)]) == attributesMark {
-		var n int
-		if attributes, n = binary.Uvarint(block[len(attributesMark):]); n <= 0 {
-			return Entry{}, nil, errMalformed
-		}
-		block = block[len(attributesMark)+n:]
+	rest, err = first.Cut(block)
+	return first, rest, err
+}
+
+// Cut is the function [Cut] into e, which spares a loop the copying of each entry. After an error e is as it was.
+func (e *Entry) Cut(block []byte) (rest []byte, err error) {
+	var attributes, keyEnd, size uint64
+	if len(block) > 2 && block[0] < 0x80 && block[1]&block[2] < 0x80 {
+		// Most rows have a key under 128 bytes and a value under 8 KiB. Which have one under 64 bytes cannot be predicted.
+		long := block[1] >> 7
+		keyEnd, size, block = uint64(block[0]), uint64(block[1]&0x7f)|uint64(block[2]*long)<<7, block[2+long:]
+	} else if attributes, keyEnd, size, block = cutLengths(block); block == nil {
+		return nil, errMalformed
 	}
-	var head [4]uint64
-	for i := range head {
-		if len(block) > 0 && block[0] < 0x80 {
-			head[i], block = uint64(block[0]), block[1:]
-			continue
+	timestamp, n := uint64(0), 1
+	if len(block) == 0 || block[0] != 0 {
+		if timestamp, n = longUvarint(block); n <= 0 {
+			return nil, errMalformed
 		}
-		value, n := longUvarint(block)
+	}
+	block = block[n:]
+	job, n := uint64(0), 1
+	if len(block) == 0 || block[0] != 0 {
+		if job, n = longUvarint(block); n <= 0 {
+			return nil, errMalformed
+		}
+	}
+	block = block[n:]
+	if keyEnd > uint64(len(block)) || size>>1 > uint64(len(block))-keyEnd {
+		return nil, errMalformed
+	}
+	end := keyEnd + size>>1
+	e.Key, e.Value, e.Deleted = block[:keyEnd:keyEnd], block[keyEnd:end:end], size&1 != 0
+	e.Timestamp, e.Import, e.Committed, e.Attributes = timestamp, job, 0, attributes
+	return block[end:], nil
+}
+
+// cutLengths reads what precedes an entry's timestamp. The rest is nil if that is malformed.
+func cutLengths(block []byte) (attributes, keyEnd, size uint64, rest []byte) {
+	var fields [3]uint64
+	first := 1
+	if after, marked := bytes.CutPrefix(block, []byte(attributesMark)); marked {
+		first, block = 0, after
+	}
+	for i := first; i < len(fields); i++ {
+		value, n := binary.Uvarint(block)
 		if n <= 0 {
-			return Entry{}, nil, errMalformed
+			return 0, 0, 0, nil
 		}
-		head[i], block = value, block[n:]
+		fields[i], block = value, block[n:]
 	}
-	keyEnd, valueSize := head[0], head[1]>>1
-	if keyEnd > uint64(len(block)) || valueSize > uint64(len(block))-keyEnd {
-		return Entry{}, nil, errMalformed
-	}
-	end := keyEnd + valueSize
-	return Entry{
-		Key: block[:keyEnd:keyEnd], Value: block[keyEnd:end:end],
-		Timestamp: head[2], Import: head[3], Deleted: head[1]&1 != 0, Attributes: attributes,
-	}, block[end:], nil
+	return fields[0], fields[1], fields[2], block
 }
 
 // longUvarint is binary.Uvarint, but quick for the nine bytes that timestamps and imports' IDs take.
@@ -154,7 +178,8 @@ func Head(block []byte, size int) (head, next []byte, err error) {
 func All(block []byte) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for len(block) > 0 {
-			e, rest, err := Cut(block)
+			var e Entry
+			rest, err := e.Cut(block)
 			if !yield(e, err) {
 				return
 			}
