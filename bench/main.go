@@ -125,6 +125,7 @@ func (b *bench) chainCommand(name, short string, run func(context.Context, chain
 	flags.IntVar(&o.Repeats, "repeats", o.Repeats, "how often to time each step")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "check the random times by dry runs, as weekchain always does")
 	flags.StringVar(&o.Keep, "keep", "", "for heavychain: build the chain in this `directory` and stop, or restore the one that is there")
+	flags.BoolVar(&o.Expire, "expire", false, "with --keep: verify and expire the chain after its restores")
 	return cmd
 }
 

@@ -28,8 +28,9 @@ type Options struct {
 	// DryRun checks those times by the fingerprints of dry runs, and not row by row.
 	DryRun bool
 	Seed   uint64
-	// Keep is a directory in which [Heavy] leaves its chain, or finds one.
-	Keep string
+	// Keep is a directory in which [Heavy] leaves its chain, or finds one. Expire verifies and expires even that.
+	Keep   string
+	Expire bool
 }
 
 // inCluster calls use with a new cluster, and removes that afterwards.

@@ -49,7 +49,7 @@ func Heavy(ctx context.Context, o Options) (err error) {
 			return err
 		}
 	}
-	if o.Keep != "" {
+	if o.Keep != "" && !o.Expire {
 		return nil
 	}
 	return h.verifyAndExpire(ctx)
@@ -106,13 +106,8 @@ func (h *heavy) build(ctx context.Context, source *system.Waybill) error {
 	}); err != nil {
 		return err
 	}
-	objects := 0
-	if err := filepath.WalkDir(h.dir, func(name string, _ fs.DirEntry, err error) error {
-		if strings.HasSuffix(name, ".pack") {
-			objects++
-		}
-		return err
-	}); err != nil {
+	objects, _, err := filesUnder(h.dir, ".pack")
+	if err != nil {
 		return err
 	}
 	fmt.Printf("%d MB in %d objects of %.1f MiB\n", full.Bytes/1e6, objects, float64(full.Bytes)/float64(objects<<20))
@@ -130,9 +125,11 @@ func (h *heavy) restore(ctx context.Context, name, backup string, asOf waybill.T
 			return err
 		}
 		size, err := h.history.check(ctx, h.rowsIn(target.DB), min(asOf, h.history.End), "", got.Fingerprint)
-		if err == nil {
-			fmt.Printf("%16s exact: %d rows, %d MB, %.1f MB a core-second\n", "", got.Rows, size/1e6, float64(size)/1e6/cpuSeconds)
+		if err != nil {
+			return err
 		}
+		_, stored, err := filesUnder(filepath.Join(target.Cluster.Nodes[0].Store, "data", "engine"), ".table")
+		fmt.Printf("%16s exact: %d rows of %d MB; one copy takes %d MB, %.1f for each core-second\n", "", got.Rows, size/1e6, stored/1e6, float64(stored)/1e6/cpuSeconds)
 		return err
 	})
 }
@@ -154,4 +151,18 @@ func (h *heavy) verifyAndExpire(ctx context.Context) error {
 		})
 		return errors.Join(unsound, err)
 	})
+}
+
+// filesUnder passes over those that go meanwhile.
+func filesUnder(dir, suffix string) (count int, bytes int64, err error) {
+	err = filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, suffix) {
+			return err
+		}
+		if info, gone := entry.Info(); gone == nil {
+			count, bytes = count+1, bytes+info.Size()
+		}
+		return nil
+	})
+	return count, bytes, err
 }
