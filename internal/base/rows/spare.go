@@ -30,11 +30,26 @@ func Reserve(block []byte, size int) []byte {
 	return append(largeSpares.Get().(*[largeBytes]byte)[:0], block...)
 }
 
+// A bulk spare has room for one of an import's full blocks, unless its last row is large.
+const bulkBytes = 4<<20 + 64<<10
+
+var bulkSpares = sync.Pool{New: func() any { return new([bulkBytes]byte) }}
+
+// Bulk returns an empty block with room for size bytes. It is a spare if that wastes little.
+func Bulk(size int) []byte {
+	if size <= bulkBytes/2 || size > bulkBytes {
+		return make([]byte, 0, size)
+	}
+	return bulkSpares.Get().(*[bulkBytes]byte)[:0]
+}
+
 // Recycle takes back a block that nothing refers to any more, if it has the size of a spare.
 func Recycle(block []byte) {
 	switch cap(block) {
 	case SpareBytes:
 		spares.Put((*[SpareBytes]byte)(block[:SpareBytes]))
+	case bulkBytes:
+		bulkSpares.Put((*[bulkBytes]byte)(block[:bulkBytes]))
 	case largeBytes:
 		largeSpares.Put((*[largeBytes]byte)(block[:largeBytes]))
 	}

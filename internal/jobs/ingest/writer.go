@@ -119,7 +119,7 @@ func (w *Writer) add(row rows.Entry) error {
 func (w *Writer) reserve(rowBytes int) {
 	const head, step = 32, 16
 	if need := len(w.block) + head + rowBytes; need > cap(w.block) {
-		w.block = append(make([]byte, 0, min(step*need, w.p.limits.BlockBytes+2*(head+rowBytes))), w.block...)
+		w.block = append(rows.Bulk(min(step*need, w.p.limits.BlockBytes+2*(head+rowBytes))), w.block...)
 	}
 }
 
@@ -129,7 +129,7 @@ func (w *Writer) startBlock(first []byte) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	w.block = make([]byte, 0, min(size+size/8, w.p.limits.BlockBytes+w.p.limits.BlockBytes/64))
+	w.block = rows.Bulk(min(size+size/8, w.p.limits.BlockBytes+w.p.limits.BlockBytes/64))
 	for r, err := range w.p.router.Ranges(w.ctx, span.Key(bytes.Clone(first))) {
 		if err != nil {
 			return w.failure(err)
@@ -168,6 +168,7 @@ func (w *Writer) flush() error {
 	w.group.Go(func() error {
 		defer w.p.inFlight.Release(weight)
 		defer heard()
+		defer rows.Recycle(block)
 		return w.send(block, end, heard)
 	})
 	return nil
@@ -233,8 +234,8 @@ func (w *Writer) sendPiece(block, end []byte, gently bool) (*wire.Response, []by
 
 // dropBelow counts a block's rows below a key, and returns the others.
 func dropBelow(block, key []byte) (count uint64, rest []byte, err error) {
-	for len(block) > 0 {
-		entry, after, err := rows.Cut(block)
+	for entry := new(rows.Entry); len(block) > 0; {
+		after, err := entry.Cut(block)
 		if err != nil {
 			return 0, nil, err
 		}

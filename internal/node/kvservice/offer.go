@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -83,6 +84,10 @@ func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Respons
 	s.bulk.add(func() { s.submit(whole, 0, s.store.Submit, func(resp *wire.Response) { answered <- resp }) }, false)
 	select {
 	case resp := <-answered:
+		// A range that has taken the rows has made its own copy. Any other answer may come from elsewhere, or quote a key.
+		if resp.Error == nil && !resp.Redirect && len(resp.Rows) == 0 {
+			rows.Recycle(whole.ImportStep.Block)
+		}
 		return resp
 	case <-ctx.Done():
 		return wire.Failure(errNotServing)
@@ -104,7 +109,7 @@ func (s *Server) fetchBlock(ctx context.Context, offer *wire.Offer) ([]byte, err
 	var block []byte
 	err := s.offers.fetch(ctx, offer.Store, &wire.Fetch{Block: offer.Id}, func(piece []byte) error {
 		if block == nil { // It takes no memory while it waits for its turn.
-			block = make([]byte, 0, offer.Bytes)
+			block = rows.Bulk(int(offer.Bytes))
 		}
 		block = append(block, piece...)
 		return nil
