@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,11 +12,12 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestUploadOverALongLinkTakesFewRoundTripsAndKeepsEachInputsOrder(t *testing.T) {
 	const inputs, lines, valueBytes = 3, 16_000, 1000
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBacklog()
 		var reading sync.WaitGroup
 		for input := range uint32(inputs) {

@@ -26,7 +26,7 @@ const (
 	minUnitBytes = 8 << 20
 	maxUnitBytes = 256 << 20
 	// minBytesPerLayer keeps requests large, since a unit makes at least one for each layer.
-	minBytesPerLayer = 2 << 20
+	minBytesPerLayer = 1 << 20
 	maxBytesPerLayer = 12 << 20
 	// unitsPerMerge lets the nodes finish at about the same time.
 	unitsPerMerge = 3
@@ -100,7 +100,7 @@ func (c *cutter) add(ref *chainpb.Ref) {
 	if len(c.ends) > c.few {
 		c.crowded, enough = true, (rangeUnits+1)*c.unitBytes
 	} else if c.crowded {
-		enough /= 2 // The next range may be as large again.
+		enough /= 8 // A cut here costs no request, and small units end at about the same time.
 	}
 	if last := &c.units[len(c.units)-1]; last.Weight >= enough && last.Contains(ref.Start) && !bytes.Equal(ref.Start, last.Start) {
 		rest := Unit{Span: span.Span{Start: ref.Start, End: last.End}}

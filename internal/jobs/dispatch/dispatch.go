@@ -47,6 +47,8 @@ type Limits struct {
 	// nearly one at a time, so turn it on for many short ones. With one other change, it took an import beside a slow node from 54 s
 	// to between 30 and 39; it was not measured alone. See journal/decisions/bulk-flow.md.
 	SlowStart bool
+	// Share lets a node that has no more tasks take those that are near another.
+	Share bool
 	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration
 	// LeftOut, unless nil, is told at the end of each node whose last task another had to do, and why.
@@ -65,7 +67,7 @@ var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
-	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience,
+	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience, share: limits.Share,
 		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
@@ -135,6 +137,7 @@ type run struct {
 	nodes    Nodes
 	stores   []wire.StoreID
 	patience time.Duration
+	share    bool
 
 	mu       sync.Mutex
 	queues   map[wire.StoreID][]Task // by Near
@@ -143,11 +146,15 @@ type run struct {
 	rotation int
 }
 
-// take returns a store's next task: one near it, or else one that is near nobody.
+// take returns a store's next task: one near it, or else one that is near nobody, or else one that is shared.
 func (r *run) take(store wire.StoreID) (Task, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, near := range []wire.StoreID{store, 0} {
+	busiest := store
+	if r.share {
+		busiest = slices.MaxFunc(r.stores, func(a, b wire.StoreID) int { return len(r.queues[a]) - len(r.queues[b]) })
+	}
+	for _, near := range []wire.StoreID{store, 0, busiest} {
 		if queue := r.queues[near]; len(queue) > 0 {
 			r.queues[near] = queue[1:]
 			return queue[0], true

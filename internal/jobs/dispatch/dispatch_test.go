@@ -63,6 +63,19 @@ func TestTasksGoToTheirNodesOrSpreadEvenly(t *testing.T) {
 	require.Equal(t, map[wire.StoreID]int{1: 1, 2: 1, 3: 1}, done)
 }
 
+func TestIdleNodesShareTheTasksOfABusyOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var done [4]atomic.Int32
+		tasks := slices.Repeat([]Task{{Near: 2, Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+			time.Sleep(time.Second)
+			done[c.(conn).store].Add(1)
+			return nil
+		}}}, 12)
+		require.NoError(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 2, Share: true}, tasks))
+		require.Equal(t, []int32{4, 4, 4}, []int32{done[1].Load(), done[2].Load(), done[3].Load()})
+	})
+}
+
 func TestDeadNodesTasksGoToTheOthers(t *testing.T) {
 	done, err := spread(t, []wire.StoreID{2, 2, 2, 2, 2, 2}, func(store wire.StoreID) error {
 		if store == 2 {

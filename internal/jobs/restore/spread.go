@@ -67,17 +67,15 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if err != nil {
 				return err
 			}
-			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Patience: r.Limits.Patience}, tasks)
+			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Share: true, Patience: r.Limits.Patience}, tasks)
 		})
 	}
 	return group.Wait()
 }
 
 // tasks returns the merges for the parts of units that are not done. A merge on the node that holds its
-// range saves sending the rows once more, but no node gets more than its share that way.
+// range saves sending the rows once more.
 func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archive.Unit, done span.Set) (tasks []dispatch.Task, err error) {
-	router, near := p.DB.Router(), map[wire.StoreID]int{}
-	share := len(units)/max(len(router.Stores()), 1) + 1
 	for _, unit := range units {
 		gaps := done.Gaps(unit.Span)
 		if len(gaps) == 0 {
@@ -89,13 +87,11 @@ func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archiv
 				return p.merge(ctx, conn, plan, part)
 			}}
 			if !p.req.DryRun {
-				route, err := router.Locate(ctx, target(gap, p.req.IntoPrefix).Start, false)
+				route, err := p.DB.Router().Locate(ctx, target(gap, p.req.IntoPrefix).Start, false)
 				if err != nil {
 					return nil, err
 				}
-				if near[route.Holder]++; near[route.Holder] <= share {
-					task.Near = route.Holder
-				}
+				task.Near = route.Holder
 			}
 			tasks = append(tasks, task)
 		}
