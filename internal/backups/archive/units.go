@@ -130,15 +130,17 @@ func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBy
 	lightRun := min(rangeUnits*unitBytes/uint64(max(len(layers), 1)), unitBytes/16)
 	for i, layer := range layers {
 		// Each link may misplace its own share of half a unit.
-		grain := float64(unitBytes) / 2 * float64(chainpb.Weight(layer.Root)) / total
-		closed := func(ref *chainpb.Ref) bool {
+		share := float64(chainpb.Weight(layer.Root)) / total
+		grain := float64(unitBytes) / 2 * share
+		walker := pack.Walker{Source: src, Want: chainpb.Set(layer.Spans), Ahead: int(2 * parallelReads * share)}
+		walker.Closed = func(ref *chainpb.Ref) bool {
 			return float64(ref.Weight) <= grain || ref.Level == 1 && ref.Weight <= lightRun
 		}
 		batches := make(chan []*chainpb.Ref)
 		cursors[i].batches = batches
 		group.Go(func() error {
 			defer close(batches)
-			return sendRefs(pack.WalkUpTo(ctx, src, layer.Root, chainpb.Set(layer.Spans), closed), batches)
+			return sendRefs(walker.Walk(ctx, layer.Root), batches)
 		})
 	}
 	firsts := make([][]byte, len(cursors))

@@ -74,7 +74,7 @@ func (f *feed) fetch(root []*chainpb.Ref, spooling bool) error {
 	}
 	withItsBlocks := func(ref *chainpb.Ref) bool { return ref.Level == 1 && ref.Preceded > 0 && int(ref.Preceded) <= 2*limit }
 	var refs []*chainpb.Ref
-	for ref, err := range WalkUpTo(f.ctx, f.src, root, f.want, withItsBlocks) {
+	for ref, err := range (Walker{Source: f.src, Want: f.want, Closed: withItsBlocks, Ahead: 1}).Walk(f.ctx, root) {
 		if err != nil {
 			return err
 		}

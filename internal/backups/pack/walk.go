@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -12,17 +13,12 @@ import (
 
 // Walk yields, in key order, the blocks of versions that may hold keys in want. It ends after an error.
 func Walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) iter.Seq2[*chainpb.Ref, error] {
-	return walk(ctx, src, root, want, never, slices.All)
-}
-
-// WalkUpTo is Walk, but yields an index in place of its blocks if it is wholly wanted and closed says so.
-func WalkUpTo(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, closed func(*chainpb.Ref) bool) iter.Seq2[*chainpb.Ref, error] {
-	return walk(ctx, src, root, want, closed, slices.All)
+	return Walker{Source: src, Want: want}.Walk(ctx, root)
 }
 
 // WalkBack yields the blocks of versions that may hold keys in want, the last first.
 func WalkBack(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set) iter.Seq2[*chainpb.Ref, error] {
-	return walk(ctx, src, root, want, never, slices.Backward)
+	return Walker{Source: src, Want: want, backward: true}.Walk(ctx, root)
 }
 
 // Narrow returns a root that has the same of the keys in want. It opens the indexes of indexes that are only partly wanted.
@@ -47,34 +43,76 @@ func Narrow(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set)
 	return narrowed, nil
 }
 
-func never(*chainpb.Ref) bool { return false }
+// Walker goes through trees in key order.
+type Walker struct {
+	Source Source
+	Want   span.Set
+	// Closed, unless nil, picks among the indexes that are wholly wanted those that are yielded in place of their blocks.
+	Closed func(*chainpb.Ref) bool
+	// Ahead is how many of an index's later neighbours are fetched beside it.
+	Ahead    int
+	backward bool
+}
 
-func walk(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set, closed func(*chainpb.Ref) bool,
-	order func([]*chainpb.Ref) iter.Seq2[int, *chainpb.Ref],
-) iter.Seq2[*chainpb.Ref, error] {
+func (w Walker) opens(ref *chainpb.Ref) bool {
+	return ref.Level > 0 && chain.Overlaps(w.Want, ref.Span()) && (w.Closed == nil || !w.Closed(ref) || len(w.Want.Gaps(ref.Span())) > 0)
+}
+
+// Walk yields references that together hold all that root has of the wanted keys. It ends after an error.
+func (w Walker) Walk(ctx context.Context, root []*chainpb.Ref) iter.Seq2[*chainpb.Ref, error] {
 	return func(yield func(*chainpb.Ref, error) bool) {
-		for _, ref := range order(root) {
-			if !chain.Overlaps(want, ref.Span()) {
-				continue
-			}
-			if ref.Level == 0 || closed(ref) && len(want.Gaps(ref.Span())) == 0 {
-				if !yield(ref, nil) {
-					return
-				}
-				continue
-			}
-			children, err := readIndex(ctx, src, ref)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for child, err := range walk(ctx, src, children, want, closed, order) {
-				if !yield(child, err) || err != nil {
-					return
-				}
-			}
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if _, err := w.visit(ctx, root, &reading, yield); err != nil {
+			yield(nil, err)
 		}
 	}
+}
+
+type fetchedIndex struct {
+	stored []byte
+	err    error
+}
+
+func (w Walker) visit(ctx context.Context, refs []*chainpb.Ref, reading *sync.WaitGroup, yield func(*chainpb.Ref, error) bool) (more bool, _ error) {
+	if w.backward {
+		refs = slices.Clone(refs)
+		slices.Reverse(refs)
+	}
+	var coming []chan fetchedIndex
+	unasked := refs
+	for _, ref := range refs {
+		if !w.opens(ref) {
+			if chain.Overlaps(w.Want, ref.Span()) && !yield(ref, nil) {
+				return false, nil
+			}
+			continue
+		}
+		for ; len(unasked) > 0 && len(coming) <= w.Ahead; unasked = unasked[1:] {
+			if next := unasked[0]; w.opens(next) {
+				result := make(chan fetchedIndex, 1)
+				coming = append(coming, result)
+				reading.Go(func() {
+					stored, err := readBlock(ctx, w.Source, next)
+					result <- fetchedIndex{stored, err}
+				})
+			}
+		}
+		index := <-coming[0]
+		if coming = coming[1:]; index.err != nil {
+			return false, index.err
+		}
+		children, err := decodeIndex(ref, index.stored)
+		if err != nil {
+			return false, err
+		}
+		if more, err := w.visit(ctx, children, reading, yield); !more {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func readIndex(ctx context.Context, src Source, ref *chainpb.Ref) ([]*chainpb.Ref, error) {
