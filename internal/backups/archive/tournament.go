@@ -4,25 +4,26 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
 )
 
 // tournament picks, among streams of ascending keys, the one whose key is least, and of equals the first.
 // It is a tree of losers, so a new key costs one comparison a level, which is half of what a heap takes.
 type tournament struct {
 	// keys holds each stream's current key, or nil once it has ended.
-	keys   [][]byte
+	keys [][]byte
+	// heads holds the eight bytes of each key after the shared ones, which mostly decide.
+	heads  []uint64
 	shared int
 	// losers holds the stream that lost at each inner node, and at 0 the winner.
-	losers []entrant
+	losers []int
 }
-
-// entrant is a stream, and the sixteen bytes of its key after the shared ones, which mostly decide.
-type entrant struct{ stream, high, low uint64 }
 
 // newTournament is for streams whose keys all start with the same shared bytes.
 func newTournament(keys [][]byte, shared int) *tournament {
-	t := &tournament{keys, shared, make([]entrant, len(keys))}
+	t := &tournament{keys, make([]uint64, len(keys)), shared, make([]int, len(keys))}
+	for i, key := range keys {
+		t.heads[i] = t.head(key)
+	}
 	if len(keys) > 0 {
 		t.losers[0] = t.play(1)
 	}
@@ -30,32 +31,35 @@ func newTournament(keys [][]byte, shared int) *tournament {
 }
 
 // play fills in the subtree of a node, and returns its winner. The leaves follow the inner nodes.
-func (t *tournament) play(node int) entrant {
+func (t *tournament) play(node int) int {
 	if node >= len(t.keys) {
-		return t.enter(uint64(node - len(t.keys)))
+		return node - len(t.keys)
 	}
 	winner, loser := t.play(2*node), t.play(2*node+1)
-	if t.beatsByKey(loser.stream, winner.stream) {
+	if t.beats(loser, winner) {
 		winner, loser = loser, winner
 	}
 	t.losers[node] = loser
 	return winner
 }
 
-func (t *tournament) enter(stream uint64) entrant {
-	key := t.keys[stream]
+func (t *tournament) head(key []byte) uint64 {
 	if key == nil {
-		return entrant{stream, math.MaxUint64, math.MaxUint64}
+		return math.MaxUint64
 	}
-	var padded [16]byte
-	if key = key[min(t.shared, len(key)):]; len(key) < len(padded) {
-		copy(padded[:], key)
-		key = padded[:]
-	}
-	return entrant{stream, binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+	var padded [8]byte
+	copy(padded[:], key[min(t.shared, len(key)):])
+	return binary.BigEndian.Uint64(padded[:])
 }
 
-func (t *tournament) beatsByKey(a, b uint64) bool {
+func (t *tournament) beats(a, b int) bool {
+	if x, y := t.heads[a], t.heads[b]; x != y {
+		return x < y
+	}
+	return t.beatsByKey(a, b)
+}
+
+func (t *tournament) beatsByKey(a, b int) bool {
 	if t.keys[a] == nil || t.keys[b] == nil {
 		return t.keys[a] != nil
 	}
@@ -68,26 +72,17 @@ func (t *tournament) winner() (int, bool) {
 	if len(t.keys) == 0 {
 		return 0, false
 	}
-	stream := t.losers[0].stream
-	return int(stream), t.keys[stream] != nil
+	return t.losers[0], t.keys[t.losers[0]] != nil
 }
 
 // replace gives the winner its next key, or nil.
 func (t *tournament) replace(key []byte) {
-	losers := t.losers
-	t.keys[losers[0].stream] = key
-	w := t.enter(losers[0].stream)
-	for node := (w.stream + uint64(len(losers))) / 2; node > 0; node /= 2 {
-		l := &losers[node]
-		// Who wins cannot be predicted, so the two change places by a mask and not by a branch.
-		_, beats := bits.Sub64(l.low, w.low, 0)
-		_, beats = bits.Sub64(l.high, w.high, beats)
-		high, low := l.high^w.high, l.low^w.low
-		if high|low == 0 && t.beatsByKey(l.stream, w.stream) {
-			beats = 1
+	winner := t.losers[0]
+	t.keys[winner], t.heads[winner] = key, t.head(key)
+	for node := (winner + len(t.keys)) / 2; node > 0; node /= 2 {
+		if t.beats(t.losers[node], winner) {
+			t.losers[node], winner = winner, t.losers[node]
 		}
-		stream, high, low := (l.stream^w.stream)&-beats, high&-beats, low&-beats
-		*l, w = entrant{l.stream ^ stream, l.high ^ high, l.low ^ low}, entrant{w.stream ^ stream, w.high ^ high, w.low ^ low}
 	}
-	losers[0] = w
+	t.losers[0] = winner
 }
