@@ -212,10 +212,11 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
 		return err
 	case held:
-		// An order to abort may have been lost (I9), as one to commit was if a range has promised. Or else that has only just come.
-		if lost, err := p.RanIntoLoss(ctx, id); err != nil || !lost && !f.fenced && len(f.promised) == 0 {
+		ranIntoLoss, err := p.RanIntoLoss(ctx, id)
+		if e := (evidence{history: historyOfJob(ranIntoLoss, false, false), ranges: &f}); err != nil || e.rule() == goOn {
 			return err
 		}
+		// The order that the ranges follow may have only just come.
 		if record, err = job.Record(ctx, p.statuses.db, id); err == nil && record.Job.State == api.Job_HELD {
 			_, err = m.Jobs.Cancel(ctx, id)
 		}

@@ -29,19 +29,18 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 		return err
 	}
 	restarted, err := p.startedAfter(ctx, h.Created())
-	var word Testimony
-	if err == nil && (restarted || h.Adopted()) {
-		word, err = p.AskBackups(ctx, h.ID(), h.Created())
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case word.Aborted != 0:
-		return p.giveUp(ctx, h.ID(), "a backup lists it as aborted")
-	case word.Unread != "" && restarted && h.Adopted(): // and so not on an order that has only just been given
-		return p.giveUp(ctx, h.ID(), word.Unread)
 	}
-	return p.checkOrder(ctx, h.ID())
+	ranIntoLoss, err := p.RanIntoLoss(ctx, h.ID())
+	e := evidence{history: historyOfJob(ranIntoLoss, restarted, h.Adopted())}
+	if err == nil && e.history != intact {
+		e.backups, err = p.AskBackups(ctx, h.ID(), h.Created())
+	}
+	if err != nil {
+		return err
+	}
+	return p.goOnOrGiveUp(ctx, h.ID(), e)
 }
 
 // Testimony is what the cluster's backups say of an import. After all disks were put back, only they remember an abort (I9).
@@ -60,49 +59,53 @@ func (p *Protocol) startedAfter(ctx context.Context, at hlc.Timestamp) (bool, er
 
 // checkOrder gives up a job that was running or held when the cluster's own tables last lost history.
 func (p *Protocol) checkOrder(ctx context.Context, id uint64) error {
-	if doubted, err := p.RanIntoLoss(ctx, id); err != nil || !doubted {
+	ranIntoLoss, err := p.RanIntoLoss(ctx, id)
+	if err != nil {
 		return err
 	}
-	return p.giveUp(ctx, id, "it may have been cancelled there")
+	return p.goOnOrGiveUp(ctx, id, evidence{history: historyOfJob(ranIntoLoss, false, false)})
 }
 
 // RanIntoLoss reports whether a job of any kind was running or held when its record last lost history.
 func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
-	lost, err := p.LostUntil(ctx, span.Key(job.RecordKey(id)))
-	if err != nil || lost == 0 {
+	until, err := p.LostUntil(ctx, span.Key(job.RecordKey(id)))
+	if err != nil || until == 0 {
 		return false, err
 	}
-	return job.RanAt(ctx, p.statuses.db, id, lost)
+	return job.RanAt(ctx, p.statuses.db, id, until)
 }
 
 // LostUntil returns when some of the cluster's own rows last lost history, or zero.
-func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (lost hlc.Timestamp, err error) {
+func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (until hlc.Timestamp, err error) {
 	anyImport := &wire.ImportStep{Import: 1, Step: wire.ImportStep_INQUIRE}
 	err = p.router.Each(ctx, s, 1, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: anyImport}
 	}, func(_ span.Span, resp *wire.Response) error {
-		lost = max(lost, resp.Recovered)
+		until = max(until, resp.Recovered)
 		return nil
 	})
-	return lost, err
+	return until, err
 }
 
-// giveUp fails unless the import has committed. It waits for all its ranges, since any one may show that.
-func (p *Protocol) giveUp(ctx context.Context, id uint64, why string) error {
+// goOnOrGiveUp fails if an undecided import is to be given up. It first waits for all its ranges, since any one may show a commit.
+func (p *Protocol) goOnOrGiveUp(ctx context.Context, id uint64, e evidence) error {
+	if e.rule() == goOn {
+		return nil
+	}
 	if _, err := p.recall(ctx, id, false); err != nil {
 		return err
 	}
 	if committed, err := p.HasCommitted(ctx, id); err != nil || committed {
 		return err
 	}
-	return api.Errorf(api.Code_ABORTED, "the end of job %d may lie in lost history, as after a recovery, and %s: run it again if it is wanted", id, why)
+	return api.Errorf(api.Code_ABORTED, "the end of job %d may lie in lost history, as after a recovery, and %s: run it again if it is wanted", id, e.reason())
 }
 
 // HasCommitted reports whether the status table has a commit of an import that counts.
 func (p *Protocol) HasCommitted(ctx context.Context, id uint64) (bool, error) {
 	entry, err := p.statuses.get(ctx, id)
 	if err == nil {
-		entry, err = p.confirm(ctx, entry, Testimony{})
+		entry, err = p.confirm(ctx, entry, evidence{})
 	}
 	return entry.GetOutcome() == wire.ImportEntry_COMMITTED, err
 }
@@ -144,7 +147,7 @@ func (p *Protocol) review(ctx context.Context, id uint64) (*wire.ImportEntry, er
 	}
 	record, err := job.Record(ctx, p.statuses.db, id)
 	if api.HasCode(err, api.Code_NOT_FOUND) {
-		return p.confirm(ctx, entry, Testimony{})
+		return p.confirm(ctx, entry, evidence{})
 	} else if err != nil || record.Irrevocable || record.Job.State == api.Job_SUCCEEDED {
 		return entry, err
 	}
@@ -152,19 +155,15 @@ func (p *Protocol) review(ctx context.Context, id uint64) (*wire.ImportEntry, er
 	if err != nil {
 		return nil, err
 	}
-	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
-	doubted := restarted || lost >= row.Timestamp
-	if err != nil || !doubted && record.OwnersLost == 0 {
+	lostUntil, err := p.LostUntil(ctx, span.Key(entryKey(id)))
+	e := evidence{history: historyOfDecision(row.Timestamp, lostUntil, restarted, record.OwnersLost > 0)}
+	if err != nil || e.history == intact {
 		return entry, err
 	}
-	word, err := p.AskBackups(ctx, id, record.Job.Created)
-	if err != nil {
+	if e.backups, err = p.AskBackups(ctx, id, record.Job.Created); err != nil {
 		return nil, err
 	}
-	if !doubted {
-		word.Unread = ""
-	}
-	return p.confirm(ctx, entry, word)
+	return p.confirm(ctx, entry, e)
 }
 
 // revocable reports whether an entry has a decision to commit, and no sign that anybody has acted on it.
@@ -172,40 +171,42 @@ func revocable(entry *wire.ImportEntry) bool {
 	return entry.GetOutcome() == wire.ImportEntry_COMMITTED && len(entry.Lost) == 0 && !entry.Counted
 }
 
-// confirm returns an entry as it stands once a commit that may never have been decided is taken back. A recovery applies
-// a log's whole tail, which the lost replicas may have replaced with an abort. So a decision from before a loss, or before
-// an abort that a backup lists, counts only if something has followed from it. Nobody tells a range of it before this check.
-// It fails while that cannot be told: without a known loss, the earlier owner may still be carrying the decision out.
-func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, word Testimony) (*wire.ImportEntry, error) {
+// confirm returns an entry as it stands once a commit that may never have been decided is taken back. Nobody tells a range
+// of a commit before this check. It adds to the evidence that the caller has, which may have taken long to gather.
+func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, e evidence) (*wire.ImportEntry, error) {
 	if !revocable(entry) {
 		return entry, nil
 	}
 	id := entry.Id
-	lost, err := p.LostUntil(ctx, span.Key(entryKey(id)))
-	if lost = max(lost, word.Aborted); err != nil || lost == 0 && word.Unread == "" {
+	lostUntil, err := p.LostUntil(ctx, span.Key(entryKey(id)))
+	if err != nil || lostUntil == 0 && e.backups == (Testimony{}) {
 		return entry, err
 	}
 	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
-	entry, err = decodeEntry(row, err)
-	if err != nil || !revocable(entry) || row.Timestamp > lost && word.Unread == "" {
+	if entry, err = decodeEntry(row, err); err != nil || !revocable(entry) {
 		return entry, err
+	}
+	e.decided = row.Timestamp
+	e.history = historyOfDecision(e.decided, lostUntil, e.history >= possible, e.history == suspected)
+	if e.rule() == goOn {
+		return entry, nil
 	}
 	if record, err := job.Record(ctx, p.statuses.db, id); record.GetIrrevocable() || err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
 		return entry, err
 	}
 	f, err := p.inquire(ctx, id, spanOf(entry), entry.Timestamp)
-	switch {
-	case f.shown != 0:
+	e.ranges = &f
+	switch ruling := e.rule(); {
+	case ruling == goOn: // One range's word is enough for that, whatever became of the others'.
 		return entry, nil
 	case err != nil:
 		return nil, err
-	case word.Unread != "" && (row.Timestamp > lost || len(f.forgotten) > 0):
+	case ruling == wait:
 		return nil, blockedError{api.Errorf(api.Code_UNAVAILABLE, "an abort of job %d may lie in lost history, and %s: "+
-			"make it readable or, if it is gone, run 'waybill backup release' on it", id, word.Unread)}
-	case len(f.forgotten) > 0 && row.Timestamp > word.Aborted:
-		// Those ranges may show the rows, or have cleared them.
+			"make it readable or, if it is gone, run 'waybill backup release' on it", id, e.backups.Unread)}
+	case ruling == inPart:
 		return p.statuses.noteLost(ctx, id, append(f.promised, f.forgotten...))
 	}
-	return p.statuses.update(ctx, id, func(e *wire.ImportEntry) bool { return proto.Equal(e, entry) },
-		func(e *wire.ImportEntry) { e.Outcome, e.Timestamp = wire.ImportEntry_ABORTED, 0 })
+	return p.statuses.update(ctx, id, func(now *wire.ImportEntry) bool { return proto.Equal(now, entry) },
+		func(now *wire.ImportEntry) { now.Outcome, now.Timestamp = wire.ImportEntry_ABORTED, 0 })
 }

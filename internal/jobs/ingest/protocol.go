@@ -289,7 +289,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	if entry, err = p.confirm(ctx, entry, Testimony{}); err != nil {
+	if entry, err = p.confirm(ctx, entry, evidence{}); err != nil {
 		return nil, err
 	}
 	decided, err := p.statuses.decidedBy(ctx, id)

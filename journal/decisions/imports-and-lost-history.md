@@ -1,0 +1,12 @@
+# One table for imports after lost history
+
+**Problem.** Whether an import may go on after the cluster has lost history was decided in four functions, between network calls, from a process's uptime, a job's
+lost owners, a range's record of a loss and the backups' word. Nobody could read the rule in one place.
+
+**Decision.** The signs are reduced to one value with four steps: intact, suspected, possible and lost. One function without I/O, in `internal/jobs/ingest/ruling.go`, takes that,
+the backups' word and the ranges' findings to one of five rulings. The callers only gather and act. A test compares it with the earlier conditions in all 2,048 combinations, for running, held and decided imports.
+
+One thing differs: a running job that is known to have met a loss now always asks the backups. It fails either way, and may give a better reason.
+
+**Not done.** A range still keeps "recovered" and "restored" in one stored field. Stores of earlier releases have only that, so a second field would come on top of the inference and not in its place.
+The ten minutes before a store's stop only choose which imports the mender looks at, and decide nothing.
