@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -52,7 +50,8 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 		if j.Error.GetCode() == api.Code_UNAVAILABLE && repeatable() && jobs < maxJobs {
 			continue
 		}
-		return importResult(j)
+		result, err := importResult(j)
+		return result, unlessTooOld(err)
 	}
 }
 
@@ -63,11 +62,18 @@ func (db *DB) checkImport(ctx context.Context, spec *api.ImportSpec) error {
 	}
 	return db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := api.NewImportsClient(conn).CheckImport(ctx, spec)
-		if status.Code(err) == codes.Unimplemented {
-			return api.ErrNoBulkChanges()
-		}
-		return err
+		return unlessTooOld(err)
 	})
+}
+
+// unlessTooOld explains the error of a node of an earlier release, which lacks the calls for bulk changes, and takes a
+// batch with a deletion for a malformed one. Its codes say neither.
+func unlessTooOld(err error) error {
+	if api.HasCode(err, api.Code_INTERNAL) && strings.HasPrefix(err.Error(), "unknown method") ||
+		api.HasCode(err, api.Code_INVALID) && strings.HasPrefix(err.Error(), "a batch of rows is malformed") {
+		return api.ErrNoBulkChanges()
+	}
+	return err
 }
 
 // toItsEnd fails an input that may have stopped early with no error: one that panics or exits its goroutine, or that

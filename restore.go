@@ -20,6 +20,9 @@ type RestoreOptions struct {
 	Span *Span
 	// IntoPrefix is put before each key.
 	IntoPrefix []byte
+	// ReplaceSpan lets the target have live rows, and leaves it with the restored ones alone. Span must have a bound.
+	// Meanwhile the target can be read, but writes to it fail with ErrSpanBusy.
+	ReplaceSpan bool
 	// DryRun reads and checks everything, and writes nothing.
 	DryRun bool
 	// Expect is the [Link.Head] of links that the backup must have, or the restore fails with ErrDamaged. Without, a
@@ -78,6 +81,7 @@ func (db *DB) Restore(ctx context.Context, url string, o RestoreOptions) (Restor
 func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (JobID, error) {
 	req := &api.StartRestoreRequest{
 		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun, Expect: o.Expect,
+		ReplaceSpan: o.ReplaceSpan,
 	}
 	if len(o.Expect) > 0 {
 		known, err := callBackups(ctx, db, api.BackupsClient.GetLastLink, &api.GetLastLinkRequest{Url: url})

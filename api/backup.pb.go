@@ -1187,7 +1187,10 @@ type StartRestoreRequest struct {
 	// Read and check everything, and write nothing.
 	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Heads, as in a BackupLink, of links that the backup must have. See GetLastLinkResponse.checks_heads.
-	Expect        []string `protobuf:"bytes,7,rep,name=expect,proto3" json:"expect,omitempty"`
+	Expect []string `protobuf:"bytes,7,rep,name=expect,proto3" json:"expect,omitempty"`
+	// The target may have live rows, and afterwards has the restored ones alone. It needs a span with a bound.
+	// A node of an earlier release ignores this, and so refuses a target with live rows.
+	ReplaceSpan   bool `protobuf:"varint,20,opt,name=replace_span,json=replaceSpan,proto3" json:"replace_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1272,13 @@ func (x *StartRestoreRequest) GetExpect() []string {
 		return x.Expect
 	}
 	return nil
+}
+
+func (x *StartRestoreRequest) GetReplaceSpan() bool {
+	if x != nil {
+		return x.ReplaceSpan
+	}
+	return false
 }
 
 type RestoreResult struct {
@@ -1509,7 +1519,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x04head\x18\x14 \x01(\tR\x04head\x12\x16\n" +
 	"\x06reason\x18\x15 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05first\x18\x16 \x01(\rR\x05first\x12\x18\n" +
-	"\awithout\x18\x17 \x03(\tR\awithout\"\xcc\x01\n" +
+	"\awithout\x18\x17 \x03(\tR\awithout\"\xef\x01\n" +
 	"\x13StartRestoreRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x13\n" +
@@ -1518,7 +1528,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\vinto_prefix\x18\x05 \x01(\fR\n" +
 	"intoPrefix\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06expect\x18\a \x03(\tR\x06expect\"\xc0\x01\n" +
+	"\x06expect\x18\a \x03(\tR\x06expect\x12!\n" +
+	"\freplace_span\x18\x14 \x01(\bR\vreplaceSpan\"\xc0\x01\n" +
 	"\rRestoreResult\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +

@@ -400,6 +400,7 @@ func (m *StartRestoreRequest) CloneVT() *StartRestoreRequest {
 	r.AsOf = m.AsOf
 	r.Span = m.Span.CloneVT()
 	r.DryRun = m.DryRun
+	r.ReplaceSpan = m.ReplaceSpan
 	if rhs := m.IntoPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1545,6 +1546,18 @@ func (m *StartRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplaceSpan {
+		i--
+		if m.ReplaceSpan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Expect) > 0 {
 		for iNdEx := len(m.Expect) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Expect[iNdEx])
@@ -2178,6 +2191,9 @@ func (m *StartRestoreRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReplaceSpan {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4927,6 +4943,26 @@ func (m *StartRestoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Expect = append(m.Expect, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceSpan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplaceSpan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8084,6 +8120,26 @@ func (m *StartRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Expect = append(m.Expect, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceSpan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplaceSpan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

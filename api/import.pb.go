@@ -67,7 +67,7 @@ func (x ImportSpec_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportSpec_OnExisting.Descriptor instead.
 func (ImportSpec_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type ImportSpec_OnDuplicate int32
@@ -116,7 +116,281 @@ func (x ImportSpec_OnDuplicate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportSpec_OnDuplicate.Descriptor instead.
 func (ImportSpec_OnDuplicate) EnumDescriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2, 1}
+	return file_api_import_proto_rawDescGZIP(), []int{7, 1}
+}
+
+// PurgeSchedule has the cluster purge the rows of some keys once they are old.
+type PurgeSchedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *ImportSpec_Keys       `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// In nanoseconds. If every is zero, it is a day, or older_than if that is less, and at least a minute.
+	OlderThan int64 `protobuf:"varint,2,opt,name=older_than,json=olderThan,proto3" json:"older_than,omitempty"`
+	Every     int64 `protobuf:"varint,3,opt,name=every,proto3" json:"every,omitempty"`
+	// The cluster fills in the rest: when the schedule was set, and when its last purge was decided.
+	Since   uint64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
+	Started uint64 `protobuf:"fixed64,5,opt,name=started,proto3" json:"started,omitempty"`
+	Last    *Job   `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// It starts no purge until it is set again, because the cluster may have lost a change to it.
+	Suspended     bool `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeSchedule) Reset() {
+	*x = PurgeSchedule{}
+	mi := &file_api_import_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeSchedule) ProtoMessage() {}
+
+func (x *PurgeSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeSchedule.ProtoReflect.Descriptor instead.
+func (*PurgeSchedule) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PurgeSchedule) GetKeys() *ImportSpec_Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *PurgeSchedule) GetOlderThan() int64 {
+	if x != nil {
+		return x.OlderThan
+	}
+	return 0
+}
+
+func (x *PurgeSchedule) GetEvery() int64 {
+	if x != nil {
+		return x.Every
+	}
+	return 0
+}
+
+func (x *PurgeSchedule) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *PurgeSchedule) GetStarted() uint64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *PurgeSchedule) GetLast() *Job {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *PurgeSchedule) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+type SetPurgeScheduleRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Schedule *PurgeSchedule         `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// As in ListSettingsResponse, so that a delayed copy of the call cannot undo a later one.
+	NextRevision  uint64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPurgeScheduleRequest) Reset() {
+	*x = SetPurgeScheduleRequest{}
+	mi := &file_api_import_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPurgeScheduleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPurgeScheduleRequest) ProtoMessage() {}
+
+func (x *SetPurgeScheduleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPurgeScheduleRequest.ProtoReflect.Descriptor instead.
+func (*SetPurgeScheduleRequest) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetPurgeScheduleRequest) GetSchedule() *PurgeSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *SetPurgeScheduleRequest) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
+}
+
+type SetPurgeScheduleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys had a schedule.
+	Existed       bool `protobuf:"varint,1,opt,name=existed,proto3" json:"existed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPurgeScheduleResponse) Reset() {
+	*x = SetPurgeScheduleResponse{}
+	mi := &file_api_import_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPurgeScheduleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPurgeScheduleResponse) ProtoMessage() {}
+
+func (x *SetPurgeScheduleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPurgeScheduleResponse.ProtoReflect.Descriptor instead.
+func (*SetPurgeScheduleResponse) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetPurgeScheduleResponse) GetExisted() bool {
+	if x != nil {
+		return x.Existed
+	}
+	return false
+}
+
+type ListPurgeSchedulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPurgeSchedulesRequest) Reset() {
+	*x = ListPurgeSchedulesRequest{}
+	mi := &file_api_import_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPurgeSchedulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPurgeSchedulesRequest) ProtoMessage() {}
+
+func (x *ListPurgeSchedulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPurgeSchedulesRequest.ProtoReflect.Descriptor instead.
+func (*ListPurgeSchedulesRequest) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{3}
+}
+
+type ListPurgeSchedulesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Schedules     []*PurgeSchedule       `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPurgeSchedulesResponse) Reset() {
+	*x = ListPurgeSchedulesResponse{}
+	mi := &file_api_import_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPurgeSchedulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPurgeSchedulesResponse) ProtoMessage() {}
+
+func (x *ListPurgeSchedulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPurgeSchedulesResponse.ProtoReflect.Descriptor instead.
+func (*ListPurgeSchedulesResponse) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListPurgeSchedulesResponse) GetSchedules() []*PurgeSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
 }
 
 type CheckImportResponse struct {
@@ -127,7 +401,7 @@ type CheckImportResponse struct {
 
 func (x *CheckImportResponse) Reset() {
 	*x = CheckImportResponse{}
-	mi := &file_api_import_proto_msgTypes[0]
+	mi := &file_api_import_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +413,7 @@ func (x *CheckImportResponse) String() string {
 func (*CheckImportResponse) ProtoMessage() {}
 
 func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[0]
+	mi := &file_api_import_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +426,7 @@ func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
 func (*CheckImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{0}
+	return file_api_import_proto_rawDescGZIP(), []int{5}
 }
 
 type RunImportRequest struct {
@@ -166,7 +440,7 @@ type RunImportRequest struct {
 
 func (x *RunImportRequest) Reset() {
 	*x = RunImportRequest{}
-	mi := &file_api_import_proto_msgTypes[1]
+	mi := &file_api_import_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +452,7 @@ func (x *RunImportRequest) String() string {
 func (*RunImportRequest) ProtoMessage() {}
 
 func (x *RunImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[1]
+	mi := &file_api_import_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +465,7 @@ func (x *RunImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest.ProtoReflect.Descriptor instead.
 func (*RunImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1}
+	return file_api_import_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunImportRequest) GetStart() *RunImportRequest_Start {
@@ -241,7 +515,7 @@ type ImportSpec struct {
 
 func (x *ImportSpec) Reset() {
 	*x = ImportSpec{}
-	mi := &file_api_import_proto_msgTypes[2]
+	mi := &file_api_import_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +527,7 @@ func (x *ImportSpec) String() string {
 func (*ImportSpec) ProtoMessage() {}
 
 func (x *ImportSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[2]
+	mi := &file_api_import_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +540,7 @@ func (x *ImportSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec.ProtoReflect.Descriptor instead.
 func (*ImportSpec) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2}
+	return file_api_import_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportSpec) GetInputs() []*ImportSpec_Input {
@@ -354,7 +628,7 @@ type ImportFormat struct {
 
 func (x *ImportFormat) Reset() {
 	*x = ImportFormat{}
-	mi := &file_api_import_proto_msgTypes[3]
+	mi := &file_api_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +640,7 @@ func (x *ImportFormat) String() string {
 func (*ImportFormat) ProtoMessage() {}
 
 func (x *ImportFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[3]
+	mi := &file_api_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +653,7 @@ func (x *ImportFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFormat.ProtoReflect.Descriptor instead.
 func (*ImportFormat) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{3}
+	return file_api_import_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportFormat) GetSyntax() string {
@@ -442,7 +716,7 @@ type ImportRows struct {
 
 func (x *ImportRows) Reset() {
 	*x = ImportRows{}
-	mi := &file_api_import_proto_msgTypes[4]
+	mi := &file_api_import_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +728,7 @@ func (x *ImportRows) String() string {
 func (*ImportRows) ProtoMessage() {}
 
 func (x *ImportRows) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[4]
+	mi := &file_api_import_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +741,7 @@ func (x *ImportRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRows.ProtoReflect.Descriptor instead.
 func (*ImportRows) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{4}
+	return file_api_import_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportRows) GetInput() uint32 {
@@ -524,7 +798,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_import_proto_msgTypes[5]
+	mi := &file_api_import_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +810,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[5]
+	mi := &file_api_import_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +823,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{5}
+	return file_api_import_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportResult) GetRows() uint64 {
@@ -596,7 +870,7 @@ type CommitImportRequest struct {
 
 func (x *CommitImportRequest) Reset() {
 	*x = CommitImportRequest{}
-	mi := &file_api_import_proto_msgTypes[6]
+	mi := &file_api_import_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +882,7 @@ func (x *CommitImportRequest) String() string {
 func (*CommitImportRequest) ProtoMessage() {}
 
 func (x *CommitImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[6]
+	mi := &file_api_import_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +895,7 @@ func (x *CommitImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitImportRequest.ProtoReflect.Descriptor instead.
 func (*CommitImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{6}
+	return file_api_import_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitImportRequest) GetJob() uint64 {
@@ -643,7 +917,7 @@ type RunImportRequest_Start struct {
 
 func (x *RunImportRequest_Start) Reset() {
 	*x = RunImportRequest_Start{}
-	mi := &file_api_import_proto_msgTypes[7]
+	mi := &file_api_import_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +929,7 @@ func (x *RunImportRequest_Start) String() string {
 func (*RunImportRequest_Start) ProtoMessage() {}
 
 func (x *RunImportRequest_Start) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[7]
+	mi := &file_api_import_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +942,7 @@ func (x *RunImportRequest_Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest_Start.ProtoReflect.Descriptor instead.
 func (*RunImportRequest_Start) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *RunImportRequest_Start) GetJob() uint64 {
@@ -704,7 +978,7 @@ type RunImportRequest_End struct {
 
 func (x *RunImportRequest_End) Reset() {
 	*x = RunImportRequest_End{}
-	mi := &file_api_import_proto_msgTypes[8]
+	mi := &file_api_import_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +990,7 @@ func (x *RunImportRequest_End) String() string {
 func (*RunImportRequest_End) ProtoMessage() {}
 
 func (x *RunImportRequest_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[8]
+	mi := &file_api_import_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +1003,7 @@ func (x *RunImportRequest_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunImportRequest_End.ProtoReflect.Descriptor instead.
 func (*RunImportRequest_End) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{1, 1}
+	return file_api_import_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *RunImportRequest_End) GetRows() uint64 {
@@ -758,7 +1032,7 @@ type ImportSpec_Input struct {
 
 func (x *ImportSpec_Input) Reset() {
 	*x = ImportSpec_Input{}
-	mi := &file_api_import_proto_msgTypes[9]
+	mi := &file_api_import_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +1044,7 @@ func (x *ImportSpec_Input) String() string {
 func (*ImportSpec_Input) ProtoMessage() {}
 
 func (x *ImportSpec_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[9]
+	mi := &file_api_import_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1057,7 @@ func (x *ImportSpec_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec_Input.ProtoReflect.Descriptor instead.
 func (*ImportSpec_Input) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_import_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ImportSpec_Input) GetName() string {
@@ -811,7 +1085,7 @@ type ImportSpec_Keys struct {
 
 func (x *ImportSpec_Keys) Reset() {
 	*x = ImportSpec_Keys{}
-	mi := &file_api_import_proto_msgTypes[10]
+	mi := &file_api_import_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1097,7 @@ func (x *ImportSpec_Keys) String() string {
 func (*ImportSpec_Keys) ProtoMessage() {}
 
 func (x *ImportSpec_Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[10]
+	mi := &file_api_import_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1110,7 @@ func (x *ImportSpec_Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec_Keys.ProtoReflect.Descriptor instead.
 func (*ImportSpec_Keys) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2, 1}
+	return file_api_import_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *ImportSpec_Keys) GetStart() []byte {
@@ -865,7 +1139,7 @@ type ImportSpec_Purge struct {
 
 func (x *ImportSpec_Purge) Reset() {
 	*x = ImportSpec_Purge{}
-	mi := &file_api_import_proto_msgTypes[11]
+	mi := &file_api_import_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1151,7 @@ func (x *ImportSpec_Purge) String() string {
 func (*ImportSpec_Purge) ProtoMessage() {}
 
 func (x *ImportSpec_Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_api_import_proto_msgTypes[11]
+	mi := &file_api_import_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1164,7 @@ func (x *ImportSpec_Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSpec_Purge.ProtoReflect.Descriptor instead.
 func (*ImportSpec_Purge) Descriptor() ([]byte, []int) {
-	return file_api_import_proto_rawDescGZIP(), []int{2, 2}
+	return file_api_import_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *ImportSpec_Purge) GetKeys() *ImportSpec_Keys {
@@ -912,7 +1186,24 @@ var File_api_import_proto protoreflect.FileDescriptor
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x15\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xe8\x01\n" +
+	"\rPurgeSchedule\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x1d\n" +
+	"\n" +
+	"older_than\x18\x02 \x01(\x03R\tolderThan\x12\x14\n" +
+	"\x05every\x18\x03 \x01(\x03R\x05every\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x06R\x05since\x12\x18\n" +
+	"\astarted\x18\x05 \x01(\x06R\astarted\x12#\n" +
+	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\x12\x1c\n" +
+	"\tsuspended\x18\a \x01(\bR\tsuspended\"u\n" +
+	"\x17SetPurgeScheduleRequest\x125\n" +
+	"\bschedule\x18\x01 \x01(\v2\x19.waybill.v1.PurgeScheduleR\bschedule\x12#\n" +
+	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"4\n" +
+	"\x18SetPurgeScheduleResponse\x12\x18\n" +
+	"\aexisted\x18\x01 \x01(\bR\aexisted\"\x1b\n" +
+	"\x19ListPurgeSchedulesRequest\"U\n" +
+	"\x1aListPurgeSchedulesResponse\x127\n" +
+	"\tschedules\x18\x01 \x03(\v2\x19.waybill.v1.PurgeScheduleR\tschedules\"\x15\n" +
 	"\x13CheckImportResponse\"\xda\x02\n" +
 	"\x10RunImportRequest\x128\n" +
 	"\x05start\x18\x01 \x01(\v2\".waybill.v1.RunImportRequest.StartR\x05start\x12*\n" +
@@ -980,11 +1271,13 @@ const file_api_import_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\"'\n" +
 	"\x13CommitImportRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job2\xd3\x01\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job2\x97\x03\n" +
 	"\aImports\x12>\n" +
 	"\tRunImport\x12\x1c.waybill.v1.RunImportRequest\x1a\x0f.waybill.v1.Job(\x010\x01\x12@\n" +
 	"\fCommitImport\x12\x1f.waybill.v1.CommitImportRequest\x1a\x0f.waybill.v1.Job\x12F\n" +
-	"\vCheckImport\x12\x16.waybill.v1.ImportSpec\x1a\x1f.waybill.v1.CheckImportResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"\vCheckImport\x12\x16.waybill.v1.ImportSpec\x1a\x1f.waybill.v1.CheckImportResponse\x12]\n" +
+	"\x10SetPurgeSchedule\x12#.waybill.v1.SetPurgeScheduleRequest\x1a$.waybill.v1.SetPurgeScheduleResponse\x12c\n" +
+	"\x12ListPurgeSchedules\x12%.waybill.v1.ListPurgeSchedulesRequest\x1a&.waybill.v1.ListPurgeSchedulesResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_import_proto_rawDescOnce sync.Once
@@ -999,49 +1292,62 @@ func file_api_import_proto_rawDescGZIP() []byte {
 }
 
 var file_api_import_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_import_proto_goTypes = []any{
-	(ImportSpec_OnExisting)(0),     // 0: waybill.v1.ImportSpec.OnExisting
-	(ImportSpec_OnDuplicate)(0),    // 1: waybill.v1.ImportSpec.OnDuplicate
-	(*CheckImportResponse)(nil),    // 2: waybill.v1.CheckImportResponse
-	(*RunImportRequest)(nil),       // 3: waybill.v1.RunImportRequest
-	(*ImportSpec)(nil),             // 4: waybill.v1.ImportSpec
-	(*ImportFormat)(nil),           // 5: waybill.v1.ImportFormat
-	(*ImportRows)(nil),             // 6: waybill.v1.ImportRows
-	(*ImportResult)(nil),           // 7: waybill.v1.ImportResult
-	(*CommitImportRequest)(nil),    // 8: waybill.v1.CommitImportRequest
-	(*RunImportRequest_Start)(nil), // 9: waybill.v1.RunImportRequest.Start
-	(*RunImportRequest_End)(nil),   // 10: waybill.v1.RunImportRequest.End
-	(*ImportSpec_Input)(nil),       // 11: waybill.v1.ImportSpec.Input
-	(*ImportSpec_Keys)(nil),        // 12: waybill.v1.ImportSpec.Keys
-	(*ImportSpec_Purge)(nil),       // 13: waybill.v1.ImportSpec.Purge
-	(*Error)(nil),                  // 14: waybill.v1.Error
-	(*Job)(nil),                    // 15: waybill.v1.Job
+	(ImportSpec_OnExisting)(0),         // 0: waybill.v1.ImportSpec.OnExisting
+	(ImportSpec_OnDuplicate)(0),        // 1: waybill.v1.ImportSpec.OnDuplicate
+	(*PurgeSchedule)(nil),              // 2: waybill.v1.PurgeSchedule
+	(*SetPurgeScheduleRequest)(nil),    // 3: waybill.v1.SetPurgeScheduleRequest
+	(*SetPurgeScheduleResponse)(nil),   // 4: waybill.v1.SetPurgeScheduleResponse
+	(*ListPurgeSchedulesRequest)(nil),  // 5: waybill.v1.ListPurgeSchedulesRequest
+	(*ListPurgeSchedulesResponse)(nil), // 6: waybill.v1.ListPurgeSchedulesResponse
+	(*CheckImportResponse)(nil),        // 7: waybill.v1.CheckImportResponse
+	(*RunImportRequest)(nil),           // 8: waybill.v1.RunImportRequest
+	(*ImportSpec)(nil),                 // 9: waybill.v1.ImportSpec
+	(*ImportFormat)(nil),               // 10: waybill.v1.ImportFormat
+	(*ImportRows)(nil),                 // 11: waybill.v1.ImportRows
+	(*ImportResult)(nil),               // 12: waybill.v1.ImportResult
+	(*CommitImportRequest)(nil),        // 13: waybill.v1.CommitImportRequest
+	(*RunImportRequest_Start)(nil),     // 14: waybill.v1.RunImportRequest.Start
+	(*RunImportRequest_End)(nil),       // 15: waybill.v1.RunImportRequest.End
+	(*ImportSpec_Input)(nil),           // 16: waybill.v1.ImportSpec.Input
+	(*ImportSpec_Keys)(nil),            // 17: waybill.v1.ImportSpec.Keys
+	(*ImportSpec_Purge)(nil),           // 18: waybill.v1.ImportSpec.Purge
+	(*Job)(nil),                        // 19: waybill.v1.Job
+	(*Error)(nil),                      // 20: waybill.v1.Error
 }
 var file_api_import_proto_depIdxs = []int32{
-	9,  // 0: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
-	6,  // 1: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
-	10, // 2: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
-	11, // 3: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
-	5,  // 4: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
-	0,  // 5: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
-	1,  // 6: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
-	12, // 7: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
-	13, // 8: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
-	4,  // 9: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
-	14, // 10: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
-	12, // 11: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
-	3,  // 12: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
-	8,  // 13: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
-	4,  // 14: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
-	15, // 15: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
-	15, // 16: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
-	2,  // 17: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 0: waybill.v1.PurgeSchedule.keys:type_name -> waybill.v1.ImportSpec.Keys
+	19, // 1: waybill.v1.PurgeSchedule.last:type_name -> waybill.v1.Job
+	2,  // 2: waybill.v1.SetPurgeScheduleRequest.schedule:type_name -> waybill.v1.PurgeSchedule
+	2,  // 3: waybill.v1.ListPurgeSchedulesResponse.schedules:type_name -> waybill.v1.PurgeSchedule
+	14, // 4: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
+	11, // 5: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
+	15, // 6: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
+	16, // 7: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
+	10, // 8: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
+	0,  // 9: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
+	1,  // 10: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
+	17, // 11: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
+	18, // 12: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
+	9,  // 13: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
+	20, // 14: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
+	17, // 15: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
+	8,  // 16: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
+	13, // 17: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
+	9,  // 18: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
+	3,  // 19: waybill.v1.Imports.SetPurgeSchedule:input_type -> waybill.v1.SetPurgeScheduleRequest
+	5,  // 20: waybill.v1.Imports.ListPurgeSchedules:input_type -> waybill.v1.ListPurgeSchedulesRequest
+	19, // 21: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
+	19, // 22: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
+	7,  // 23: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
+	4,  // 24: waybill.v1.Imports.SetPurgeSchedule:output_type -> waybill.v1.SetPurgeScheduleResponse
+	6,  // 25: waybill.v1.Imports.ListPurgeSchedules:output_type -> waybill.v1.ListPurgeSchedulesResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_import_proto_init() }
@@ -1057,7 +1363,7 @@ func file_api_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_import_proto_rawDesc), len(file_api_import_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

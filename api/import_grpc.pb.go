@@ -19,9 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Imports_RunImport_FullMethodName    = "/waybill.v1.Imports/RunImport"
-	Imports_CommitImport_FullMethodName = "/waybill.v1.Imports/CommitImport"
-	Imports_CheckImport_FullMethodName  = "/waybill.v1.Imports/CheckImport"
+	Imports_RunImport_FullMethodName          = "/waybill.v1.Imports/RunImport"
+	Imports_CommitImport_FullMethodName       = "/waybill.v1.Imports/CommitImport"
+	Imports_CheckImport_FullMethodName        = "/waybill.v1.Imports/CheckImport"
+	Imports_SetPurgeSchedule_FullMethodName   = "/waybill.v1.Imports/SetPurgeSchedule"
+	Imports_ListPurgeSchedules_FullMethodName = "/waybill.v1.Imports/ListPurgeSchedules"
 )
 
 // ImportsClient is the client API for Imports service.
@@ -40,6 +42,9 @@ type ImportsClient interface {
 	// CheckImport fails unless the cluster would start an import with this spec. A node of an earlier release ignores
 	// unchanged_since, replace_span and delete_if, and lacks this call, so make it before using one of those.
 	CheckImport(ctx context.Context, in *ImportSpec, opts ...grpc.CallOption) (*CheckImportResponse, error)
+	// SetPurgeSchedule makes or replaces the schedule of some keys or, if its older_than is zero, removes it.
+	SetPurgeSchedule(ctx context.Context, in *SetPurgeScheduleRequest, opts ...grpc.CallOption) (*SetPurgeScheduleResponse, error)
+	ListPurgeSchedules(ctx context.Context, in *ListPurgeSchedulesRequest, opts ...grpc.CallOption) (*ListPurgeSchedulesResponse, error)
 }
 
 type importsClient struct {
@@ -83,6 +88,26 @@ func (c *importsClient) CheckImport(ctx context.Context, in *ImportSpec, opts ..
 	return out, nil
 }
 
+func (c *importsClient) SetPurgeSchedule(ctx context.Context, in *SetPurgeScheduleRequest, opts ...grpc.CallOption) (*SetPurgeScheduleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetPurgeScheduleResponse)
+	err := c.cc.Invoke(ctx, Imports_SetPurgeSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *importsClient) ListPurgeSchedules(ctx context.Context, in *ListPurgeSchedulesRequest, opts ...grpc.CallOption) (*ListPurgeSchedulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPurgeSchedulesResponse)
+	err := c.cc.Invoke(ctx, Imports_ListPurgeSchedules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ImportsServer is the server API for Imports service.
 // All implementations must embed UnimplementedImportsServer
 // for forward compatibility.
@@ -99,6 +124,9 @@ type ImportsServer interface {
 	// CheckImport fails unless the cluster would start an import with this spec. A node of an earlier release ignores
 	// unchanged_since, replace_span and delete_if, and lacks this call, so make it before using one of those.
 	CheckImport(context.Context, *ImportSpec) (*CheckImportResponse, error)
+	// SetPurgeSchedule makes or replaces the schedule of some keys or, if its older_than is zero, removes it.
+	SetPurgeSchedule(context.Context, *SetPurgeScheduleRequest) (*SetPurgeScheduleResponse, error)
+	ListPurgeSchedules(context.Context, *ListPurgeSchedulesRequest) (*ListPurgeSchedulesResponse, error)
 	mustEmbedUnimplementedImportsServer()
 }
 
@@ -117,6 +145,12 @@ func (UnimplementedImportsServer) CommitImport(context.Context, *CommitImportReq
 }
 func (UnimplementedImportsServer) CheckImport(context.Context, *ImportSpec) (*CheckImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckImport not implemented")
+}
+func (UnimplementedImportsServer) SetPurgeSchedule(context.Context, *SetPurgeScheduleRequest) (*SetPurgeScheduleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPurgeSchedule not implemented")
+}
+func (UnimplementedImportsServer) ListPurgeSchedules(context.Context, *ListPurgeSchedulesRequest) (*ListPurgeSchedulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPurgeSchedules not implemented")
 }
 func (UnimplementedImportsServer) mustEmbedUnimplementedImportsServer() {}
 func (UnimplementedImportsServer) testEmbeddedByValue()                 {}
@@ -182,6 +216,42 @@ func _Imports_CheckImport_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Imports_SetPurgeSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPurgeScheduleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ImportsServer).SetPurgeSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Imports_SetPurgeSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ImportsServer).SetPurgeSchedule(ctx, req.(*SetPurgeScheduleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Imports_ListPurgeSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPurgeSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ImportsServer).ListPurgeSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Imports_ListPurgeSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ImportsServer).ListPurgeSchedules(ctx, req.(*ListPurgeSchedulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Imports_ServiceDesc is the grpc.ServiceDesc for Imports service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +266,14 @@ var Imports_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckImport",
 			Handler:    _Imports_CheckImport_Handler,
+		},
+		{
+			MethodName: "SetPurgeSchedule",
+			Handler:    _Imports_SetPurgeSchedule_Handler,
+		},
+		{
+			MethodName: "ListPurgeSchedules",
+			Handler:    _Imports_ListPurgeSchedules_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -982,8 +982,10 @@ type RestoreCheckpoint struct {
 	// As in the job's pin, which the storage may have refused.
 	Pin *chainpb.Pin `protobuf:"bytes,10,opt,name=pin,proto3" json:"pin,omitempty"`
 	// As in the plan.
-	Expected      *chainpb.Fingerprint `protobuf:"bytes,11,opt,name=expected,proto3" json:"expected,omitempty"`
-	Setup         *chainpb.Setup       `protobuf:"bytes,12,opt,name=setup,proto3" json:"setup,omitempty"`
+	Expected *chainpb.Fingerprint `protobuf:"bytes,11,opt,name=expected,proto3" json:"expected,omitempty"`
+	Setup    *chainpb.Setup       `protobuf:"bytes,12,opt,name=setup,proto3" json:"setup,omitempty"`
+	// For a restore that replaces its target, how many deletions it has staged, once it has them all.
+	Deletions     *uint64 `protobuf:"varint,20,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1074,13 @@ func (x *RestoreCheckpoint) GetSetup() *chainpb.Setup {
 		return x.Setup
 	}
 	return nil
+}
+
+func (x *RestoreCheckpoint) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
+	}
+	return 0
 }
 
 // Protection is a row of the system table of chains: a URL's newest link, and so the history that the next
@@ -1463,7 +1472,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x03 \x01(\x06R\x03low\x126\n" +
-	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xc6\x02\n" +
+	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xf7\x02\n" +
 	"\x11RestoreCheckpoint\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
@@ -1473,7 +1482,10 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03pin\x18\n" +
 	" \x01(\v2\x12.waybill.chain.PinR\x03pin\x126\n" +
 	"\bexpected\x18\v \x01(\v2\x1a.waybill.chain.FingerprintR\bexpected\x12*\n" +
-	"\x05setup\x18\f \x01(\v2\x14.waybill.chain.SetupR\x05setup\"\x8c\x03\n" +
+	"\x05setup\x18\f \x01(\v2\x14.waybill.chain.SetupR\x05setup\x12!\n" +
+	"\tdeletions\x18\x14 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\n" +
+	"_deletions\"\x8c\x03\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -1607,6 +1619,7 @@ func file_api_wire_backup_proto_init() {
 	if File_api_wire_backup_proto != nil {
 		return
 	}
+	file_api_wire_backup_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -479,6 +479,10 @@ func (m *RestoreCheckpoint) CloneVT() *RestoreCheckpoint {
 			r.Setup = proto.Clone(rhs).(*chainpb.Setup)
 		}
 	}
+	if rhs := m.Deletions; rhs != nil {
+		tmpVal := *rhs
+		r.Deletions = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1700,6 +1704,13 @@ func (m *RestoreCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deletions != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Deletions))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Setup != nil {
 		if vtmsg, ok := interface{}(m.Setup).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2611,6 +2622,9 @@ func (m *RestoreCheckpoint) SizeVT() (n int) {
 			l = proto.Size(m.Setup)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deletions != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Deletions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5543,6 +5557,26 @@ func (m *RestoreCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deletions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deletions = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9129,6 +9163,26 @@ func (m *RestoreCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deletions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deletions = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

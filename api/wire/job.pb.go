@@ -738,6 +738,59 @@ func (x *RetiredJobs) GetLast() uint64 {
 	return 0
 }
 
+// PurgeSchedules is the one row that lists them. Of each one's last job it has only the ID.
+type PurgeSchedules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Schedules     []*api.PurgeSchedule   `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeSchedules) Reset() {
+	*x = PurgeSchedules{}
+	mi := &file_api_wire_job_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeSchedules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeSchedules) ProtoMessage() {}
+
+func (x *PurgeSchedules) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_job_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeSchedules.ProtoReflect.Descriptor instead.
+func (*PurgeSchedules) Descriptor() ([]byte, []int) {
+	return file_api_wire_job_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PurgeSchedules) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PurgeSchedules) GetSchedules() []*api.PurgeSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
 type JobRoster_Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -755,7 +808,7 @@ type JobRoster_Claim struct {
 
 func (x *JobRoster_Claim) Reset() {
 	*x = JobRoster_Claim{}
-	mi := &file_api_wire_job_proto_msgTypes[9]
+	mi := &file_api_wire_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +820,7 @@ func (x *JobRoster_Claim) String() string {
 func (*JobRoster_Claim) ProtoMessage() {}
 
 func (x *JobRoster_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[9]
+	mi := &file_api_wire_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +891,7 @@ type JobOwner_Running struct {
 
 func (x *JobOwner_Running) Reset() {
 	*x = JobOwner_Running{}
-	mi := &file_api_wire_job_proto_msgTypes[10]
+	mi := &file_api_wire_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +903,7 @@ func (x *JobOwner_Running) String() string {
 func (*JobOwner_Running) ProtoMessage() {}
 
 func (x *JobOwner_Running) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_job_proto_msgTypes[10]
+	mi := &file_api_wire_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1016,10 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\vRetiredJobs\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x06R\x04last2S\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\"c\n" +
+	"\x0ePurgeSchedules\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
+	"\tschedules\x18\x02 \x03(\v2\x19.waybill.v1.PurgeScheduleR\tschedules2S\n" +
 	"\tJobOwners\x12F\n" +
 	"\aRunsJob\x12\x1c.waybill.wire.RunsJobRequest\x1a\x1d.waybill.wire.RunsJobResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -980,7 +1036,7 @@ func file_api_wire_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_wire_job_proto_goTypes = []any{
 	(ImportEntry_Outcome)(0),   // 0: waybill.wire.ImportEntry.Outcome
 	(*RunsJobRequest)(nil),     // 1: waybill.wire.RunsJobRequest
@@ -992,33 +1048,36 @@ var file_api_wire_job_proto_goTypes = []any{
 	(*ImportCommits)(nil),      // 7: waybill.wire.ImportCommits
 	(*ImportCheckpoint)(nil),   // 8: waybill.wire.ImportCheckpoint
 	(*RetiredJobs)(nil),        // 9: waybill.wire.RetiredJobs
-	(*JobRoster_Claim)(nil),    // 10: waybill.wire.JobRoster.Claim
-	(*JobOwner_Running)(nil),   // 11: waybill.wire.JobOwner.Running
-	(*api.Job)(nil),            // 12: waybill.v1.Job
-	(ImportStep_OnExisting)(0), // 13: waybill.wire.ImportStep.OnExisting
-	(*Span)(nil),               // 14: waybill.wire.Span
-	(*api.ImportResult)(nil),   // 15: waybill.v1.ImportResult
-	(*api.Progress)(nil),       // 16: waybill.v1.Progress
+	(*PurgeSchedules)(nil),     // 10: waybill.wire.PurgeSchedules
+	(*JobRoster_Claim)(nil),    // 11: waybill.wire.JobRoster.Claim
+	(*JobOwner_Running)(nil),   // 12: waybill.wire.JobOwner.Running
+	(*api.Job)(nil),            // 13: waybill.v1.Job
+	(ImportStep_OnExisting)(0), // 14: waybill.wire.ImportStep.OnExisting
+	(*Span)(nil),               // 15: waybill.wire.Span
+	(*api.ImportResult)(nil),   // 16: waybill.v1.ImportResult
+	(*api.PurgeSchedule)(nil),  // 17: waybill.v1.PurgeSchedule
+	(*api.Progress)(nil),       // 18: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
-	12, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
-	10, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
-	11, // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
+	13, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
+	11, // 1: waybill.wire.JobRoster.claims:type_name -> waybill.wire.JobRoster.Claim
+	12, // 2: waybill.wire.JobOwner.running:type_name -> waybill.wire.JobOwner.Running
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
-	13, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	14, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
+	14, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	15, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
 	6,  // 6: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
-	15, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	14, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	15, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	16, // 10: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	1,  // 11: waybill.wire.JobOwners.RunsJob:input_type -> waybill.wire.RunsJobRequest
-	2,  // 12: waybill.wire.JobOwners.RunsJob:output_type -> waybill.wire.RunsJobResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	15, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	16, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	17, // 10: waybill.wire.PurgeSchedules.schedules:type_name -> waybill.v1.PurgeSchedule
+	18, // 11: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	1,  // 12: waybill.wire.JobOwners.RunsJob:input_type -> waybill.wire.RunsJobRequest
+	2,  // 13: waybill.wire.JobOwners.RunsJob:output_type -> waybill.wire.RunsJobResponse
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -1035,7 +1094,7 @@ func file_api_wire_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_job_proto_rawDesc), len(file_api_wire_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

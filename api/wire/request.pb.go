@@ -2638,6 +2638,7 @@ type ImportStep struct {
 	// this time fails with CONFLICT.
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
+	// For a BEGIN under REPLACE_SPAN, not zero if the rows come from another cluster.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For BEGIN, a time at which the import status table had the import as undecided. It fails with CONFLICT where an
 	// import that was decided since has been forgotten. For COMMIT and FENCE, a time at which it was decided.

@@ -53,6 +53,16 @@ var importBugs = []bug{
 		importerTests, "TestReplacingLeavesASpanWithTheInputsRowsAlone",
 	},
 	{
+		"I11", "exports leave out the deletions of imports",
+		[]edit{{"internal/storage/mvcc/export.go", "v.Attributes &^= rows.DeletesFlag", "if v.Deletes() { return }"}},
+		"./test/sim", "TestPurgesAndReplacementsOutliveTheirNodesAndRestoreExactly",
+	},
+	{
+		"T4", "a scheduled purge believes clocks that have just jumped",
+		[]edit{{"internal/jobs/importer/schedule.go", "min(now, s.cfg.DB.Router().Steady(age))", "now"}},
+		"./test/sim", "TestScheduledPurgesGoOnlyByTimeThatHasLasted",
+	},
+	{
 		"I1", "a split drops an import's fence",
 		[]edit{{"internal/ranges/command/imports.go", "len(imp.Spans) == 0 && imp.Phase != Import_FENCED", "len(imp.Spans) == 0 || imp.Phase == Import_FENCED"}},
 		storeTests, "TestFenceFollowsSplitsAndLeases",

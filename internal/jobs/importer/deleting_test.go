@@ -2,12 +2,16 @@ package importer_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 func (e *env) put(pairs ...string) (at waybill.Timestamp) {
@@ -169,5 +173,46 @@ func TestLargePurgeBesideWritesIsExactAtEveryTime(t *testing.T) {
 		count, err := e.db.AsOf(at).Count(e.ctx, all)
 		require.NoError(t, err)
 		require.Equal(t, want, count)
+	}
+}
+
+func TestRestoreReplacesASpanInPlace(t *testing.T) {
+	const url = "s3://test/chain"
+	e := start(t, 1)
+	e.put("c/1/changed", "old", "c/1/deleted", "old", "c/2/other", "old")
+	_, err := e.db.Backup(e.ctx, url, waybill.BackupOptions{Span: new(waybill.Prefix("c/"))})
+	require.NoError(t, err)
+	e.put("c/1/changed", "new", "c/1/added", "new", "c/2/other", "new", "c/3/added", "new", "d", "new")
+	_, err = e.db.Delete(e.ctx, []byte("c/1/deleted"))
+	require.NoError(t, err)
+	restore := func(s *waybill.Span) error {
+		_, err := e.db.Restore(e.ctx, url, waybill.RestoreOptions{AsOf: waybill.Latest, Span: s, ReplaceSpan: true})
+		return err
+	}
+	require.ErrorIs(t, restore(nil), waybill.ErrInvalid)
+	require.ErrorIs(t, restore(new(waybill.Between("c/", "e"))), waybill.ErrNotCovered)
+	require.NoError(t, restore(new(waybill.Prefix("c/1/"))))
+	require.NoError(t, restore(new(waybill.Prefix("c/3/"))))
+	require.Equal(t, map[string]string{"c/1/changed": "old", "c/1/deleted": "old", "c/2/other": "new", "d": "new"}, e.state())
+}
+
+func TestScheduleExpiresOnlyOldRowsOfItsSpan(t *testing.T) {
+	e := start(t, 1, func(cfg *server.Config) { cfg.Limits.SteadyTime = time.Millisecond })
+	e.put("brief/1", "", "lasting/1", "", "other", "")
+	brief := waybill.PurgeSchedule{Span: waybill.Prefix("brief/"), OlderThan: time.Nanosecond}
+	for _, bad := range []waybill.PurgeSchedule{{OlderThan: time.Hour}, {Span: brief.Span}, {Span: brief.Span, OlderThan: time.Hour, Every: time.Second}} {
+		require.ErrorIs(t, e.db.SetPurgeSchedule(e.ctx, bad), waybill.ErrInvalid)
+	}
+	require.NoError(t, e.db.SetPurgeSchedule(e.ctx, waybill.PurgeSchedule{Span: waybill.Prefix("lasting/"), OlderThan: time.Hour}))
+	require.NoError(t, e.db.SetPurgeSchedule(e.ctx, brief))
+	require.Eventually(t, func() bool {
+		list, _ := e.db.PurgeSchedules(e.ctx)
+		return len(list) == 2 && !slices.ContainsFunc(list, func(s waybill.PurgeSchedule) bool { return s.Last == nil || s.Last.State != waybill.JobSucceeded })
+	}, servertest.Patience, 50*time.Millisecond)
+	require.Equal(t, map[string]string{"lasting/1": "", "other": ""}, e.state())
+	for _, want := range []bool{true, false} {
+		removed, err := e.db.RemovePurgeSchedule(e.ctx, brief.Span)
+		require.NoError(t, err)
+		require.Equal(t, want, removed)
 	}
 }

@@ -104,29 +104,46 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 // BeginSince is Begin for an import that goes by whether its keys are written after a time. Under the rule PURGE it
 // leaves such keys alone. Under any other it fails with CONFLICT, unless the time is zero.
 func (p *Protocol) BeginSince(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, since hlc.Timestamp) error {
-	return p.begin(ctx, id, s, rule, 0, since)
+	return p.begin(ctx, id, s, terms{listed: rule, rule: rule, since: since})
 }
 
 // Reserve is Begin for a restore, which takes the outcomes under own IDs, if it has those, back to a time (X6).
 func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf hlc.Timestamp) error {
-	return p.begin(ctx, id, s, wire.ImportStep_RESERVE, asOf, 0)
+	return p.begin(ctx, id, s, terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_RESERVE, ownIDsAsOf: asOf})
 }
 
-func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, asOf, since hlc.Timestamp) error {
+// ReserveLive is Begin for a restore that replaces some of the users' keys. Foreign rows are those of another cluster.
+func (p *Protocol) ReserveLive(ctx context.Context, id uint64, s span.Span, foreign bool) error {
+	t := terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_REPLACE_SPAN}
+	if foreign {
+		t.rowsAsOf = 1
+	}
+	return p.begin(ctx, id, s, t)
+}
+
+// terms are what an import begins with.
+type terms struct {
+	// The ranges get rule. The status table gets listed, by which backups tell a restore from an import.
+	rule, listed wire.ImportStep_OnExisting
+	// These are the times of wire.ImportStep.
+	since, rowsAsOf, ownIDsAsOf hlc.Timestamp
+}
+
+func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) error {
 	for {
 		// The status table comes first, so that Abort knows of every range that the import may have reached.
-		undecidedAt, err := p.statuses.open(ctx, id, s, rule)
+		undecidedAt, err := p.statuses.open(ctx, id, s, t.listed)
 		if err != nil {
 			return err
 		}
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
 			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
-				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf, UnchangedSince: since,
+				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf, UnchangedSince: t.since,
 			})
 			return err
 		}
-		if err = begin(keys.Users, rule, 0); err == nil {
-			err = begin(keys.Txns, wire.ImportStep_REPLACE, asOf)
+		if err = begin(keys.Users, t.rule, t.rowsAsOf); err == nil {
+			err = begin(keys.Txns, wire.ImportStep_REPLACE, t.ownIDsAsOf)
 		}
 		// A range has forgotten some import that was decided since, so the status table must say that it was not this one (I5).
 		if !api.HasCode(err, api.Code_CONFLICT) {

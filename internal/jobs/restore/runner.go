@@ -55,8 +55,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		return nil, err
 	}
 	if !run.req.DryRun {
+		if err := run.stageDeletions(ctx); err != nil {
+			return nil, err
+		}
 		h.Report(api.PhaseCommitting, 0, 0, "")
-		if err := r.Protocol.Staged(ctx, h.ID(), result.Rows); err != nil {
+		if err := r.Protocol.Staged(ctx, h.ID(), result.Rows+run.saved.GetDeletions()); err != nil {
 			return nil, err
 		}
 		committed, err := r.Protocol.Commit(ctx, h.ID())
@@ -148,9 +151,17 @@ func (r *run) save(ctx context.Context, checkpoint *wire.RestoreCheckpoint) erro
 	return r.handle.Save(ctx, encoded)
 }
 
-// reserve claims the key space that the rows will land in.
+// target returns the key space that the rows will land in.
+func (r *run) target() span.Span {
+	return target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
+}
+
+// reserve claims the target.
 func (r *run) reserve(ctx context.Context, plan *chainpb.Plan) error {
-	into := target(chain.Hull(chainpb.Set(r.saved.Spans)), r.req.IntoPrefix)
+	if r.req.ReplaceSpan {
+		return r.reserveLive(ctx, plan)
+	}
+	into := r.target()
 	// Begin is the check that counts. This one keeps a restore that will be refused from making live keys busy.
 	for row, err := range r.DB.Scan(ctx, into.Intersect(keys.Users), kv.ScanOptions{Limit: 1}) {
 		if api.HasCode(err, api.Code_SPAN_BUSY) && !r.req.DryRun {
@@ -160,7 +171,7 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan) error {
 			return err
 		}
 		return api.Errorf(api.Code_ALREADY_EXISTS,
-			"a restore needs key space with no live rows, and among %s there is %q: restore a narrower span, or use --into-prefix",
+			"a restore needs key space with no live rows, and among %s there is %q: restore a narrower span, or use --into-prefix or --replace-span",
 			chain.Describe(span.Set{into}), keys.Bare(row.Key))
 	}
 	if r.req.DryRun {

@@ -95,6 +95,9 @@ func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest
 			return nil, cmp.Or(err, chain.CannotExpect())
 		}
 	}
+	if err := s.checkReplace(ctx, req); err != nil {
+		return nil, err
+	}
 	spec, err := req.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -30,8 +30,11 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterJobOwnersServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
+	inTurn := func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
+		return inc.admin.InTurn(next)
+	}
 	imports := importer.New(importer.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
@@ -45,10 +48,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		Has:  inc.has, ReadPolicy: readPolicy, Spool: spool,
-		InTurn: func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
-			return inc.admin.InTurn(next)
-		},
+		Has:  inc.has, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
@@ -82,6 +82,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports())
 	inc.background(backups.RunSchedules)
+	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs
 	inc.background(inc.finishRecovery)

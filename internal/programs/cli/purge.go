@@ -19,6 +19,7 @@ The span can be read and written meanwhile, and a row that is written before the
   waybill purge --prefix session/ --before -30d --dry-run`,
 		Args: cobra.NoArgs,
 	}
+	cmd.AddCommand(purgeScheduleCommand(a))
 	var opts waybill.PurgeOptions
 	keys, before := addNamedSpanFlags(cmd), addTimeFlag(cmd, "before", "delete only rows last written before this time")
 	cmd.Flags().BoolVar(&opts.Hold, "hold", false, "find the rows but leave the purge undecided, for a day at most")

@@ -28,13 +28,14 @@ The restore shows the settings and backup schedules that the cluster had. It app
 	keys, asOf := addOptionalSpanFlags(cmd), addArchiveTimeFlag(cmd, "as-of", "the time to restore, or latest")
 	_ = cmd.MarkFlagRequired("as-of")
 	intoPrefix := cmd.Flags().String("into-prefix", "", "put `P` before each key")
+	replaceSpan := cmd.Flags().Bool("replace-span", false, "replace the live rows of the span, which must be named")
 	dryRun := cmd.Flags().Bool("dry-run", false, "read and check everything, and write nothing")
 	expect := cmd.Flags().StringArray("expect", nil, "fail unless the backup has the link with this `HEAD`")
 	detach := addDetachFlag(cmd)
 	setup := addSetupFlags(cmd)
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
 		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{
-			AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect,
+			AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect, ReplaceSpan: *replaceSpan,
 		})
 		if err != nil || *detach {
 			return a.printDetached(id, err)

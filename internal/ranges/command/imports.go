@@ -106,7 +106,7 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 }
 
 // Restored returns when a restore last committed among keys that include this one, or zero.
-func (s *State) Restored(key []byte) hlc.Timestamp { return s.lastCommit(key, (*Import).Reserves) }
+func (s *State) Restored(key []byte) hlc.Timestamp { return s.lastCommit(key, (*Import).Restores) }
 
 // Replaced is Restored for the anchor of an own ID, which nothing else imports and no restore reserves.
 func (s *State) Replaced(anchor []byte) hlc.Timestamp {
@@ -250,6 +250,11 @@ func (imp *Import) Guarded() bool {
 
 // Reserves reports whether the import is a restore, whose spans have no rows until it commits.
 func (imp *Import) Reserves() bool { return imp.OnExisting == wire.ImportStep_RESERVE }
+
+// Restores reports whether the import may bring the writes of transactions whose outcomes the range does not have (X7).
+func (imp *Import) Restores() bool {
+	return imp.Reserves() || imp.OnExisting == wire.ImportStep_REPLACE_SPAN && imp.AsOf != 0
+}
 
 // Enter starts a phase at ts.
 func (imp *Import) Enter(phase Import_Phase, ts hlc.Timestamp) {

@@ -101,7 +101,7 @@ func (h *collector) collect(c *Call) Wait {
 func settle(state *command.State, page span.Span, before hlc.Timestamp) {
 	for _, imp := range state.Imports {
 		if imp.Phase == command.Import_COMMITTED && max(imp.Timestamp, imp.Learnt) < before {
-			if imp.Uncover(page); imp.Reserves() {
+			if imp.Uncover(page); imp.Restores() {
 				state.KnownFrom = max(state.KnownFrom, imp.Timestamp)
 			}
 		}
