@@ -66,11 +66,15 @@ func (db *DB) checkImport(ctx context.Context, spec *api.ImportSpec) error {
 	})
 }
 
+// lacksCall reports whether an error is gRPC's own for a call that a node does not have.
+func lacksCall(err error) bool {
+	return api.HasCode(err, api.Code_INTERNAL) && (strings.HasPrefix(err.Error(), "unknown method") || strings.HasPrefix(err.Error(), "unknown service"))
+}
+
 // unlessTooOld explains the error of a node of an earlier release, which lacks the calls for bulk changes, and takes a
 // batch with a deletion for a malformed one. Its codes say neither.
 func unlessTooOld(err error) error {
-	if api.HasCode(err, api.Code_INTERNAL) && strings.HasPrefix(err.Error(), "unknown method") ||
-		api.HasCode(err, api.Code_INVALID) && strings.HasPrefix(err.Error(), "a batch of rows is malformed") {
+	if lacksCall(err) || api.HasCode(err, api.Code_INVALID) && strings.HasPrefix(err.Error(), "a batch of rows is malformed") {
 		return api.ErrNoBulkChanges()
 	}
 	return err

@@ -126,6 +126,11 @@ func csvCell(value any) string {
 		return source.SpreadsheetCell(v)
 	case []byte:
 		return source.SpreadsheetCell(string(v))
+	case json.RawMessage:
+		const digitsKept = 15 // by a spreadsheet
+		if digits := strings.TrimPrefix(string(v), "-"); len(digits) > digitsKept && strings.Trim(digits, "0123456789") == "" {
+			return source.SpreadsheetCell(string(v))
+		}
 	}
 	var text bytes.Buffer
 	_ = apijson.Write(&text, value) // --json writes the same value.

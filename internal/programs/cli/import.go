@@ -64,12 +64,15 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
   waybill import run rates.csv --replace-span --prefix rate/
   waybill import run s3://drop/night.csv.gz --hold`,
 		Args: cobra.MinimumNArgs(1),
-		PreRunE: func(*cobra.Command, []string) error {
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
 				opts.Delimiter = "\t"
 			}
 			if replaceSpan != keys.named() {
 				return usagef("--replace-span and a span go together: name the span by --prefix, or --from and --to")
+			}
+			if replaceSpan && cmd.Flags().Changed("on-existing") && opts.OnExisting != waybill.ReplaceExisting {
+				return usagef("--replace-span overwrites the rows that exist, so leave out --on-existing")
 			}
 			if replaceSpan {
 				opts.ReplaceSpan = new(keys.span())

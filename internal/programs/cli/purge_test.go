@@ -31,7 +31,7 @@ func TestPurgeNeedsItsSpanNamed(t *testing.T) {
 	s.ok("put", "q", "v")
 	for _, line := range []string{
 		"purge", "purge --prefix=", "purge p/", "purge schedule set --older-than 1h", "purge schedule set --prefix p/ --older-than 3m",
-		"import run f.csv --replace-span", "import run f.csv --prefix p/",
+		"import run f.csv --replace-span", "import run f.csv --prefix p/", "import run f.csv --replace-span --prefix p/ --on-existing fail",
 	} {
 		s.run(2, strings.Fields(line)...)
 	}
@@ -47,9 +47,9 @@ func TestPurgeNeedsItsSpanNamed(t *testing.T) {
 
 func TestScanPrintsFieldsOfValues(t *testing.T) {
 	s := clusterShell(t)
-	s.ok("put", "a", `{"depot":"=Hull","kg":12345678901234567890.5,"legs":[1, 2]}`)
-	s.ok("put", "b", `{"depot":null}`)
-	require.Equal(t, "key,kg,depot\na,12345678901234567890.5,'=Hull\nb,,\n", s.ok("scan", "--csv", "--fields", "kg,depot"))
+	s.ok("put", "a", `{"depot":"=Hull","kg":12345678901234567890,"legs":[1, 2]}`)
+	s.ok("put", "b", `{"depot":null,"kg":-2.5}`)
+	require.Equal(t, "key,kg,depot\na,'12345678901234567890,'=Hull\nb,-2.5,\n", s.ok("scan", "--csv", "--fields", "kg,depot"))
 	require.Equal(t, `{"key":"a","legs":[1,2]}`+"\n"+`{"key":"b"}`+"\n", s.ok("scan", "--json", "--fields", "legs"))
 	s.ok("put", "c", "text")
 	_, notice := s.run(0, "scan", "--fields", "depot")

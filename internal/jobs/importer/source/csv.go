@@ -147,7 +147,7 @@ func (f *csvParser) checkCells(cells []string, line uint64) error {
 		}
 		switch {
 		case !f.templated():
-			if f.header.quoting == "" && slices.Contains(f.header.columns, i) && isMarked(cells[i]) {
+			if f.header.quoting == "" && slices.Contains(f.header.columns[:deletedField], i) && isMarked(cells[i]) {
 				return errSpreadsheetOutput
 			}
 		case name != "" || cells[i] == "":

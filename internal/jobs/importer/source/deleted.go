@@ -52,6 +52,6 @@ func (r *rowMaker) deletes() (bool, error) {
 
 // isPosition reports whether the record is one of those with which a feed says how far it has come.
 func (r *rowMaker) isPosition() bool {
-	return !r.templated() && r.fields[cursorField].text != "" &&
+	return !r.templated() && (r.fields[cursorField].text != "" || r.fields[doneField].text == "true") &&
 		!slices.ContainsFunc(r.fields[:cursorField], func(f field) bool { return f.text != "" })
 }

@@ -15,14 +15,14 @@ const gone = "(deleted)"
 func TestMarkedRecordsDeleteTheirKeys(t *testing.T) {
 	const live = `{"key":"a","value":"v"}` + "\n"
 	for file, format := range map[string]*api.ImportFormat{
-		live + `{"key":"k","value":"","deleted":true}`:                               {},
-		live + `{"key":"k","deleted":true}` + "\n" + `{"resolved":"1","cursor":"c"}`: {},
-		live + `{"key_base64":"aw==","value":"v","Deleted":1}`:                       {},
-		live + `{"key":"k","op":"CANCEL"}`:                                           {DeleteIf: "op=CANCEL"},
-		"key,value,deleted,cursor\na,v,,\nk,,true,\n,,,c\n":                          {},
-		"key;value; Deleted\na;v;FALSCH\nk;v;WAHR\n":                                 {DeleteIf: "deleted=WAHR"},
-		"id,Op\na,\nk,CANCEL\n":                                                      {DeleteIf: "op=CANCEL", KeyTemplate: "{id}"},
-		"id,op\na,KEEP\nk,\n":                                                        {DeleteIf: "op=", KeyTemplate: "{id}"},
+		live + `{"key":"k","value":"","deleted":true}`:                                         {},
+		live + `{"key":"k","deleted":true}` + "\n" + `{"cursor":"c"}` + "\n" + `{"done":true}`: {},
+		live + `{"key_base64":"aw==","value":"v","Deleted":1}`:                                 {},
+		live + `{"key":"k","op":"CANCEL"}`:                                                     {DeleteIf: "op=CANCEL"},
+		"key,value,deleted,cursor\na,v,,\nk,,true,\n,,,'-c\n":                                  {},
+		"key;value; Deleted\na;v;FALSCH\nk;v;WAHR\n":                                           {DeleteIf: "deleted=WAHR"},
+		"id,Op\na,\nk,CANCEL\n":                                                                {DeleteIf: "op=CANCEL", KeyTemplate: "{id}"},
+		"id,op\na,KEEP\nk,\n":                                                                  {DeleteIf: "op=", KeyTemplate: "{id}"},
 	} {
 		rows, err := read(strings.NewReader(file), format)
 		require.NoError(t, err, file)

@@ -96,7 +96,7 @@ func (r *rowMaker) pickFields(object members) error {
 		if raw == nil || r.fields[i].null {
 			continue
 		}
-		if anyJSON := !r.templated() && (name == "value" || i == cursorField); !anyJSON && (raw[0] == '{' || raw[0] == '[') {
+		if anyJSON := !r.templated() && (name == "value" || i == cursorField || i == doneField); !anyJSON && (raw[0] == '{' || raw[0] == '[') {
 			return fmt.Errorf("the field %q must be a string or a number", name)
 		}
 		text, err := textOf(raw)

@@ -19,7 +19,7 @@ type field struct {
 // mapping says how a record's fields make a row.
 type mapping struct {
 	// names are the fields that it reads. Without a template they are key, key_base64, value,
-	// value_base64, deleted and cursor. The column of deleteIf comes last.
+	// value_base64, deleted, cursor and done. The column of deleteIf comes last.
 	names []string
 	// literals is the template's text before each name and after the last, or nil without one.
 	literals []string
@@ -27,12 +27,12 @@ type mapping struct {
 	deleteIf *condition
 }
 
-// The places among those names of the mark that feeds put on a deletion, and of a feed's position.
-const deletedField, cursorField = 4, 5
+// The places among those names of the mark that feeds put on a deletion, of a feed's position, and of its end over HTTP.
+const deletedField, cursorField, doneField = 4, 5, 6
 
 func newMapping(template string) (mapping, error) {
 	if template == "" {
-		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted", "cursor"}}, nil
+		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted", "cursor", "done"}}, nil
 	}
 	var m mapping
 	var literal strings.Builder
