@@ -109,12 +109,22 @@ func (db *DB) Fingerprint(ctx context.Context, s Span) (Fingerprint, error) {
 
 // Get is [DB.Get] as of the snapshot.
 func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
-	row, err := s.GetRow(ctx, key)
+	if err := s.db.router.AdmitGet(ctx); err != nil {
+		return nil, err
+	}
+	row, err := s.getRow(ctx, key)
 	return row.Value, err
 }
 
 // GetRow is [DB.GetRow] as of the snapshot.
 func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
+	if err := s.db.router.AdmitGet(ctx); err != nil {
+		return Row{}, err
+	}
+	return s.getRow(ctx, key)
+}
+
+func (s Snapshot) getRow(ctx context.Context, key []byte) (Row, error) {
 	tagged := keys.AppendUser(slab.Make(len(key)+1), key)
 	found, err := s.db.kv.Find(ctx, tagged, uint64(s.at))
 	if err == nil && found.Deleted {

@@ -48,6 +48,10 @@ func (r *Router) AdmitTransaction(ctx context.Context) error {
 	return r.admit(stage)
 }
 
+// AdmitGet fails with OVERLOADED if the process has no time for a new get. It comes before Get, so that a call which fails
+// does not grow its goroutine's stack.
+func (r *Router) AdmitGet(ctx context.Context) error { return r.admit(stageOf(ctx)) }
+
 // stageOf returns the stage of new work. A job has been admitted as a whole.
 func stageOf(ctx context.Context) admission.Stage {
 	switch {

@@ -13,14 +13,6 @@ import (
 // deleted. The most common call makes no message, and needs little stack.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	stage := stageOf(ctx)
-	if err := r.admit(stage); err != nil {
-		return wire.Found{}, err
-	}
-	return r.get(ctx, key, at, stage)
-}
-
-// get is apart from Get so that a call which is failed at once does not grow its goroutine's stack.
-func (r *Router) get(ctx context.Context, key []byte, at hlc.Timestamp, stage admission.Stage) (wire.Found, error) {
 	s, learns := r.detour(key)
 	if learns {
 		defer r.detours.learned()
