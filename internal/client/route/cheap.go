@@ -35,6 +35,7 @@ func (s *session) noteCall(reads bool, now time.Duration) {
 
 // setCheap lets a process that is behind hold back only dear calls. To park a cheap one costs as much as to serve it, and keeps its stack alive.
 func (s *session) setCheap(cheap bool) {
+	s.link.router.cheap.Store(cheap)
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
 	if cheap {

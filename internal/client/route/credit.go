@@ -100,8 +100,9 @@ type credit struct {
 var process admission.Process
 
 // admit fails a client's new call, before it has cost anything more, if its process has no time for it (A1).
+// Dear calls are left to their windows, which would take a backlog for ended if some failed unseen.
 func (r *Router) admit(stage admission.Stage) error {
-	if stage != admission.Fresh || r.node != nil {
+	if stage != admission.Fresh || !r.cheap.Load() {
 		return nil
 	}
 	if admitted := process.Door.Admit(); !admitted {

@@ -46,6 +46,7 @@ type Router struct {
 	relays   relays
 	retries  retries
 	backlog  backlog
+	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
 
 	started     time.Time

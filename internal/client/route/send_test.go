@@ -47,3 +47,18 @@ func TestCallerSendsAQueueThatTheRouterIsLateFor(t *testing.T) {
 		require.Regexp(t, "(?s)first.*second.*third", node.String())
 	})
 }
+
+func TestOnlyManyPlainReadsAreCheap(t *testing.T) {
+	s := unattendedSession(t, io.Discard)
+	var now time.Duration
+	cheap := func(every time.Duration, oneWriteIn int) bool {
+		for i := range sampleCalls {
+			now += every
+			s.noteCall(i%oneWriteIn != 0, now)
+		}
+		return s.link.router.cheap.Load()
+	}
+	require.True(t, cheap(time.Millisecond, 8))
+	require.False(t, cheap(time.Millisecond, 2))
+	require.False(t, cheap(10*time.Millisecond, 8))
+}
