@@ -5,8 +5,6 @@ import "time"
 const (
 	// Gaps are given up once they end, on average, with this share of their length in which nothing came.
 	wastedShare = 0.45
-	// A program that has time to spare sees its timers only this often. Calls that those begin look so much earlier than they are.
-	timerGrain = time.Millisecond
 	// They are also given up once this share of them end with as many calls under way as the last.
 	sameShare = 0.75
 	// Those averages are over about this many gaps.
@@ -33,20 +31,13 @@ type Gaps struct {
 // Worthwhile reports whether the next batch should wait for a gap to end.
 func (g *Gaps) Worthwhile(now time.Duration) bool { return now >= g.until }
 
-// Idle is told of a gap that ended with no call queued or unanswered, which callers that come straight back never allow.
-func (g *Gaps) Idle() {
-	g.wasted, g.same = g.wasted-g.wasted/averagedGaps, g.same-g.same/averagedGaps
-	g.calls, g.left = 0, g.left+1
-}
-
 // Left is told of a gap, of when the last call came before its end, and of how many were then queued or unanswered.
 func (g *Gaps) Left(began, lastArrival, ended time.Duration, calls int) {
 	if g.same -= g.same / averagedGaps; calls == g.calls {
 		g.same += 1.0 / averagedGaps
 	}
 	g.calls = calls
-	grain := min(timerGrain, (ended-began)/4)
-	wasted := float64(max(ended-max(lastArrival, began)-grain, 0)) / float64(max(ended-began-grain, 1))
+	wasted := float64(ended-max(lastArrival, began)) / float64(max(ended-began, 1))
 	g.wasted += (wasted - g.wasted) / averagedGaps
 	if g.left++; g.wasted < wastedShare && g.same < sameShare {
 		return

@@ -44,21 +44,3 @@ func TestCallersThatWaitForAnswersSoonLoseNothing(t *testing.T) {
 	require.Less(t, shareInGaps(func() (time.Duration, int) { calls++; return 1700 * time.Microsecond, calls }), 0.001)
 	require.Less(t, shareInGaps(func() (time.Duration, int) { return 300 * time.Microsecond, 4 }), 0.002, "with slow answers")
 }
-
-func TestCallsThatTimersBeginKeepTheirGaps(t *testing.T) {
-	calls := 0
-	require.Greater(t, shareInGaps(func() (time.Duration, int) { calls++; return timerGrain, calls }), 0.99)
-}
-
-func TestRareCallsKeepTheirGaps(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var g Gaps
-	for now := time.Duration(0); now < 10*time.Second; now += gap {
-		require.True(t, g.Worthwhile(now))
-		if random.IntN(3) == 0 {
-			g.Left(now, now+time.Duration(random.Int64N(int64(gap))), now+gap, 1)
-		} else {
-			g.Idle()
-		}
-	}
-}
