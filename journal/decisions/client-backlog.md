@@ -52,3 +52,16 @@ waiters whenever it shrinks the stack of one, so `runtime.adjustsudogs` took hal
 | **That, and dear calls are held back as before** | **6,500** | The old rate |
 
 Telling them by their rate alone was not enough. Four handles that share the nodes' cores then kept 800 prompt transactions a second, against 3,100 before. So the share of reads counts too.
+
+Nor does the door fail dear calls, since their windows would take the backlog for ended. That was reasoned, and no gain from it showed.
+
+## Where it stands
+
+One core of a shared machine, whose top rate was 85,000 to 178,000 requests/s from one run to the next. The runs in which it was highest did worst.
+
+| | With `DB.Go`, single runs | A program that bounds nothing |
+|---|---|---|
+| Paused for 1 s at 75% | Back in 2.5 s, and once not in 5. No call failed | Back in 2.0, 4.5, 6.0 and 7.0 s. In three runs it still failed calls after 7 s |
+| Offered too much | At 3 times: all of its top rate, in 37 MiB | At 1.5 times: 15 to 61% of it, in 100 to 400 MiB |
+
+Growing stacks took 23% of a swamped process, so a get now meets the door two calls earlier.
