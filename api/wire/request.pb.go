@@ -3105,7 +3105,9 @@ type Collect struct {
 	// Always set. Without it, a holder of protocol 4 refuses a step that takes a part of one key.
 	WithinKeys bool `protobuf:"varint,2,opt,name=within_keys,json=withinKeys,proto3" json:"within_keys,omitempty"`
 	// Response.resume_below of the last step, or zero.
-	Below         uint64 `protobuf:"fixed64,3,opt,name=below,proto3" json:"below,omitempty"`
+	Below uint64 `protobuf:"fixed64,3,opt,name=below,proto3" json:"below,omitempty"`
+	// Only raise the oldest time, and leave the garbage to compactions, unless imports must be settled.
+	Unread        bool `protobuf:"varint,4,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3159,6 +3161,13 @@ func (x *Collect) GetBelow() uint64 {
 		return x.Below
 	}
 	return 0
+}
+
+func (x *Collect) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 // OwnIDs returns the time after which an export of the span lacks no outcome under a caller's own ID.
@@ -3500,12 +3509,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06FINISH\x10\x02\x12\t\n" +
 	"\x05ABORT\x10\x03\x12\b\n" +
 	"\x04THAW\x10\x04\x12\a\n" +
-	"\x03END\x10\x05\"X\n" +
+	"\x03END\x10\x05\"p\n" +
 	"\aCollect\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\x12\x1f\n" +
 	"\vwithin_keys\x18\x02 \x01(\bR\n" +
 	"withinKeys\x12\x14\n" +
-	"\x05below\x18\x03 \x01(\x06R\x05below\"-\n" +
+	"\x05below\x18\x03 \x01(\x06R\x05below\x12\x16\n" +
+	"\x06unread\x18\x04 \x01(\bR\x06unread\"-\n" +
 	"\x06OwnIDs\x12#\n" +
 	"\runknown_until\x18\x01 \x01(\x06R\funknownUntilB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 

@@ -136,16 +136,20 @@ func (m *machine) readReplicas() (replicas []stored, err error) {
 	return replicas, checkNoStrayRows(engine, span.NewSet(held...).Gaps(keys.All))
 }
 
+// readReplica first collects it, since each store's compactions drop garbage in their own time.
 func readReplica(engine *mvcc.Engine, id uint64) (stored, error) {
+	m, err := replica.Load(engine.Local, id)
+	if err == nil {
+		err = engine.Collect(m.State.Range.Span(), m.State.Deepest(), m.State.Committed)
+	}
+	if err != nil {
+		return stored{}, err
+	}
 	view, err := engine.Pin()
 	if err != nil {
 		return stored{}, err
 	}
 	defer view.Close()
-	m, err := replica.Load(view.Local, id)
-	if err != nil {
-		return stored{}, err
-	}
 	contents := bytes.NewBuffer(append(command.Encode(m.State), command.Encode(m.Progress)...))
 	err = view.WriteSnapshot(contents, m.State.Range.Span())
 	return stored{Machine: m, digest: sha256.Sum256(contents.Bytes())}, err

@@ -39,5 +39,9 @@ const Vitals Feature = V5
 
 // Weights has nodes gossip their cores, and what their requests cost. Without it, all count alike.
 const Weights Feature = V5
+
 // SharedCounters lets the parts of any number of transactions add to one key at once.
 const SharedCounters Feature = V5
+
+// Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
+const Sieves Feature = V5

@@ -2,7 +2,6 @@ package check
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ func (s *Service) Run(ctx context.Context) {
 	for looks := 1; pace.Sleep(ctx, min(s.cfg.Period()/looksPerPeriod, longestLook)); looks++ {
 		now, period := time.Now(), s.cfg.Period()
 		for _, r := range s.cfg.Store.Ranges() {
-			if d := r.Route.Range; round(d.Id, last, period) != round(d.Id, now, period) && s.answersFor(d) {
+			if d := r.Route.Range; pace.Round(d.Id, last, period) != pace.Round(d.Id, now, period) && s.answersFor(d) {
 				due = append(due, d.Span())
 			}
 		}
@@ -70,12 +69,6 @@ func (s *Service) ownMismatches(ctx context.Context) (own []span.Span) {
 		}
 	}
 	return own
-}
-
-// round counts a range's moments up to a time. Multiples of the golden ratio are spread evenly however few they are.
-func round(rangeID uint64, at time.Time, period time.Duration) int64 {
-	_, phase := math.Modf(float64(rangeID) * math.Phi)
-	return (at.UnixNano() + int64(phase*float64(period))) / int64(period)
 }
 
 // answersFor goes by the replicas and not by the lease, which may move past every node's look.

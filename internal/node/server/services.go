@@ -58,7 +58,7 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterRestoreWorkerServer(inc.server, restores)
 
 	keeper := maintenance.New(maintenance.Config{
-		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Logger: inc.log,
+		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Garbage: inc.storage.engine, Logger: inc.log,
 		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling,
 		ReadHolds:  inc.readHolds,
 		ReadPolicy: readPolicy,

@@ -82,6 +82,8 @@ type Config struct {
 	Store   Store
 	Router  Router
 	Engine  Engine
+	// Without Garbage, every range that is due is read.
+	Garbage Garbage
 	Logger  *slog.Logger
 	// Defaults are the settings that apply where the policy has none.
 	Defaults policy.Values

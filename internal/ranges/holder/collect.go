@@ -63,6 +63,9 @@ func (h *collector) collect(c *Call) Wait {
 			}
 			return h.change(&command.Command{State: withOldest(h.state, oldest)})
 		}
+		if req.Collect.Unread && len(h.state.Imports) <= importsKept {
+			return respond(&wire.Response{Oldest: h.state.Oldest})
+		}
 		r = h.begin(req, 0)
 		return h.log.awaitExclusive()
 	}); v.stops() {

@@ -143,6 +143,9 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 		return engine.ClearImport(c.Clear.Span.Span(), c.Clear.Import, state.Committed, locals...)
 	case c.Collect != nil:
 		step := mvcc.Collection{Span: c.Collect.Span(), Below: c.CollectBelow, DownTo: c.CollectDownTo}
+		if c.State != nil { // It may settle imports, of whose rows the holder's compactions may have dropped more.
+			step.DownTo = 0
+		}
 		return engine.CollectAndSettle(step, state.Oldest, state.Committed, state.Settled(step.Span), locals...)
 	case c.Absorb != 0:
 		absorbed, tombstones, err := r.retireWithin(ctx, state.Range.Span())

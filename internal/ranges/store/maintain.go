@@ -7,7 +7,9 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -22,6 +24,7 @@ const (
 
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
+	s.cfg.Engine.CollectInCompactions(s.horizons)
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(func() {
@@ -36,6 +39,13 @@ func (s *Store) maintain() {
 			return
 		}
 	}
+}
+
+func (s *Store) horizons(locals mvcc.LocalsFunc) []mvcc.Horizon {
+	if !s.has(protocol.Sieves) {
+		return nil
+	}
+	return replica.Horizons(locals)
 }
 
 // WakeAll has every replica look again at what it knows of other stores.

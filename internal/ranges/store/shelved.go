@@ -32,6 +32,7 @@ const (
 	stuckTime = 20 * time.Second
 )
 
+//nolint:unparam // The features of one version have one value.
 func (s *Store) has(f protocol.Feature) bool { return s.cfg.Has != nil && s.cfg.Has(f) }
 
 // absences has, for the stores that are away or lately were, when they left and until when that counts.

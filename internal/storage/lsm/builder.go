@@ -30,8 +30,11 @@ const (
 type Builder struct {
 	db         *DB
 	tableBytes int64
-	category   vfs.DiskWriteCategory
-	made       []slice
+	blockBytes int
+	// folders has the filters list those. The lowest run has nearly every folder that is asked for, so its filters do not.
+	folders  bool
+	category vfs.DiskWriteCategory
+	made     []slice
 
 	// The rest describes the table that is being written, if w is not nil.
 	w      *table.Writer
@@ -42,7 +45,7 @@ type Builder struct {
 
 // NewBuilder returns an empty builder. The caller must Discard it.
 func (db *DB) NewBuilder() *Builder {
-	return &Builder{db: db, tableBytes: min(db.opts.BufferBytes, db.rewritable.Load()), category: vfs.WriteCategoryUnspecified}
+	return &Builder{db: db, tableBytes: min(db.opts.BufferBytes, db.rewritable.Load()), blockBytes: db.BlockBytes(), category: vfs.WriteCategoryUnspecified}
 }
 
 // Add copies an entry, which must sort after all before it. Only Discard may follow an error.
@@ -68,7 +71,10 @@ func (b *Builder) prepare(key []byte) error {
 			return err
 		}
 		b.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-		b.w, b.first = table.NewWriter(b.file, b.db.BlockBytes()), bytes.Clone(key)
+		b.w, b.first = table.NewWriter(b.file, b.blockBytes), bytes.Clone(key)
+		if b.folders {
+			b.w.ListFolders()
+		}
 	}
 	return nil
 }

@@ -124,6 +124,19 @@ func (db *DB) Compact() error {
 	return err
 }
 
+// Settle returns once no flush or compaction is due, so that a model's disk seems to take no time.
+func (db *DB) Settle() (err error) {
+	db.mu.Lock()
+	for len(db.state.Load().frozen) > 0 {
+		db.roomy.Wait()
+	}
+	db.mu.Unlock()
+	for worked := true; worked && err == nil; {
+		worked, err = db.compact(db.plan)
+	}
+	return err
+}
+
 // compact carries out a plan for the present tree, and reports whether that had anything to do.
 func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err error) {
 	db.compacting.Lock()
@@ -153,24 +166,28 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 			return false, fmt.Errorf("freeing space takes %d bytes first: %w", c.writes, syscall.ENOSPC)
 		}
 	}
+	sieves := db.sievesOf(v.state.tree)
 	var jobs errgroup.Group
 	jobs.SetLimit(c.workers)
 	for _, j := range c.jobs {
 		jobs.Go(func() error {
-			return db.runJob(v.state.tree, j, category, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
+			return db.runJob(v.state.tree, j, category, sieves, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
 		})
 	}
 	// The jobs that did succeed free their inputs' space, which may be what the others lacked.
 	return true, cmp.Or(jobs.Wait(), db.save())
 }
 
-func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, hurried func() bool) error {
+func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
-	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), category: category}
+	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target < len(t.runs)-1, category: category}
+	if j.target < len(t.runs)-bulkLevels {
+		out.blockBytes = db.smallBlockBytes()
+	}
 	defer out.Discard()
 	result, moves := movable(runs, j.merged)
 	if !moves {
-		if err := db.mergeJob(out, t, j, hurried); err != nil {
+		if err := db.mergeJob(out, t, j, sieves(), hurried); err != nil {
 			return err
 		}
 		result = out.take()
@@ -204,7 +221,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, hurried fun
 	return nil
 }
 
-func (db *DB) mergeJob(out *Builder, t *tree, j job, hurried func() bool) (err error) {
+func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
 	var above *cover
 	if j.sifts {
 		above = coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
@@ -214,7 +231,7 @@ func (db *DB) mergeJob(out *Builder, t *tree, j job, hurried func() bool) (err e
 	for _, over := range it.runs[:it.usedRuns] {
 		over.Once = true
 	}
-	return db.merge(out, it, above, t.runs[j.target+1:], hurried)
+	return db.merge(out, it, above, t.runs[j.target+1:], sieve, hurried)
 }
 
 // movable returns the slices in a span if they can go to the last run as they are: they are all of one upper

@@ -35,7 +35,7 @@ var ErrWouldWait = table.ErrWouldWait
 // Everything holds all keys.
 var Everything = span.Span{Start: []byte{}, End: []byte{0xff}}
 
-// Options configures a DB. All but Disk are needed.
+// Options configures a DB. All but Scale and Disk are needed.
 type Options struct {
 	FS vfs.FS
 	// Dir is created if missing. Nothing else may use its tables or manifest meanwhile.
@@ -45,7 +45,9 @@ type Options struct {
 	// BufferBytes is how much is written between flushes. All other sizes follow from it, so a small
 	// buffer gives little data the shape of much.
 	BufferBytes int64
-	Logger      *slog.Logger
+	// Scale is what a model has divided BufferBytes and its data by. Blocks then keep their size, and tables their number.
+	Scale  int64
+	Logger *slog.Logger
 	// Disk says when space is worth more than work, and has the room with which to free it.
 	Disk *diskspace.Disk
 }
@@ -101,6 +103,7 @@ type DB struct {
 	complaints rate.Sometimes
 	erasing    atomic.Uint64
 	spare      *diskspace.Spare
+	sieves     atomic.Pointer[Sieves]
 	// rewritable is the most that a new table should hold on this disk.
 	rewritable atomic.Int64
 
@@ -127,7 +130,7 @@ func (s signal) send() {
 
 // Open opens or creates the tree in o.Dir.
 func Open(o Options) (*DB, error) {
-	o.BufferBytes = min(o.BufferBytes, maxBufferBytes)
+	o.BufferBytes, o.Scale = min(o.BufferBytes, maxBufferBytes), max(o.Scale, 1)
 	_, tables := OpenFiles()
 	db := &DB{
 		opts: o, cache: table.NewCache(o.CacheBytes, tables),
@@ -173,8 +176,20 @@ func (db *DB) Close() error {
 // ShrinkCache takes so many bytes off CacheBytes.
 func (db *DB) ShrinkCache(bytes int64) { db.cache.Shrink(bytes) }
 
-// BlockBytes returns the size of the tables' blocks.
-func (db *DB) BlockBytes() int { return int(min(db.opts.BufferBytes/256, 4<<10)) }
+// smallBlockBytes is the size of blocks in a small tree, and in the upper runs of any.
+func (db *DB) smallBlockBytes() int { return int(min(db.opts.BufferBytes*db.opts.Scale/256, 4<<10)) }
+
+// BlockBytes returns the size of blocks for the bulk of the tree. They grow with it, so that its indexes take no more than
+// about a quarter of the cache: a larger block costs a read some microseconds, and a page of index that is not cached a second read.
+func (db *DB) BlockBytes() int {
+	// The index of small blocks takes one part in indexShare of their size. A tree of under leastBuffers is likely to be in memory.
+	const indexShare, cacheShare, mostGrowth, leastBuffers = 40, 4, 8, 8
+	size, small := db.state.Load().fileBytes, int64(db.smallBlockBytes())
+	if size < leastBuffers*db.opts.BufferBytes {
+		return int(small)
+	}
+	return int(min(max(size/indexShare*cacheShare/max(db.opts.CacheBytes/small, 1), small), mostGrowth*small))
+}
 
 // Metrics describes a tree.
 type Metrics struct {

@@ -149,8 +149,9 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 		return len(requests)+len(db.requests) > 0 || len(s.frozen) > 1 || s.active.Bytes() > db.opts.BufferBytes/2
 	}
 	out := db.NewBuilder()
+	out.blockBytes, out.folders = db.smallBlockBytes(), true
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), nil, v.state.runs, hurried); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), nil, v.state.runs, nil, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/buffer"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
 // source is an iterator over a buffer or a run.
@@ -59,8 +60,12 @@ var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 // entries with higher timestamps, reads little else, and may only move forward.
 func (v View) Scan(s span.Span, above uint64) *Iterator {
 	it := newIterator(v.state.active, v.end, v.state.frozen, v.state.runs, s, above)
+	var folder uint64
+	if name := table.FolderOf(s); len(name) > 0 {
+		folder = entry.Hash(name)
+	}
 	for _, over := range it.runs[:it.usedRuns] {
-		over.Brief = v.Brief
+		over.Brief, over.folder = v.Brief, folder
 	}
 	return it
 }
@@ -103,7 +108,7 @@ func (it *Iterator) overBuffer(b *buffer.Buffer, end buffer.Position) *buffer.It
 
 func (it *Iterator) overRun(r *run) *runIterator {
 	over := spare(&it.runs, &it.usedRuns)
-	over.run, over.bounds, over.Above, over.Once, over.Brief = r, it.bounds, it.above, false, false
+	over.run, over.bounds, over.Above, over.Once, over.Brief, over.folder = r, it.bounds, it.above, false, false, 0
 	return over
 }
 

@@ -11,12 +11,13 @@ import (
 var probeCopied = probe.New("compaction_copied_a_block")
 
 // merge writes all that an iterator has, but for erasures of what the runs below cannot hold. It closes the iterator.
-// Unless above is nil, it leaves out what that cancels. It takes breaks for the sake of requests, unless it is hurried.
-func (db *DB) merge(out *Builder, it *Iterator, above *cover, below []run, hurried func() bool) (err error) {
+// It leaves out what above cancels and what the sieve names, unless those are nil.
+// It takes breaks for the sake of requests, unless it is hurried.
+func (db *DB) merge(out *Builder, it *Iterator, above *cover, below []run, sieve Sieve, hurried func() bool) (err error) {
 	const entriesPerBlock = 8 // copying one costs about as much as merging so many
-	breaks := pace.Breaks{Hurried: hurried}
+	breaks := pace.Breaks{Hurried: func() bool { return hurried() || db.opts.Scale > 1 }}
 	keep := func(e entry.Entry) bool {
-		return (!e.Erasure() || mayHold(below, e)) && (above == nil || !above.cancels(e.Key(), e.Timestamp()))
+		return (!e.Erasure() || mayHold(below, e)) && (above == nil || !above.cancels(e.Key(), e.Timestamp())) && (sieve == nil || !sieve(e))
 	}
 	for ok := it.SeekGE(it.bounds.Start); ok && err == nil; ok = it.Next() {
 		var copied bool

@@ -13,6 +13,8 @@ import (
 const (
 	// levelRatio is how many times larger each level is than the one above.
 	levelRatio = 8
+	// The lowest bulkLevels hold nearly all the data.
+	bulkLevels = 2
 	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
 	// also the size of the smallest level worth having.
 	youngRuns, levelBuffers = 4, 8
@@ -35,7 +37,7 @@ func (db *DB) tableBytes(r *run) int64 {
 }
 
 // manySlices is how many slices a run may have before its small ones are joined: 16,384 with a buffer of 64 MiB.
-func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes>>12, 16)) }
+func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes*db.opts.Scale>>12, 16)) }
 
 // garbage estimates how much a run's erasures would free.
 func (t *tree) garbage(r *run) int64 {

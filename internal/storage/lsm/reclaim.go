@@ -3,7 +3,6 @@ package lsm
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -166,9 +165,7 @@ func (db *DB) sample(v View, one *slice, above []run, samples int64) (byRuns, by
 	}
 	var breaks pace.Breaks
 	for i := int64(0); i < samples && (byAll > 0 || i < samples/4); i++ {
-		// Multiples of the golden ratio are spread evenly however few they are, and fall in step with no pattern of rows.
-		_, share := math.Modf(float64(i+1) * math.Phi)
-		key, ts, err := one.file.EntryAt(start + int64(share*float64(one.bytes)))
+		key, ts, err := one.file.EntryAt(start + int64(evenShare(i)*float64(one.bytes)))
 		if breaks.Did(32); cmp.Or(err, db.closing.Err()) != nil {
 			return 0, 0, cmp.Or(err, db.closing.Err())
 		}

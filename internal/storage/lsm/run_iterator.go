@@ -14,6 +14,13 @@ type runIterator struct {
 	bounds span.Span
 	// at is the slice that the table's iterator is in.
 	at int
+	// folder, unless it is zero, is the hash of one that holds all of bounds.
+	folder uint64
+}
+
+// needless reports whether the slice at r.at is known to have no key within bounds.
+func (r *runIterator) needless() bool {
+	return r.folder != 0 && r.run.slices[r.at].file.LacksFolder(r.folder, r.Brief)
 }
 
 // enter opens the slice at r.at, and returns the part of it that is within bounds.
@@ -39,7 +46,7 @@ func (r *runIterator) Next() []byte {
 
 func (r *runIterator) forward(from []byte) []byte {
 	for ; r.at < len(r.run.slices) && bytes.Compare(r.run.slices[r.at].Start, r.bounds.End) < 0; r.at++ {
-		if r.Above != 0 && r.run.slices[r.at].file.Newest <= r.Above {
+		if r.Above != 0 && r.run.slices[r.at].file.Newest <= r.Above || r.needless() {
 			continue
 		}
 		if start := r.enter().Start; bytes.Compare(start, from) > 0 {
@@ -67,6 +74,9 @@ func (r *runIterator) Prev() []byte {
 
 func (r *runIterator) backward(before []byte) []byte {
 	for ; r.at >= 0 && bytes.Compare(r.run.slices[r.at].End, r.bounds.Start) > 0; r.at-- {
+		if r.needless() {
+			continue
+		}
 		if end := r.enter().End; bytes.Compare(end, before) < 0 {
 			before = end
 		}

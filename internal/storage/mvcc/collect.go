@@ -14,7 +14,7 @@ var probeCollectedInPart = probe.New("collection_stopped_mid_key")
 type Collection struct {
 	span.Span
 	// In a span of one key, it may leave alone those before DownTo and, unless that is zero, those from Below on.
-	// Without Below, the key must have no version before DownTo.
+	// Without Below, the planner had no version before DownTo, but a replica whose compactions have dropped less may.
 	Below, DownTo hlc.Timestamp
 }
 
@@ -127,12 +127,15 @@ func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outc
 	for c.first(); c.valid && step.DownTo <= threshold; c.leaveHeld() {
 		found := false // the version that reads at threshold see
 		var deletion hlc.Timestamp
+		downTo := step.DownTo
 		c.hold()
-		for c.descend(threshold); c.onHeld() && c.Timestamp >= step.DownTo; c.onward(found, step.Below) {
+		for c.descend(threshold); c.onHeld() && c.Timestamp >= downTo; c.onward(found, step.Below) {
 			decides := !found && outcomes.visible(&c.Entry, threshold) != 0
 			switch {
 			case decides && c.Deleted:
-				deletion = c.Timestamp
+				if deletion = c.Timestamp; step.Below == 0 {
+					downTo = 0
+				}
 			case found && !outcomes.hides(&c.Entry):
 				b.eraseVersion(c.Key, c.Timestamp)
 			case settleRow(c, b, settling):
@@ -142,14 +145,13 @@ func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outc
 			if int64(b.b.Len()) >= e.opts.MemTableBytes/batchesPerBuffer {
 				c.fail(b.commitBulk(nil))
 			}
-			if !c.valid || c.Timestamp == step.DownTo {
+			if !c.valid || c.Timestamp == downTo {
 				break
 			}
 		}
 		// A deletion goes after all that lies beneath it, which would otherwise show.
 		if deletion != 0 && step.Below == 0 {
 			b.eraseVersion(c.held, deletion)
-			hidden = hidden || step.DownTo != 0 // Rows may have been ingested down there since the step was planned.
 		}
 	}
 	err := c.close()

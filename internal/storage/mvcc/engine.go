@@ -63,6 +63,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// Disk is the tree's, and may be nil.
 	Disk *diskspace.Disk
+	// Scale is the tree's, and only for models.
+	Scale int64
 }
 
 func (o Options) withDefaults() Options {
@@ -75,7 +77,7 @@ func (o Options) withDefaults() Options {
 
 func (o Options) tree() lsm.Options {
 	return lsm.Options{
-		FS: o.FS, Dir: o.Dir, Disk: o.Disk, Logger: o.Logger,
+		FS: o.FS, Dir: o.Dir, Disk: o.Disk, Logger: o.Logger, Scale: o.Scale,
 		CacheBytes: o.CacheBytes, BufferBytes: o.MemTableBytes,
 	}
 }
@@ -122,6 +124,9 @@ func (e *Engine) Flush() error { return diskError("flushing the store", e.db.Flu
 
 // FlushTrouble is the tree's.
 func (e *Engine) FlushTrouble() error { return e.db.FlushTrouble() }
+
+// Settle is the tree's.
+func (e *Engine) Settle() error { return e.db.Settle() }
 
 // Stuck is the tree's.
 func (e *Engine) Stuck() bool { return e.db.Stuck() }

@@ -43,6 +43,10 @@ func valueAt(view lsm.View, key []byte) (value []byte, err error) {
 func (e *Engine) Locals(prefix []byte, visit func(name, value []byte) error) error {
 	view := e.db.Pin()
 	defer view.Close()
+	return localsIn(view, prefix, visit)
+}
+
+func localsIn(view lsm.View, prefix []byte, visit func(name, value []byte) error) error {
 	return walk(view, span.Prefix(appendLocalKey(nil, prefix)), func(stored entry.Entry) error {
 		return visit(stored.Key()[1:], stored.Value())
 	})

@@ -6,12 +6,20 @@ const (
 	filterPageBytes = 4096
 	lineBytes       = 64
 	bitsPerKey      = 10
+	fewBitsPerKey   = 8
 	probes          = 6
 )
 
 type filterPage [filterPageBytes]byte
 
-func filterPages(keys int) int64 { return int64(keys*bitsPerKey/(8*filterPageBytes) + 1) }
+// filterPages gives fewer bits to the keys of a table with large blocks, whose store is short of memory. That lets one absent key in 40 through, not one in 100.
+func filterPages(keys, blockBytes int) int64 {
+	bits := bitsPerKey
+	if blockBytes > 8<<10 {
+		bits = fewBitsPerKey
+	}
+	return int64(keys*bits/(8*filterPageBytes) + 1)
+}
 
 func pageOf(hash uint64, pages int64) int64 { return int64(hash >> 32 * uint64(pages) >> 32) }
 

@@ -31,7 +31,10 @@ type index struct {
 	// high has the high bits of each item's offset, or is nil if all are zero.
 	high []uint32
 
-	details  []detail
+	// A search seldom needs these. A timestamp is the highest in a block of the current stream, and the last in one of history.
+	timestamps []uint64
+	// starts has one more than there are items, which says where the last suffix ends.
+	starts   []uint32
 	suffixes []byte
 }
 
@@ -40,19 +43,13 @@ type item struct {
 	location     Location
 }
 
-// detail is what a search seldom needs of an item.
-type detail struct {
-	// timestamp is the highest in a block of the current stream, and the last in one of history.
-	timestamp  uint64
-	start, end uint32
-}
-
 // parse fills an empty index, and reports whether the block is well formed.
 func (x *index) parse(b *block) bool {
 	n := b.len()
 	shared := entry.Shared(b.key(0), b.key(n-1))
 	x.prefix, x.summary = append(x.shortPrefix[:0], b.key(0)[:shared]...), x.shortSummary[:0]
-	x.items, x.details, x.suffixes = make([]item, n), make([]detail, n), make([]byte, 0, max(len(b.keys)-n*shared, 0))
+	x.items, x.timestamps, x.starts = make([]item, n), make([]uint64, n), make([]uint32, n+1)
+	x.suffixes = make([]byte, 0, max(len(b.keys)-n*shared, 0))
 	for i := range n {
 		location, _ := b.value(i)
 		if len(b.key(i)) < shared || len(location) != nearItemBytes && len(location) != farItemBytes {
@@ -64,9 +61,10 @@ func (x *index) parse(b *block) bool {
 			}
 			x.high[i] = binary.LittleEndian.Uint32(location[nearItemBytes:])
 		}
-		suffix, start := b.key(i)[shared:], len(x.suffixes)
+		suffix := b.key(i)[shared:]
 		x.items[i] = item{entry.Abbreviate(suffix), Location(binary.LittleEndian.Uint64(location))}
-		x.details[i], x.suffixes = detail{b.heads[i].timestamp, uint32(start), uint32(start + len(suffix))}, append(x.suffixes, suffix...)
+		x.suffixes = append(x.suffixes, suffix...)
+		x.timestamps[i], x.starts[i+1] = b.heads[i].timestamp, uint32(len(x.suffixes))
 		if (i+1)%groupItems == 0 {
 			x.summary = append(x.summary, x.items[i].abbreviation)
 		}
@@ -75,7 +73,7 @@ func (x *index) parse(b *block) bool {
 }
 
 func (x *index) bytes() int64 {
-	const fixed, perItem = 320, 16 + 16
+	const fixed, perItem = 344, 16 + 8 + 4
 	return int64(fixed + perItem*len(x.items) + len(x.suffixes) + 4*len(x.high))
 }
 
@@ -86,7 +84,7 @@ func (x *index) extent(i int) extent {
 	return x.items[i].location.with(x.high[i])
 }
 
-func (x *index) suffix(i int) []byte { return x.suffixes[x.details[i].start:x.details[i].end] }
+func (x *index) suffix(i int) []byte { return x.suffixes[x.starts[i]:x.starts[i+1]] }
 
 // compare orders item i's key against key.
 func (x *index) compare(i int, key []byte) int {
@@ -127,6 +125,6 @@ func (x *index) search(key []byte, ts uint64) int {
 			return true
 		}
 		order := bytes.Compare(x.suffix(i), rest)
-		return order > 0 || order == 0 && x.details[i].timestamp <= ts
+		return order > 0 || order == 0 && x.timestamps[i] <= ts
 	})
 }

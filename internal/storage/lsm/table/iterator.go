@@ -170,7 +170,7 @@ func (it *Iterator) arrive() []byte {
 func (it *Iterator) wants(ts uint64) bool { return it.Above == 0 || ts > it.Above }
 
 func (it *Iterator) wantsItem(x *index, i int) bool {
-	return it.Above == 0 || x.details[i].timestamp > it.Above
+	return it.Above == 0 || x.timestamps[i] > it.Above
 }
 
 // seek moves a stream to the first entry that is not before the key and timestamp.

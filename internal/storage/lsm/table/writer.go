@@ -37,6 +37,7 @@ type Writer struct {
 	stretched bool
 	// historyBytes is how much history the keys of the current stream's open block have.
 	historyBytes int
+	folders      bool
 	hashes       []uint64
 	filter       []filterPage
 }
@@ -56,7 +57,7 @@ func NewWriter(file io.Writer, blockBytes int) *Writer {
 // Size returns about how long the file is so far.
 func (w *Writer) Size() int64 { return w.written + int64(len(w.unwritten)) }
 
-// Keys returns how many keys have been added.
+// Keys returns how many keys and folders the filter has.
 func (w *Writer) Keys() int { return len(w.hashes) }
 
 // LastKey returns the key that was added last, or an empty one. It is valid until the next call.
@@ -82,7 +83,7 @@ func (w *Writer) Add(e entry.Entry) {
 	if b.entries > 0 && (b.size+e.Len() > room || w.historyBytes > 4*w.blockBytes) {
 		w.closeBlock(&w.current)
 	}
-	w.hashes = append(w.hashes, entry.Hash(key))
+	w.addKey(key, shared)
 	w.addTo(b, e, shared)
 }
 
@@ -121,14 +122,19 @@ func (w *Writer) Copy(from *Iterator, keep func(entry.Entry) bool) bool {
 		w.closeBlock(&w.current)
 	}
 	var newest uint64
+	previous := open.lastKey
 	for i, h := range s.heads[:s.len()] {
-		w.hashes, newest = append(w.hashes, entry.Hash(s.key(i))), max(newest, h.timestamp)
+		w.addKey(s.key(i), entry.Shared(previous, s.key(i)))
+		previous, newest = s.key(i), max(newest, h.timestamp)
 		if w.count(h.timestamp); !s.hasOlder(i) {
 			continue
 		}
 		s.at = i
 		from.arrive()
-		for ts := h.timestamp; ts > 0; {
+		if first := from.Version(h.timestamp); first != nil {
+			keep(first) // It stays, but may decide about the others.
+		}
+		for ts := h.timestamp; ts > 0 && from.err == nil; {
 			e := from.Version(ts - 1)
 			if e == nil {
 				break
@@ -247,7 +253,7 @@ func (w *Writer) Finish() (Info, error) {
 	defer w.recycle()
 	w.info.History = w.closeStream(&w.history)
 	w.info.Current = w.closeStream(&w.current)
-	w.info.DataBytes, w.info.FilterPages = w.Size(), filterPages(len(w.hashes))
+	w.info.DataBytes, w.info.FilterPages = w.Size(), filterPages(len(w.hashes), w.blockBytes)
 	w.filter = slices.Grow(w.filter[:0], int(w.info.FilterPages))[:w.info.FilterPages]
 	clear(w.filter)
 	for _, hash := range w.hashes {
@@ -255,6 +261,9 @@ func (w *Writer) Finish() (Info, error) {
 	}
 	for i := range w.filter {
 		w.put(w.filter[i][:])
+	}
+	if w.folders {
+		w.unwritten = append(w.unwritten, foldersMark...)
 	}
 	w.info.FileBytes = w.Size() + int64(footerBytes)
 	w.put(w.info.Append(nil))
