@@ -23,7 +23,7 @@ import (
 
 const (
 	// Traffic runs for so long before the spell, and after it.
-	beforeSpell, afterSpell = 15 * time.Second, 20 * time.Second
+	beforeSpell, afterSpell = 12 * time.Second, 20 * time.Second
 	// A row of the report covers so many seconds.
 	rowSeconds = 5
 )
@@ -66,7 +66,7 @@ func (s *suite) runDrill(ctx context.Context, c *cluster) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	victim := c.members[len(c.members)-1]
-	trafficBegins := sync.OnceFunc(func() {
+	schedule := sync.OnceValue(func() time.Time {
 		began := time.Now().Add(beforeSpell)
 		group.Go(func() error {
 			s.watch(watching, c, victim, began)
@@ -81,15 +81,17 @@ func (s *suite) runDrill(ctx context.Context, c *cluster) error {
 			defer func() { s.log.Printf("at %.1f s: %s is over", time.Since(began).Seconds(), s.drill) }()
 			return harm(c, lasts, victim)
 		})
+		return began
 	})
 	group.Go(func() error {
 		defer stopWatching()
-		return s.runLedger(ctx, c.endpoints(), trafficBegins)
+		return s.runLedger(ctx, c.endpoints(), schedule)
 	})
 	return group.Wait()
 }
 
-func (s *suite) runLedger(ctx context.Context, endpoints []string, trafficBegins func()) error {
+// runLedger calls schedule as its traffic starts. That returns when the spell begins.
+func (s *suite) runLedger(ctx context.Context, endpoints []string, schedule func() time.Time) error {
 	open := func(ctx context.Context) (*waybill.DB, error) {
 		return waybill.Open(ctx, endpoints, waybill.WithDialer(proxy.Dialer(proxy.Client)))
 	}
@@ -98,7 +100,7 @@ func (s *suite) runLedger(ctx context.Context, endpoints []string, trafficBegins
 		Duration: beforeSpell + s.duration + afterSpell, Rate: s.rate, Probes: s.probes,
 		Logf: func(format string, _ ...any) {
 			if strings.HasPrefix(format, "sending") {
-				trafficBegins()
+				schedule()
 			}
 		},
 	})
@@ -106,8 +108,8 @@ func (s *suite) runLedger(ctx context.Context, endpoints []string, trafficBegins
 		return errors.Join(err, fmt.Errorf("%d violations: %q", report.Violations, report.Findings))
 	}
 	s.log.Printf("%8s %22s %22s %10s %10s %7s", "from s", "read p99: median, max", "txn p99: median, max", "slowest", "probe", "misses")
-	by := report.BySecond
-	for from := 0; from+rowSeconds <= len(by.Misses); from += rowSeconds {
+	by, zero := report.BySecond, int(schedule().Sub(report.Started).Seconds())
+	for from := max(zero, 0) % rowSeconds; from+rowSeconds <= len(by.Misses); from += rowSeconds {
 		row := func(all []float64) []float64 {
 			padded := slices.Concat(all, make([]float64, len(by.Misses)))
 			return slices.Sorted(slices.Values(padded[from : from+rowSeconds]))
@@ -118,7 +120,7 @@ func (s *suite) runLedger(ctx context.Context, endpoints []string, trafficBegins
 		}
 		const median, most = rowSeconds / 2, rowSeconds - 1
 		reads, txns := row(by.ReadP99), row(by.TxnP99)
-		s.log.Printf("%8d %14.1f %7.1f %14.1f %7.1f %10.0f %10.0f %7d", from-int(beforeSpell.Seconds()),
+		s.log.Printf("%8d %14.1f %7.1f %14.1f %7.1f %10.0f %10.0f %7d", from-zero,
 			reads[median], reads[most], txns[median], txns[most], row(report.Slowest)[most], row(report.Probes.Slowest)[most], misses)
 	}
 	return nil
