@@ -21,6 +21,7 @@ So safety must not rest on it. The rule that is in force is R6, argued in [archi
 
 A crashes and returns, C stayed up, and B has long been silent. Now let B return just after A's disk was copied, while C is cut off from both.
 A and B acknowledge a write and crash, and A starts from the copy. Both A's disk and all that C has heard are the same in the two histories.
+[A rule that tells them apart](second-crash.md) has been modelled.
 
 ## What it costs
 

@@ -99,7 +99,7 @@ func simulate(t *testing.T, model func(*run), rare ...string) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for name, model := range map[string]func(*run){"leases": leases, "transactions": transactions, "hot key": hotKey, "chains": chains} {
+	for name, model := range map[string]func(*run){"leases": leases, "transactions": transactions, "hot key": hotKey, "chains": chains, "second crash": secondCrash} {
 		diary := func(seed uint64) uint64 {
 			r := newRun(seed)
 			model(r)

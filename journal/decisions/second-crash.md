@@ -1,0 +1,76 @@
+# Going on after a crash beside an absent node
+
+**This rule is modelled, and not built.** Nodes still wait, as [R6](vouching.md) has it.
+
+## The problem
+
+B is absent, and A crashes and returns while C stays up. A's disk may be an old one, and to C this looks the same as having been cut off while A and B went on. So the range waits for B.
+With a zone down, one crash among 24 nodes stopped 1,504 ranges. It also happens when B was stopped for maintenance.
+
+C needs proof that no earlier run of A has formed a majority with B since C last had the whole log.
+
+## The rule
+
+A *seal* is made by the leader and the other replica, the *parties*, when both are vouched for. It names their incarnations and the absent replica. The leader offers it with the end of its log.
+The follower *relies* on it once it has that log, and the leader once it hears so. A replica that relies on a seal, and has *cleared* the other party's present incarnation, is decisive together with that one, though that is in doubt. Either may be the candidate.
+
+| | B stopped cleanly | B is silent |
+|---|---|---|
+| What keeps B out | B. It stores a promise, and then sends its *farewell* | Each party has a *duty* to exchange no message of the range with B |
+| Before the offer | The farewell has come, from B or from the other party | Two of three *keepers*, which are other nodes, have the seal in memory |
+| To let B in | B needs *leave*: the same incarnations of A and C must answer two rounds of asking, one after the other | A party has the seal *lifted*, by the other party or by two keepers |
+| A party stops relying | When it hears a later incarnation of B, so before it answers one | When it asks for a lifting, or is asked |
+| To clear A's incarnation | Nothing more | Two keepers, asked after C has heard that incarnation, say that the seal stands |
+| Nodes needed | 3 | 6, or 9 with a zone down |
+
+Every message of a party carries the seal that it relies on, so a restarted party has the duty before it can be vouched for. A clean stop saves its duties, since a voucher may end the next run's doubt.
+Nothing else is stored. A keeper that has restarted knows no seal, so any number of keepers' disks may be put back.
+
+## Why it is safe
+
+1. Both parties were in the leader's term, and B was already out. So no later term had begun, and both had every entry that B could have helped to commit.
+2. If A's disk is not old, A and C are an ordinary majority. So let it be old. Then B's is not, and B keeps its promise.
+3. *Stopped:* between B's two rounds there was a moment when neither party relied on the farewell, so neither can have passed it on since. C relies on it, so B has not taken part.
+4. *Silent:* a run of A works with B without C only once it is vouched for, and by then it has the duty. C relies on the seal, so it did not lift it. A lifting by two keepers
+   ended before A's crash, and so before C asked. One of those two is among any two that answer, and it has lifted the seal or forgotten it.
+5. So every majority from the seal until A's crash had C in it, and nothing that A has forgotten matters.
+
+## The model
+
+`test/sim/rules` has Raft under R6, with the real `lease.Decisive`, and the rule in `seal_test.go`. Nodes crash, stop and are cut off, also in one direction, and messages are lost, repeated and late.
+One replica's disk is put back again and again, and it takes each of the three parts in turn. So are the keepers' disks. No write may be lost, no term may have two leaders, and a replica that clears another must have all that this acknowledged without it.
+
+Seeds 1 to 100,000 passed, with 1.7 million old disks and 29,000 elections under a seal. That is a search, and no exhaustive check. To see how deep it goes, each clause was left out in turn:
+
+| Left out | Random seeds that fail, of 10,000 |
+|---|---|
+| Equal logs, before a farewell counts | 248 |
+| Asking the keepers | 160 |
+| Asking again for each incarnation | 145 |
+| Saving duties at a clean stop | 9 |
+| Keepers' forgetting at a restart | 4 |
+| The promise | 1 |
+| The second keeper of a lifting; carrying the seal; the second round of leave | 0 |
+
+So each clause also has a written history that fails without it, and passes with it (`TestEachClauseOfTheSealIsNeeded`). A hole as deep as the last three could be left, and only the argument speaks against one.
+`TestRangeServesAfterACrashBesideAnAbsentNode` has the parties crash in turn, four times.
+
+The first random faults were independent of each other, and kept the range waiting nearly all the time. They found two of the nine flaws, once each in 500 seeds.
+The first rule passed a farewell on only with an offer. A restarted party that became the leader then made no new seal, and the next crash waited.
+
+## What still waits
+
+| Case | Why |
+|---|---|
+| A crashes before the seal is made, or A and C are both in doubt | Nobody relies on a seal |
+| B is silent, and under two keepers have stayed up | Nobody can be asked |
+| B was stopped while A was already silent | It makes no promise, since it would then need A's leave to return |
+| New: B is back and C is gone, while A reaches under two keepers | The seal cannot be lifted |
+| New: B is back from a clean stop, and cannot reach A or C | It has no leave. The range goes on if those two are in touch |
+
+## What the model leaves out
+
+- **Leases.** A round of messages stands in for one. Reports of ceilings (L9) must be weighed as the votes are, so C must have granted the holder as much as B had before it relies on a seal.
+- **Changes of replicas, splits and merges.** The simple way is to stop relying at any new descriptor, and to make a new seal.
+- **Sharing.** Duties, keepers' records and promises can be one for each pair of stores and absent store. Only the comparison of logs is for each range, and fits in a claim and its backing.
+- **Upkeep.** The parties should make a new seal when a keeper restarts or falls silent, and B should stay until its farewell has made seals.
