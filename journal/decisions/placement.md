@@ -76,3 +76,17 @@ Requests counted by their number, so a hundred scans of a megabyte a second look
 | A commit of 1 write, and of 216 | 46, 706 | 2 writes on one replica, or about one on three |
 
 Samples for a split are drawn by cost too. A single pass over all keys would then have cut every range that it took two seconds over, so keys that run one way cut a range only if their number alone calls for it.
+
+## Decommissions beside traffic
+
+Removing two nodes together once raised the transactions' p99 to 1.9 s. That did not come back: removing three of nine held up no commit for over 31 ms in nine simulated runs, and no request for over 0.16 s on real processes.
+But p99 was over its limits there for much of the time, though the nodes were nearly idle. Two kinds of work came in bursts.
+
+| `test/faults --nodes 9 --zones 3 --drill decommission` | p99 of reads, ms | Of transactions |
+|---|---|---|
+| Before, in two runs | 6-12; 6-18 | 21-57; 25-66 |
+| The command asks no range while the node's own count falls. It had asked all of them at once, every 2 s | 5-12 | 18-45 |
+| That, and each paced move waits for a random part of a second. All stores had begun a second's moves together | 4-7 | 18-21 |
+
+Each figure is the median second of five, through the first 30 s. The last two rows are single runs on four shared cores, so what each change gains is uncertain.
+The worst second, in which all ranges are asked and all leases leave, still had 23 and 123 ms.

@@ -56,7 +56,8 @@ type Service struct {
 	caughtUp atomic.Bool
 	givingUp atomic.Bool
 	// visits are for callers' calls that ask many ranges.
-	visits pace.Places
+	visits  pace.Places
+	headway headway
 }
 
 // New returns a node's service.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -117,6 +118,11 @@ func (s *Service) CheckOrder(ctx context.Context, req *api.OrderNodeRequest) (*a
 			return &api.CheckOrderResponse{Remaining: "the node has not heard yet, or is stopping"}, nil
 		}
 		return &api.CheckOrderResponse{}, nil
+	}
+	if kind == wire.Order_DECOMMISSION && s.cfg.Members.Live(m.Store) {
+		if left := s.ask(ctx, m.Store).GetReplicas(); s.headway.note(req.Node, left, time.Now()) {
+			return &api.CheckOrderResponse{Remaining: "it has yet to give up " + count(int(left), "range")}, nil
+		}
 	}
 	d, err := s.assess(ctx, p, req.Node, kind)
 	if err != nil {

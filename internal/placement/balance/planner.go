@@ -58,6 +58,8 @@ type Move struct {
 	LeaseTo, Add, Remove wire.StoreID
 	// Via, if set, gets the lease first, because the holder's own replica is the one to go.
 	Via wire.StoreID
+	// Delay is how long to wait first. A second's paced moves would otherwise all begin together, on every store.
+	Delay time.Duration
 	// Why is for the log.
 	Why string
 

@@ -187,7 +187,7 @@ func (r *planning) start(c *candidate, m Move) {
 	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
 		return
 	}
-	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(m) {
+	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(&m) {
 		return
 	}
 	m.Range, m.began, c.taken = c.Descriptor, r.now, true
@@ -207,7 +207,7 @@ func (r *planning) start(c *candidate, m Move) {
 }
 
 // pace reports whether a replica move may begin now, and if so counts it.
-func (r *planning) pace(m Move) bool {
+func (r *planning) pace(m *Move) bool {
 	if r.cluster.requests.mean <= pacedLoad {
 		return true
 	}
@@ -220,7 +220,8 @@ func (r *planning) pace(m Move) bool {
 	if gifts*len(r.self.cell.stores) >= r.hastened(pacedGifts) {
 		return false
 	}
-	r.paced = append(r.paced, timedMove{m, r.now})
+	m.Delay = time.Duration(r.rand.Int64N(int64(time.Second))) / time.Duration(r.hastened(1))
+	r.paced = append(r.paced, timedMove{*m, r.now})
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
@@ -161,6 +162,9 @@ func (m *mover) start(ctx context.Context, move balance.Move) {
 }
 
 func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
+	if err := pace.Wait(ctx, move.Delay); err != nil {
+		return err
+	}
 	if err := m.lend(ctx, move.Range, move.Via); err != nil {
 		return err
 	}
