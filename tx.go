@@ -20,7 +20,7 @@ type Tx kv.Tx
 
 // Update runs fn in a transaction and commits it. It returns the commit's timestamp.
 //
-// If fn returns an error, nothing is applied and Update returns that error. After a conflict, fn runs
+// If fn returns an error, nothing is applied and Update returns that error. If its keys are contended, fn runs
 // again until ctx ends, so it should have no effects outside tx. It never runs again while an earlier
 // run might still commit.
 func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
@@ -58,15 +58,15 @@ func (db *DB) Delete(ctx context.Context, key []byte) (Timestamp, error) {
 func (tx *Tx) inner() *kv.Tx { return (*kv.Tx)(tx) }
 
 // Get returns a key's value, or [ErrNotFound]. An absent key counts as read too.
-func (tx *Tx) Get(key []byte) ([]byte, error) {
-	row, err := tx.inner().Get(keys.User(key))
-	return row.GetValue(), err
-}
+//
+// Once [DB.Update] has found the key contended, it may return what another transaction is still committing, as
+// [Tx.GetForUpdate] may.
+func (tx *Tx) Get(key []byte) ([]byte, error) { return tx.inner().Value(keys.User(key)) }
 
 // GetForUpdate is Get for a key that the transaction is going to write. Transactions that read a hot
 // key this way take turns instead of conflicting. It is never needed for correctness.
 //
-// As the first read of a run of [DB.Update], it may return what another transaction is still committing.
+// In [DB.Update], it may return what another transaction is still committing.
 // Nothing comes out of Update until that has committed. If it does not, the run is thrown away.
 func (tx *Tx) GetForUpdate(key []byte) ([]byte, error) {
 	return tx.inner().ValueForUpdate(keys.User(key))

@@ -69,7 +69,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type ImportStep_Step int32
@@ -153,7 +153,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Stage is how far an import has come in one range.
@@ -212,7 +212,7 @@ func (x ImportStep_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Stage.Descriptor instead.
 func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 1}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits. A deletion heeds only PURGE.
@@ -277,7 +277,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23, 2}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 2}
 }
 
 type MergeStep_Step int32
@@ -343,7 +343,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -738,6 +738,15 @@ type Response struct {
 	Contended bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
 	// Get: the row is that of a commit which may yet fail, and has no timestamp. Nothing was read at timestamp.
 	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
+	// Get with a lock: about how many such reads of the key have met another transaction in the last second, and whether this one did.
+	Heat uint32 `protobuf:"varint,60,opt,name=heat,proto3" json:"heat,omitempty"`
+	Met  bool   `protobuf:"varint,61,opt,name=met,proto3" json:"met,omitempty"`
+	// Get with a lock: it might not wait, so it read without the lock.
+	Unlocked bool `protobuf:"varint,62,opt,name=unlocked,proto3" json:"unlocked,omitempty"`
+	// Get with beside: a number that changes whenever a commit that was shown early fails. The row agrees with the other keys
+	// as of timestamp, if none of them was written after agrees_until.
+	Chain       uint64 `protobuf:"fixed64,63,opt,name=chain,proto3" json:"chain,omitempty"`
+	AgreesUntil uint64 `protobuf:"fixed64,64,opt,name=agrees_until,json=agreesUntil,proto3" json:"agrees_until,omitempty"`
 	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
 	HotKey []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	// Get with a lock: how many microseconds the holder kept the request before it read.
@@ -985,6 +994,41 @@ func (x *Response) GetEarly() bool {
 	return false
 }
 
+func (x *Response) GetHeat() uint32 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
+func (x *Response) GetMet() bool {
+	if x != nil {
+		return x.Met
+	}
+	return false
+}
+
+func (x *Response) GetUnlocked() bool {
+	if x != nil {
+		return x.Unlocked
+	}
+	return false
+}
+
+func (x *Response) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Response) GetAgreesUntil() uint64 {
+	if x != nil {
+		return x.AgreesUntil
+	}
+	return 0
+}
+
 func (x *Response) GetHotKey() []byte {
 	if x != nil {
 		return x.HotKey
@@ -1107,6 +1151,14 @@ type Get struct {
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// If not zero, nothing is read, and all this owner's locks in the range last anew. The answer has the range's route.
 	Renews uint64 `protobuf:"fixed64,6,opt,name=renews,proto3" json:"renews,omitempty"`
+	// With a lock: the highest rank among the owner's other locks, or zero. It waits only for a lock of a higher rank.
+	Holds uint64 `protobuf:"varint,7,opt,name=holds,proto3" json:"holds,omitempty"`
+	// With a lock: the owner will go on to wait for locks of higher ranks.
+	Climbs bool `protobuf:"varint,8,opt,name=climbs,proto3" json:"climbs,omitempty"`
+	// With a lock: what else is read by those who will see the row.
+	Beside *Beside `protobuf:"bytes,9,opt,name=beside,proto3" json:"beside,omitempty"`
+	// With a lock: it goes without that, rather than wait for a write of the key.
+	AtOnce bool `protobuf:"varint,10,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// If not zero, the longest value that the sender has memory for.
 	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1185,9 +1237,92 @@ func (x *Get) GetRenews() uint64 {
 	return 0
 }
 
+func (x *Get) GetHolds() uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return 0
+}
+
+func (x *Get) GetClimbs() bool {
+	if x != nil {
+		return x.Climbs
+	}
+	return false
+}
+
+func (x *Get) GetBeside() *Beside {
+	if x != nil {
+		return x.Beside
+	}
+	return nil
+}
+
+func (x *Get) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
+}
+
 func (x *Get) GetRoom() uint32 {
 	if x != nil {
 		return x.Room
+	}
+	return 0
+}
+
+// Beside describes reads with which an early read must agree.
+type Beside struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The KeyHash of each key, in ascending order.
+	Keys []uint32 `protobuf:"fixed32,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// When the newest of the versions that have been read already was written.
+	Newest        uint64 `protobuf:"fixed64,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beside) Reset() {
+	*x = Beside{}
+	mi := &file_api_wire_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beside) ProtoMessage() {}
+
+func (x *Beside) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beside.ProtoReflect.Descriptor instead.
+func (*Beside) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Beside) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Beside) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
 	}
 	return 0
 }
@@ -1211,7 +1346,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1358,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1371,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetSince() uint64 {
@@ -1298,7 +1433,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1445,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1458,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scan) GetTimestamp() uint64 {
@@ -1398,7 +1533,7 @@ type Observe struct {
 
 func (x *Observe) Reset() {
 	*x = Observe{}
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1545,7 @@ func (x *Observe) String() string {
 func (*Observe) ProtoMessage() {}
 
 func (x *Observe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1558,7 @@ func (x *Observe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observe.ProtoReflect.Descriptor instead.
 func (*Observe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 // Refresh fails with CONFLICT if the span, or the one key if end is empty, changed in (from, to].
@@ -1438,7 +1573,7 @@ type Refresh struct {
 
 func (x *Refresh) Reset() {
 	*x = Refresh{}
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1585,7 @@ func (x *Refresh) String() string {
 func (*Refresh) ProtoMessage() {}
 
 func (x *Refresh) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1598,7 @@ func (x *Refresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refresh.ProtoReflect.Descriptor instead.
 func (*Refresh) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refresh) GetFrom() uint64 {
@@ -1493,7 +1628,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1640,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1653,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unlock) GetLockOwner() uint64 {
@@ -1555,7 +1690,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1702,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1715,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetTimestamp() uint64 {
@@ -1611,7 +1746,7 @@ type TxnID struct {
 
 func (x *TxnID) Reset() {
 	*x = TxnID{}
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1758,7 @@ func (x *TxnID) String() string {
 func (*TxnID) ProtoMessage() {}
 
 func (x *TxnID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1771,7 @@ func (x *TxnID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnID.ProtoReflect.Descriptor instead.
 func (*TxnID) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TxnID) GetAnchor() []byte {
@@ -1682,7 +1817,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1829,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1842,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Txn) GetReadTimestamp() uint64 {
@@ -1773,14 +1908,16 @@ type Condition struct {
 	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Absent bool                   `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
 	// It stands for an early read, and fails as a CONFLICT.
-	Early         bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
+	// With early: that read's Response.chain.
+	Chain         uint64 `protobuf:"fixed64,5,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1929,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1942,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1836,6 +1973,13 @@ func (x *Condition) GetEarly() bool {
 	return false
 }
 
+func (x *Condition) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
 // Write changes one key.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1851,7 +1995,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2007,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2020,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1932,7 +2076,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2088,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2101,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -2021,7 +2165,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2177,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2190,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Commit) GetId() *TxnID {
@@ -2154,7 +2298,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2310,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2323,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepare) GetId() *TxnID {
@@ -2243,7 +2387,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2399,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2412,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -2297,7 +2441,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2453,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2466,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Finish) GetId() *TxnID {
@@ -2360,7 +2504,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2516,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2529,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settle) GetId() *TxnID {
@@ -2448,7 +2592,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2604,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2617,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -2552,7 +2696,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2708,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2721,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -2652,7 +2796,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2808,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2821,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -2748,7 +2892,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2904,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2917,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -2813,7 +2957,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2969,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2982,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -2875,7 +3019,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3031,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3044,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -2930,7 +3074,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3086,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3099,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -2988,7 +3132,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3144,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3157,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -3034,7 +3178,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3190,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3203,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -3114,7 +3258,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3270,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3283,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -3181,7 +3325,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3337,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3350,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -3257,7 +3401,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x84\b\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xff\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3291,7 +3435,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\trecovered\x18H \x01(\x06R\trecovered\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
-	"\x05early\x18# \x01(\bR\x05early\x12\x17\n" +
+	"\x05early\x18# \x01(\bR\x05early\x12\x12\n" +
+	"\x04heat\x18< \x01(\rR\x04heat\x12\x10\n" +
+	"\x03met\x18= \x01(\bR\x03met\x12\x1a\n" +
+	"\bunlocked\x18> \x01(\bR\bunlocked\x12\x14\n" +
+	"\x05chain\x18? \x01(\x06R\x05chain\x12!\n" +
+	"\fagrees_until\x18@ \x01(\x06R\vagreesUntil\x12\x17\n" +
 	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
 	"\tqueued_us\x18% \x01(\rR\bqueuedUs\x12\x1d\n" +
 	"\n" +
@@ -3304,7 +3453,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\n" +
-	" \x01(\x06R\x06import\"\xd8\x01\n" +
+	" \x01(\x06R\x06import\"\xcd\x02\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
@@ -3312,8 +3461,16 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\x04 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x14\n" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x16\n" +
-	"\x06renews\x18\x06 \x01(\x06R\x06renews\x12\x12\n" +
-	"\x04room\x18\x0f \x01(\rR\x04room\"\x85\x01\n" +
+	"\x06renews\x18\x06 \x01(\x06R\x06renews\x12\x14\n" +
+	"\x05holds\x18\a \x01(\x04R\x05holds\x12\x16\n" +
+	"\x06climbs\x18\b \x01(\bR\x06climbs\x12,\n" +
+	"\x06beside\x18\t \x01(\v2\x14.waybill.wire.BesideR\x06beside\x12\x17\n" +
+	"\aat_once\x18\n" +
+	" \x01(\bR\x06atOnce\x12\x12\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\"4\n" +
+	"\x06Beside\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\aR\x04keys\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x06R\x06newest\"\x85\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x1c\n" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
@@ -3358,12 +3515,13 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
-	"\x04room\x18\x0f \x01(\rR\x04room\"a\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\"w\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
-	"\x05early\x18\x04 \x01(\bR\x05early\"\xb5\x01\n" +
+	"\x05early\x18\x04 \x01(\bR\x05early\x12\x14\n" +
+	"\x05chain\x18\x05 \x01(\x06R\x05chain\"\xb5\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12,\n" +
@@ -3532,7 +3690,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -3544,97 +3702,99 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Response)(nil),           // 7: waybill.wire.Response
 	(*Row)(nil),                // 8: waybill.wire.Row
 	(*Get)(nil),                // 9: waybill.wire.Get
-	(*Claim)(nil),              // 10: waybill.wire.Claim
-	(*Scan)(nil),               // 11: waybill.wire.Scan
-	(*Observe)(nil),            // 12: waybill.wire.Observe
-	(*Refresh)(nil),            // 13: waybill.wire.Refresh
-	(*Unlock)(nil),             // 14: waybill.wire.Unlock
-	(*History)(nil),            // 15: waybill.wire.History
-	(*TxnID)(nil),              // 16: waybill.wire.TxnID
-	(*Txn)(nil),                // 17: waybill.wire.Txn
-	(*Condition)(nil),          // 18: waybill.wire.Condition
-	(*Write)(nil),              // 19: waybill.wire.Write
-	(*Attempt)(nil),            // 20: waybill.wire.Attempt
-	(*Commit)(nil),             // 21: waybill.wire.Commit
-	(*Prepare)(nil),            // 22: waybill.wire.Prepare
-	(*Resolve)(nil),            // 23: waybill.wire.Resolve
-	(*Finish)(nil),             // 24: waybill.wire.Finish
-	(*Settle)(nil),             // 25: waybill.wire.Settle
-	(*Export)(nil),             // 26: waybill.wire.Export
-	(*Witness)(nil),            // 27: waybill.wire.Witness
-	(*ImportStep)(nil),         // 28: waybill.wire.ImportStep
-	(*Offer)(nil),              // 29: waybill.wire.Offer
-	(*Split)(nil),              // 30: waybill.wire.Split
-	(*TransferLease)(nil),      // 31: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 32: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 33: waybill.wire.Describe
-	(*MergeStep)(nil),          // 34: waybill.wire.MergeStep
-	(*Collect)(nil),            // 35: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 36: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 37: waybill.v1.Error
-	(*Route)(nil),              // 38: waybill.wire.Route
-	(*Reached)(nil),            // 39: waybill.wire.Reached
-	(*Span)(nil),               // 40: waybill.wire.Span
-	(*Descriptor)(nil),         // 41: waybill.wire.Descriptor
+	(*Beside)(nil),             // 10: waybill.wire.Beside
+	(*Claim)(nil),              // 11: waybill.wire.Claim
+	(*Scan)(nil),               // 12: waybill.wire.Scan
+	(*Observe)(nil),            // 13: waybill.wire.Observe
+	(*Refresh)(nil),            // 14: waybill.wire.Refresh
+	(*Unlock)(nil),             // 15: waybill.wire.Unlock
+	(*History)(nil),            // 16: waybill.wire.History
+	(*TxnID)(nil),              // 17: waybill.wire.TxnID
+	(*Txn)(nil),                // 18: waybill.wire.Txn
+	(*Condition)(nil),          // 19: waybill.wire.Condition
+	(*Write)(nil),              // 20: waybill.wire.Write
+	(*Attempt)(nil),            // 21: waybill.wire.Attempt
+	(*Commit)(nil),             // 22: waybill.wire.Commit
+	(*Prepare)(nil),            // 23: waybill.wire.Prepare
+	(*Resolve)(nil),            // 24: waybill.wire.Resolve
+	(*Finish)(nil),             // 25: waybill.wire.Finish
+	(*Settle)(nil),             // 26: waybill.wire.Settle
+	(*Export)(nil),             // 27: waybill.wire.Export
+	(*Witness)(nil),            // 28: waybill.wire.Witness
+	(*ImportStep)(nil),         // 29: waybill.wire.ImportStep
+	(*Offer)(nil),              // 30: waybill.wire.Offer
+	(*Split)(nil),              // 31: waybill.wire.Split
+	(*TransferLease)(nil),      // 32: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 33: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 34: waybill.wire.Describe
+	(*MergeStep)(nil),          // 35: waybill.wire.MergeStep
+	(*Collect)(nil),            // 36: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 37: waybill.wire.OwnIDs
+	(*api.Error)(nil),          // 38: waybill.v1.Error
+	(*Route)(nil),              // 39: waybill.wire.Route
+	(*Reached)(nil),            // 40: waybill.wire.Reached
+	(*Span)(nil),               // 41: waybill.wire.Span
+	(*Descriptor)(nil),         // 42: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	11, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	21, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	25, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	12, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	13, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	14, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	15, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	12, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	22, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	26, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	13, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	14, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	15, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	16, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
 	6,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
-	22, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	23, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	24, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	26, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	28, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	30, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	31, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	32, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	33, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	34, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	35, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	36, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	27, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	37, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	38, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	23, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	24, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	25, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	27, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	29, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	31, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	32, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	33, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	34, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	35, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	36, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	37, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	28, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	38, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	39, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	39, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	40, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
 	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	40, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	10, // 28: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	10, // 29: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	10, // 30: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	40, // 31: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	18, // 32: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	19, // 33: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	10, // 34: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 35: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	16, // 36: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	17, // 37: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	20, // 38: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	8,  // 39: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	16, // 40: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	20, // 41: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	17, // 42: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	16, // 43: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	20, // 44: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	16, // 45: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	20, // 46: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 47: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 48: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	29, // 49: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	4,  // 50: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	41, // 51: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	11, // 28: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	10, // 29: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
+	11, // 30: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	11, // 31: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	41, // 32: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	19, // 33: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	20, // 34: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	11, // 35: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	0,  // 36: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	17, // 37: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	18, // 38: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	21, // 39: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	8,  // 40: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	17, // 41: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	21, // 42: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	18, // 43: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	17, // 44: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	21, // 45: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	17, // 46: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	21, // 47: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 48: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 49: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	30, // 50: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	4,  // 51: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	42, // 52: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3650,7 +3810,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,9 @@ type Options struct {
 const Help = `Transfers read and then write two accounts, and add an entry:
   transfer  both drawn from Zipf 1.0     uniform  no contention
   depot     one is always the same       pair     two of the same four
+  hubs      one of eight, and one of a thousand
 Their styles are lock (Update with GetForUpdate, the default), many (GetManyForUpdate), get (Get),
-begin (Begin and Get, retried at once), http (retried at once) and httplock (locks after a conflict).
+begin (Begin and Get, retried at once), mixed (all those), http (retried at once) and httplock (locks after a conflict).
 
 Posts change a header of the caller's own, write an event, and add to counters:
   total  one counter     totals  two of four     nototal  none
@@ -84,6 +85,7 @@ var (
 		},
 		"uniform": func(int) int { return rand.IntN(accounts) },
 		"depot":   func(leg int) int { return leg * rand.IntN(accounts) },
+		"hubs":    func(leg int) int { n := [...]int{8, 1000}[leg]; return rand.IntN(n)*accounts/n + leg },
 		"pair":    func(int) int { return rand.IntN(4) * accounts / 4 },
 	}
 	posts = map[string]func() []int{

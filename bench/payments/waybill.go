@@ -122,6 +122,9 @@ func inTurn(get func(*waybill.Tx, []byte) ([]byte, error)) func(*waybill.Tx, [][
 }
 
 func (c *cluster) transfer(ctx context.Context, style string, caller int, t transfer) (runs int, err error) {
+	if style == "mixed" {
+		style = [...]string{"lock", "lock", "get", "get", "many", "begin"}[t.id%6]
+	}
 	if style == "http" || style == "httplock" {
 		return transferByHTTP(ctx, c.Cluster.Nodes[caller%len(c.Cluster.Nodes)].HTTP, style == "httplock", t)
 	}

@@ -105,6 +105,8 @@ type Op struct {
 	// Early says that its one read was a locking read in Update, which may see a write that is not yet
 	// durable, and that its function's own error or panic did not come out of Update.
 	Early bool `json:",omitempty"`
+	// Replay says, with Early, that it was not its Update's first run. Then any one of its reads may have been early.
+	Replay bool `json:",omitempty"`
 	// NeedsClocks limits Fresh to the times outside BadClocks.
 	NeedsClocks bool `json:",omitempty"`
 	// Latest says that a backup was asked for its newest time, and that ReadAt was its answer.

@@ -113,7 +113,10 @@ func (c *client) updateAndLookAgain(ctx context.Context, name, key string, body 
 	c.transact(name, func(fn func(*waybill.Tx) error) (at waybill.Timestamp, _ error) {
 		at, outcome = c.updateOrPanic(ctx, fn)
 		return at, outcome
-	}, body)
+	}, func(r run) error {
+		r.op.Replay = true
+		return body(r)
+	})
 	if errors.Is(outcome, errChangedMind) {
 		c.getKey(ctx, c.DBs[c.IntN(len(c.DBs))], "hot-get", key)
 	}

@@ -90,6 +90,6 @@ func (r run) getEarly(key string) (string, error) {
 	if err := noteRow(r.op, key, waybill.Row{Key: []byte(key), Value: value}, err); err != nil {
 		return "", err
 	}
-	r.op.Early = true
+	r.op.Early, r.op.Replay = true, true
 	return string(value), nil
 }

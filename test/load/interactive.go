@@ -31,6 +31,10 @@ func (c *client) transact(name string, retry func(func(*waybill.Tx) error) (wayb
 		op = c.recorder.Begin(history.Txn, name)
 		op.Call, op.Fresh, op.NeedsClocks = called, true, runs > exactRuns
 		r := run{c, tx, op}
+		defer func() {
+			op.Replay = op.Replay && runs > 1
+			op.Early = op.Early || op.Replay
+		}()
 		if err := body(r); err != nil {
 			return err
 		}

@@ -183,6 +183,7 @@ func (l *Load) Run(ctx context.Context) {
 	repeat(l.Pause, (*client).follow)
 	repeat(16*l.Pause, (*client).dependOn)
 	repeat(16*l.Pause, (*client).addAtOnce)
+	repeat(16*l.Pause, (*client).postTogether)
 	repeat(l.JobPause/2, (*client).readPeriod)
 	repeat(l.JobPause/2, (*client).readInParts)
 	repeat(l.JobPause, (*client).followInCrowd)

@@ -24,7 +24,7 @@ func (c *client) addAtOnce(ctx context.Context) {
 // Contend makes one round of each kind of call on contended keys, for a test that sets its own faults.
 func (l *Load) Contend(ctx context.Context, round int) {
 	c := l.client(round)
-	for _, call := range []func(context.Context){c.addAtOnce, c.count, c.contend, c.dependOn} {
+	for _, call := range []func(context.Context){c.addAtOnce, c.count, c.contend, c.dependOn, c.postTogether, c.postTogether} {
 		call(ctx)
 	}
 }

@@ -71,6 +71,41 @@ var hotBugs = []bug{
 		clientTests, "TestWhoGetsALockHandedOver",
 	},
 	{
+		"X8", "a replay sees a queued commit that writes another of its keys",
+		[]edit{{"internal/ranges/txn/chain.go", " || mayWrite(o.Everywhere, beside)", ""}},
+		"./internal/ranges/txn", "TestWhichChainsAgree",
+	},
+	{
+		"X8", "a replay sees a queued commit beside what has doomed that",
+		[]edit{{"internal/ranges/txn/chain.go", " || beside.Newest > until", ""}},
+		"./internal/ranges/txn", "TestWhichChainsAgree",
+	},
+	{
+		"X8", "a replay trusts the locks that it took first",
+		[]edit{{"internal/client/kv/company.go", "if s.take(resp); s.lock", "if s.first {\ncontinue\n}\nif s.take(resp); s.lock"}},
+		simTests, "TestEveryRunOfAReplayedFunctionSeesOneState",
+	},
+	{
+		"X8", "a replay follows one of its batch that has written its other key",
+		[]edit{{"internal/client/kv/early.go", "tx.company.exclude(&tx.writes)", ""}},
+		simTests, "TestEveryRunOfAReplayedFunctionSeesOneState",
+	},
+	{
+		"X14", "a replay waits for a lock of any rank",
+		[]edit{{"internal/ranges/txn/ranks.go", "o.Holds >= wire.Rank(k.key, k.heat)", "o.Holds == wire.TopRank"}},
+		"./test/sim/rules", "TestWaits",
+	},
+	{
+		"X14", "an owner of other locks waits for one that climbs",
+		[]edit{{"internal/ranges/txn/ranks.go", "case other.Climbs:", "case false:"}},
+		"./test/sim/rules", "TestWaits",
+	},
+	{
+		"X12", "an attempt waits for an older one's part",
+		[]edit{{"internal/ranges/txn/turns.go", "compareAttempts(a, to.Part.Attempt) > 0", "false"}},
+		"./test/sim/rules", "TestWaits",
+	},
+	{
 		"X9", "parts on one key are written in the order in which they are resolved",
 		[]edit{{"internal/ranges/holder/part.go", "Before(in); earlier != nil", "Before(in); false"}},
 		storeTests, "TestPartsOnOneKeyAreWrittenInCommitOrder",
@@ -133,7 +168,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X10", "an owner of other locks waits for a younger one",
-		[]edit{{"internal/ranges/txn/locks.go", "case o.Claim.GetSeveral() &&", "case false &&"}},
+		[]edit{{"internal/ranges/txn/ranks.go", "return o.Claim.GetSeveral() &&", "return false &&"}},
 		"./internal/ranges/txn", "TestLocksNeverWaitInACircle",
 	},
 	{
@@ -148,7 +183,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X10", "a run after a conflict takes no locks",
-		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
+		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}, {"internal/client/kv/replay.go", "maxReplays = 8", "maxReplays = 0"}},
 		clientTests, "TestSlowTransactionDoesNotStarve",
 	},
 	{

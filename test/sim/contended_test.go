@@ -26,7 +26,7 @@ func TestRecordOfContendedKeys(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		callers.disperse()
 		s.checkHistory()
-		for _, name := range []string{"shared_counter_summed"} {
+		for _, name := range []string{"shared_counter_summed", "early_read_beside_others", "replay_found_a_key_changed"} {
 			require.NotZero(s.t, probe.Counts()[name], name)
 		}
 	})

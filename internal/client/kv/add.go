@@ -27,7 +27,7 @@ func (tx *Tx) Add(key []byte, delta int64) error {
 // written returns the i-th write as the transaction reads it. An add takes a read of its counter, and becomes a put.
 func (tx *Tx) written(i int, lock bool) (*wire.Row, error) {
 	if w := tx.writes.list[i]; w.Kind == wire.Write_ADD {
-		stored, err := tx.fetch(w.Key, lock)
+		stored, err := tx.fetch(w.Key, lock, false)
 		if err != nil {
 			return nil, err
 		}

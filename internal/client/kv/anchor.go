@@ -44,7 +44,7 @@ func (db *DB) anchor(t *wire.Txn, locked [][]byte) []byte {
 		}
 		if w.Kind == wire.Write_ADD {
 			score += isSummed
-		} else if db.hot.has(w.Key) {
+		} else if db.hot.has(w.Key) || db.crowded.has(w.Key) {
 			score += isHot
 		}
 		if slices.ContainsFunc(few(t.Reads), func(read *wire.Span) bool { return bytes.Equal(read.Start, w.Key) }) ||

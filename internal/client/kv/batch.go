@@ -47,6 +47,7 @@ type waiter struct {
 	// deadline counts from the batch's birth, or is zero.
 	deadline time.Duration
 	turn     chan *handover
+	guest    *guest
 }
 
 // handover is what a transaction gets from the one before it.
@@ -56,11 +57,15 @@ type handover struct {
 	since     hlc.Timestamp
 	position  uint32
 	urgent    bool
+	company   *company
 }
+
+// turnedAway is what a guest gets, in place of a turn, if one of its keys was busy.
+var turnedAway = &handover{}
 
 // join waits for the caller's turn. Without a handover it must ask for the lock itself, and without a batch it
 // is on its own.
-func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
+func (bs *batches) join(ctx context.Context, key []byte, as *guest) (*batch, *handover) {
 	bs.mu.Lock()
 	b := bs.byKey[string(key)]
 	if b == nil {
@@ -71,7 +76,7 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 		bs.mu.Unlock()
 		return b, nil
 	}
-	w := &waiter{came: time.Now(), turn: make(chan *handover, 1)}
+	w := &waiter{came: time.Now(), turn: make(chan *handover, 1), guest: as}
 	if deadline, has := ctx.Deadline(); has {
 		w.deadline = deadline.Sub(b.born)
 	}
@@ -100,6 +105,41 @@ func (bs *batches) join(ctx context.Context, key []byte) (*batch, *handover) {
 	return nil, nil
 }
 
+// guests returns the caller, unless that is nil, and the guests that may get a turn in its batch, if it has one.
+func (bs *batches) guests(b *batch, own *guest) (guests []*guest) {
+	if own != nil {
+		guests = append(guests, own)
+	}
+	if b == nil {
+		return guests
+	}
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	now := time.Since(b.born)
+	for i := 0; i < len(b.waiting) && len(guests) < maxBatch; i++ {
+		if w := b.waiting[i]; w.guest != nil && !b.turns.TooLate(w.came.Sub(b.born), w.deadline, now) {
+			guests = append(guests, w.guest)
+		}
+	}
+	return guests
+}
+
+// turnAway ends the wait of some guests.
+func (bs *batches) turnAway(b *batch, guests []*guest) {
+	if len(guests) == 0 {
+		return
+	}
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	b.waiting = slices.DeleteFunc(b.waiting, func(w *waiter) bool {
+		away := slices.Contains(guests, w.guest)
+		if away {
+			w.turn <- turnedAway
+		}
+		return away
+	})
+}
+
 // stuck reports whether a transaction has kept the lock for long. Waiting for the holder is no reason to leave a batch:
 // each that left would cost a round trip, so that all later ones waited as long and left too (P10).
 func (bs *batches) stuck(b *batch) bool {
@@ -123,12 +163,16 @@ func (bs *batches) crowded(b *batch) bool {
 	return len(b.waiting) > 1
 }
 
-// next takes out the waiter whose turn it is: the first, but for those whose time is nearly up.
-func (b *batch) next() *waiter {
+// next takes out the waiter whose turn it is: the first, but for those whose time is nearly up. Guests that are not of
+// the company come after it.
+func (b *batch) next(c *company) *waiter {
 	now := time.Since(b.born)
 	b.turns.End(now)
 	b.turns.Begin(now)
 	i := max(0, slices.IndexFunc(b.waiting, func(w *waiter) bool { return !b.turns.TooLate(w.came.Sub(b.born), w.deadline, now) }))
+	if !c.admits(b.waiting[i].guest) && c != nil && len(c.guests) > 0 {
+		i = max(i, slices.IndexFunc(b.waiting, func(w *waiter) bool { return c.guests[w.guest] != nil }))
+	}
 	next := b.waiting[i]
 	copy(b.waiting[1:], b.waiting[:i])
 	b.waiting = b.waiting[1:]
@@ -143,8 +187,12 @@ func (bs *batches) leave(b *batch, offered *handover) (taken bool) {
 		delete(bs.byKey, string(b.key))
 		return false
 	}
-	next := b.next()
-	if offered != nil && offered.position < maxBatch && next.came.Before(b.readAfter) && time.Now().Before(b.until) {
+	var company *company
+	if offered != nil {
+		company = offered.company
+	}
+	next := b.next(company)
+	if offered != nil && offered.position < maxBatch && next.came.Before(b.readAfter) && time.Now().Before(b.until) && company.admits(next.guest) {
 		lockHandedOver.Hit()
 		next.turn <- offered
 		return true

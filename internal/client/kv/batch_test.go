@@ -28,9 +28,9 @@ func TestWhoGetsALockHandedOver(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			var bs batches
 			key, asked, second := []byte("k"), time.Now(), make(chan string, 1)
-			first, _ := bs.join(t.Context(), key)
+			first, _ := bs.join(t.Context(), key, nil)
 			time.AfterFunc(10*ms, func() {
-				switch b, from := bs.join(t.Context(), key); {
+				switch b, from := bs.join(t.Context(), key, nil); {
 				case b == nil:
 					second <- "alone"
 				case from == nil:
@@ -61,7 +61,7 @@ func TestBacklogBehindASlowGrantStaysInBatches(t *testing.T) {
 		served := time.Now().Add(20 * batchPatience)
 		for range backlog {
 			callers.Go(func() {
-				b, from := bs.join(t.Context(), key)
+				b, from := bs.join(t.Context(), key, nil)
 				if from == nil {
 					asked := time.Now()
 					time.Sleep(max(time.Until(served), roundTrip))

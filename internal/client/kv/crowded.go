@@ -10,43 +10,75 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// crowdedTime is how long a key counts as crowded after the last sign of that.
-const crowdedTime = 3 * time.Second
+const (
+	// crowdedTime is how long a key is remembered after the last news of it.
+	crowdedTime = 3 * time.Second
+	// A key is crowded if a read has met others at warmHeat, and stays so while it has steadyHeat.
+	warmHeat, steadyHeat = 4, 32
+)
 
 // crowdedKeys remembers some of the keys for which this client's transactions have lately queued, or on which they have
 // lost. It may forget any. Looking up another key costs a hash, and no lock or clock.
 type crowdedKeys [1024]atomic.Pointer[crowdedKey]
 
 type crowdedKey struct {
-	hash  uint64
-	until time.Time
+	hash    uint64
+	until   time.Time
+	heat    uint32
+	crowded bool
+	// accompanied is until when its transactions are taken to read other keys too.
+	accompanied time.Time
 }
 
-func (c *crowdedKeys) slot(key []byte) (*atomic.Pointer[crowdedKey], uint64) {
+// find returns what is known of a key, which may be only its hash.
+func (c *crowdedKeys) find(key []byte) crowdedKey {
 	hash := maphash.Bytes(hotSeed, key)
-	return &c[hash%uint64(len(c))], hash
+	if known := c[hash%uint64(len(c))].Load(); known != nil && known.hash == hash && time.Now().Before(known.until) {
+		return *known
+	}
+	return crowdedKey{hash: hash}
 }
+
+// keep stores news of a key, unless a hotter one has its place.
+func (c *crowdedKeys) keep(k crowdedKey) {
+	slot, now := &c[k.hash%uint64(len(c))], time.Now()
+	if other := slot.Load(); other == nil || other.hash == k.hash || other.heat <= k.heat || now.After(other.until) {
+		k.until = now.Add(crowdedTime)
+		slot.Store(&k)
+	}
+}
+
+func (c *crowdedKeys) has(key []byte) bool { return c.find(key).crowded }
 
 func (c *crowdedKeys) add(key []byte) {
-	slot, hash := c.slot(key)
-	slot.Store(&crowdedKey{hash, time.Now().Add(crowdedTime)})
-}
-
-func (c *crowdedKeys) has(key []byte) bool {
-	slot, hash := c.slot(key)
-	known := slot.Load()
-	return known != nil && known.hash == hash && time.Now().Before(known.until)
+	k := c.find(key)
+	k.crowded, k.heat = true, max(k.heat, 1)
+	c.keep(k)
 }
 
 func (c *crowdedKeys) remove(key []byte) {
-	slot, _ := c.slot(key)
-	slot.Store(nil)
+	if k := c.find(key); k.crowded {
+		k.crowded = false
+		c.keep(k)
+	}
 }
 
-// noteQueue takes the answer to a get.
-func (c *crowdedKeys) noteQueue(key []byte, resp *wire.Response) {
-	if resp.GetContended() {
-		c.add(key)
+// noteLock takes the answer to a locking get.
+func (c *crowdedKeys) noteLock(key []byte, resp *wire.Response) {
+	if k := c.find(key); resp != nil && !resp.Uncertain && (resp.Met || resp.Heat > 0 || k.heat > 0) {
+		k.crowded = resp.Met && resp.Heat >= warmHeat || k.crowded && resp.Heat >= steadyHeat
+		if k.heat = resp.Heat; resp.Unlocked {
+			k.heat = max(k.heat, 1) // so that it is not asked for among the cold ones again
+		}
+		c.keep(k)
+	}
+}
+
+// noteCompany notes that a transaction has read other keys beside one that it locks.
+func (c *crowdedKeys) noteCompany(key []byte) {
+	if k := c.find(key); k.heat > 0 && time.Until(k.accompanied) < crowdedTime/2 {
+		k.accompanied = time.Now().Add(crowdedTime)
+		c.keep(k)
 	}
 }
 
@@ -73,7 +105,7 @@ func (tx *Tx) forgetUnwritten() {
 // Under overload a lock goes to the oldest waiter that is not yet too late for it (P10), and who is so a moment later.
 // One that had waited as long for a second lock would be passed over there, and keep the first from all others.
 func (tx *Tx) queueAlone(wanted [][]byte) error {
-	if len(wanted) < 2 || len(tx.locked) > 0 {
+	if len(wanted) < 2 || tx.tentative || len(tx.locked) > 0 {
 		return nil
 	}
 	crowded := slices.DeleteFunc(slices.Clone(wanted), func(key []byte) bool { return !tx.db.crowded.has(key) })

@@ -23,8 +23,8 @@ var (
 // to read on, to return or to panic, first confirms the read.
 func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 	first := tx.snapshot.at == 0 && tx.early == nil && len(tx.locked) == 0
-	if !tx.mayReadEarly || !first || tx.err != nil || checkKey(key) != nil || tx.writes.find(key) >= 0 {
-		row, err := tx.GetForUpdate(key)
+	if !tx.mayReadEarly || !first || tx.err != nil || checkKey(key) != nil || tx.writes.find(key) >= 0 || tx.tentative && tx.prefersReplay(key, true) {
+		row, err := tx.get(key, !tx.readOnly, false)
 		return row.GetValue(), err
 	}
 	m := route.BorrowMessages()
@@ -39,10 +39,8 @@ func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	if tx.claim.Conflicts == 0 {
 		var from *handover
-		if tx.batch, from = tx.db.batches.join(tx.ctx, key); from != nil {
-			tx.lockOwner, tx.locked, tx.urgent = from.lockOwner, append(tx.locked, key), from.urgent
-			tx.claim.Since, tx.claim.Position = from.since, from.position
-			return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE}), nil
+		if tx.batch, from = tx.db.batches.join(tx.ctx, key, nil); from != nil {
+			return tx.takeOver(key, from), nil
 		}
 	}
 	tx.willLock(key)
@@ -54,7 +52,7 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 		tx.leaveBatch()
 		return nil, tx.lockFailed(err)
 	}
-	if tx.urgent = resp.Contended; tx.batch != nil {
+	if tx.heardOfLock(key, resp); tx.batch != nil {
 		tx.db.batches.granted(tx.batch, asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
@@ -62,6 +60,13 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	}
 	tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: key})
 	return rowOf(key, resp), nil
+}
+
+// takeOver takes a key's lock and row from the last transaction of a batch.
+func (tx *Tx) takeOver(key []byte, from *handover) *wire.Row {
+	tx.lockOwner, tx.locked, tx.urgent = from.lockOwner, append(tx.locked, key), tx.urgent || from.urgent
+	tx.claim.Since, tx.claim.Position, tx.company = from.since, from.position, from.company
+	return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE})
 }
 
 // sawEarly keeps a row for the commit's condition, and returns a copy that the caller may change.
@@ -72,7 +77,7 @@ func (tx *Tx) sawEarly(row *wire.Row) *wire.Row {
 }
 
 // confirm makes an ordinary read of an early one, by reading its key again once all writes to it are durable.
-// If the key then has another value, or cannot be read, the run is spoilt.
+// If the key then has another value, or cannot be read, or the other reads no longer hold, the run is spoilt.
 func (tx *Tx) confirm() error {
 	tx.leaveBatch()
 	seen := tx.early
@@ -83,7 +88,7 @@ func (tx *Tx) confirm() error {
 		tx.willLock(seen.Key)
 	}
 	req := tx.getRequest(seen.Key, 0, 0, true)
-	req.Begun = true
+	req.Begun, req.Get.Holds = true, 0
 	resp, err := tx.db.router.Do(tx.ctx, req)
 	if err == nil {
 		if row := rowOf(seen.Key, resp); row.Deleted != seen.Absent || !bytes.Equal(row.Value, seen.Value) {
@@ -91,12 +96,17 @@ func (tx *Tx) confirm() error {
 			err = api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has not committed, or has changed since", keys.Bare(seen.Key))
 		}
 	}
+	if s := &tx.snapshot; err == nil && resp.Timestamp < s.at { // Another holder has the key now, whose clock is behind.
+		err = tx.uncovered(nil, tx.db.refresh(tx.ctx, &wire.Span{Start: seen.Key}, &wire.Refresh{From: resp.Timestamp, To: s.at}))
+	} else if err == nil {
+		err = tx.uncovered(nil, tx.moveUp(resp.Timestamp))
+	}
 	if err != nil {
 		tx.err, tx.spoilt = err, err
 		return err
 	}
 	earlyConfirmed.Hit()
-	tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: seen.Key})
+	tx.snapshot.reads = append(tx.snapshot.reads, &wire.Span{Start: seen.Key})
 	return tx.err
 }
 
@@ -107,6 +117,7 @@ func (tx *Tx) leaveBatch() {
 		tx.batch, tx.urgent = nil, tx.urgent || tx.db.batches.crowded(b)
 		tx.db.batches.leave(b, nil)
 	}
+	tx.dismiss()
 }
 
 // handOver gives the lock, and what this transaction is about to commit, to the next one of its batch.
@@ -120,11 +131,30 @@ func (tx *Tx) handOver(anchor []byte) {
 		tx.leaveBatch()
 		return
 	}
-	tx.batch = nil
-	tx.claim.Keep = tx.db.batches.leave(b, &handover{
-		write: tx.writes.list[i], lockOwner: tx.lockOwner, since: tx.claim.Since, position: tx.claim.Position + 1, urgent: tx.urgent,
-	})
-	if tx.claim.Keep {
-		tx.locked = nil
+	tx.claim.Keep = tx.offer(tx.writes.list[i], tx.claim.Position+1)
+}
+
+// passOn is handOver for a transaction that cannot use the lock which it has got for its batch.
+func (tx *Tx) passOn(row *wire.Row) {
+	if unchanged := (&wire.Write{Value: row.Value}); tx.batch != nil && len(row.Value) <= wire.MaxEarlyBytes {
+		if row.Deleted {
+			unchanged.Kind = wire.Write_DELETE
+		}
+		tx.offer(unchanged, 0)
 	}
+}
+
+// offer ends the transaction's turn in its batch, and reports whether the next one has taken the lock.
+func (tx *Tx) offer(write *wire.Write, position uint32) (taken bool) {
+	b := tx.batch
+	tx.batch = nil
+	tx.company.exclude(&tx.writes)
+	if taken = tx.db.batches.leave(b, &handover{
+		write: write, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
+	}); taken {
+		tx.company = nil
+		tx.forgetLock(b.key)
+	}
+	tx.dismiss()
+	return taken
 }

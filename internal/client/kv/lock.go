@@ -93,7 +93,7 @@ func (tx *Tx) lockKey(ctx context.Context, key []byte) (newer bool, _ error) {
 	req := tx.getRequest(key, tx.snapshot.at, hlc.Max, true)
 	req.Get.Room = 1
 	resp, err := tx.db.router.Do(ctx, req)
-	tx.db.crowded.noteQueue(key, resp)
+	tx.db.crowded.noteLock(key, resp)
 	if errors.As(err, new(wire.WantsRoom)) {
 		return false, nil
 	}

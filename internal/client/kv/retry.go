@@ -52,6 +52,9 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		// uncovered is a read whose range did not cover the last snapshot.
 		uncovered *wire.Span
 		longest   time.Duration
+		// next is the script for the next run, from the last one. It is nil once no replays are left.
+		next    *script
+		replays = maxReplays
 	)
 	if !readOnly {
 		since = db.router.Time()
@@ -63,6 +66,9 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		tx := db.Begin(ctx)
 		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
+		if tx.tentative = !readOnly && replays > 0 && (hot == nil || next != nil); tx.tentative {
+			tx.contested = nil
+		}
 		if lost > 0 {
 			if err := tx.freshenFor(uncovered, wanted, lost >= settleAfter); err != nil {
 				return 0, err
@@ -75,14 +81,31 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		if tries > 1 && !readOnly {
 			began = time.Now()
 		}
-		at, again, err := tx.attempt(fn)
+		at, again, err := tx.attempt(func() error {
+			if next == nil {
+				return fn(tx)
+			}
+			replays--
+			if tx.spoilt = tx.stage(next); tx.spoilt != nil {
+				if tx.spoilt == error(errOldHolder) { //nolint:errorlint // Errors of one code count as the same.
+					replays = 0
+				}
+				return tx.spoilt
+			}
+			staged := time.Now()
+			err := fn(tx)
+			if time.Since(staged) > slowReplay {
+				replays = 0
+			}
+			return err
+		})
 		if !again || readOnly && tries > settleAfter {
 			return at, err
 		}
 		if !began.IsZero() {
 			took := time.Since(began)
 			// Further runs would lock ever more, for ever longer, in vain if a range that they write is lost (X10).
-			if longest = max(longest, took); took >= stalledRun {
+			if longest = max(longest, took); took >= stalledRun && tx.finished && !tx.rehearsed {
 				if err := db.awaitRanges(ctx, tx.writes.list); err != nil && ctx.Err() != nil {
 					return 0, err
 				}
@@ -96,11 +119,17 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		if s := &tx.snapshot; s.lost != nil {
 			wanted, lost = s.set(append(wanted, s.lost.Span())...), lost+1
 			// A fresh snapshot was not enough. A locking read moves it up, and finds the earlier reads changed.
-			if lost > 1 && !readOnly {
+			if rehearses := tx.exposed(func([]byte) bool { return true }); lost > 1 && !readOnly && (!rehearses || lost >= settleAfter-1) {
 				hot = &contested{all: true}
 			}
-		} else {
+		} else if tx.finished || !tx.rehearsed {
 			wanted, lost, hot = nil, 0, hot.after(tx)
+		}
+		if next = nil; replays > 0 && !readOnly {
+			next = tx.nextScript()
+		}
+		if tx.rehearsed {
+			continue
 		}
 		if err := backOff(ctx, tries, err); err != nil {
 			return 0, err
@@ -131,7 +160,7 @@ func (c *contested) after(tx *Tx) *contested {
 }
 
 // attempt runs fn and ends the transaction. It reports whether a failure calls for another run.
-func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err error) {
+func (tx *Tx) attempt(fn func() error) (at hlc.Timestamp, again bool, err error) {
 	defer tx.Rollback()
 	defer func() {
 		// X8: nothing comes out of a run whose early read has not committed, not even a panic.
@@ -143,7 +172,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (at hlc.Timestamp, again bool, err err
 			at, again, err = 0, mayRunAgain(tx.spoilt), tx.spoilt
 		}
 	}()
-	err = fn(tx)
+	err = fn()
 	if tx.snapshot.lost != nil {
 		// Whatever fn made of the conflict, it did not get to read what it needed.
 		return 0, true, tx.err

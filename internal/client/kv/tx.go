@@ -49,7 +49,14 @@ type Tx struct {
 	// spoilt says why that can no longer be shown. Nothing that the run did may then come to light.
 	spoilt error
 	// batch is set while the client's other transactions on that read's key wait for this one.
-	batch *batch
+	batch   *batch
+	company *company
+
+	rehearsal
+	// script is set if the run is a replay.
+	script *script
+	// lostOn is the key on which its commit conflicted, if that is known.
+	lostOn []byte
 
 	// err fails every further call. It is set by a conflict, by a refused write, since the others
 	// must not commit without it, and by the transaction's end.
@@ -74,13 +81,19 @@ func (db *DB) Begin(ctx context.Context) *Tx {
 }
 
 // Get returns a key's value. An absent key is NOT_FOUND, and counts as read all the same.
-func (tx *Tx) Get(key []byte) (*wire.Row, error) { return tx.get(key, false) }
+func (tx *Tx) Get(key []byte) (*wire.Row, error) { return tx.get(key, false, true) }
+
+// Value is Get without the row's timestamp, so that it may be early in a replay (X8).
+func (tx *Tx) Value(key []byte) ([]byte, error) {
+	row, err := tx.get(key, false, false)
+	return row.GetValue(), err
+}
 
 // GetForUpdate is Get for a key that is about to be written. It first queues for the key's lock at
 // the holder, so that transactions on a hot key take turns instead of conflicting.
-func (tx *Tx) GetForUpdate(key []byte) (*wire.Row, error) { return tx.get(key, !tx.readOnly) }
+func (tx *Tx) GetForUpdate(key []byte) (*wire.Row, error) { return tx.get(key, !tx.readOnly, true) }
 
-func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
+func (tx *Tx) get(key []byte, lock, timed bool) (*wire.Row, error) {
 	if tx.err != nil {
 		return nil, tx.err
 	}
@@ -90,7 +103,7 @@ func (tx *Tx) get(key []byte, lock bool) (*wire.Row, error) {
 	if i := tx.writes.find(key); i >= 0 {
 		return liveOr(tx.written(i, lock))
 	}
-	return liveOr(tx.fetch(key, lock))
+	return liveOr(tx.fetch(key, lock, timed))
 }
 
 func liveOr(row *wire.Row, err error) (*wire.Row, error) {
@@ -101,11 +114,15 @@ func liveOr(row *wire.Row, err error) (*wire.Row, error) {
 }
 
 // fetch reads a key in the snapshot. An absent one gives a deleted row.
-func (tx *Tx) fetch(key []byte, lock bool) (*wire.Row, error) {
-	if err := tx.confirm(); err != nil {
+func (tx *Tx) fetch(key []byte, lock, timed bool) (*wire.Row, error) {
+	tx.timed = tx.timed || timed
+	if row := tx.staged(key, timed); row != nil {
+		return row, nil
+	}
+	if err := tx.readsOn(); err != nil {
 		return nil, err
 	}
-	if lock = lock || tx.queuesFor(key); lock {
+	if lock = lock && !tx.skips(key) || tx.queuesFor(key); lock {
 		tx.willLock(key)
 	}
 	read := &wire.Span{Start: key}
@@ -118,8 +135,9 @@ func (tx *Tx) fetch(key []byte, lock bool) (*wire.Row, error) {
 		}
 		return nil, err
 	}
-	tx.db.crowded.noteQueue(key, resp)
-	tx.snapshot.reads, tx.urgent = append(tx.snapshot.reads, read), tx.urgent || resp.Contended
+	if tx.snapshot.reads = append(tx.snapshot.reads, read); lock {
+		tx.heardOfLock(key, resp)
+	}
 	return rowOf(key, resp), nil
 }
 
@@ -169,6 +187,9 @@ func (tx *Tx) begun() bool { return tx.snapshot.at != 0 || tx.claim.Conflicts > 
 func (tx *Tx) own(req *wire.Request, lock bool) *wire.Request {
 	if req.Urgent, req.Begun = tx.urgent, tx.begun(); lock {
 		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
+		if tx.tentative && tx.claim.Several {
+			req.Get.Holds = wire.TopRank
+		}
 	}
 	return req
 }
@@ -195,7 +216,7 @@ func (tx *Tx) write(w *wire.Write) error {
 // ReadTimestamp returns the timestamp at which all reads so far hold, or zero before the first.
 // A later read may raise it.
 func (tx *Tx) ReadTimestamp() hlc.Timestamp {
-	if tx.early != nil {
+	if tx.timed = true; tx.early != nil {
 		_ = tx.confirm() // The next call fails with its error.
 	}
 	return tx.snapshot.at
@@ -214,6 +235,8 @@ func (tx *Tx) txnID() *wire.TxnID {
 	case tx.id != nil:
 	case tx.early != nil:
 		tx.id = tx.db.newID(tx.early.Key)
+	case tx.script != nil && tx.writes.find(tx.script.hottest().key) >= 0:
+		tx.id = tx.db.newID(tx.script.hottest().key)
 	default:
 		tx.id = tx.db.newID(tx.db.anchor(&wire.Txn{Reads: tx.snapshot.reads, Writes: tx.writes.list}, tx.locked))
 	}
@@ -239,6 +262,9 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		err := tx.confirm()
 		return tx.snapshot.at, err
 	}
+	if tx.finish() {
+		return 0, errRehearsed
+	}
 	tx.unshareRead()
 	m := route.BorrowMessages()
 	defer m.Release()
@@ -254,14 +280,17 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 	tx.handOver(id.Anchor)
 	m.Commit.Id, m.Commit.Txn = id, txn
 	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.urgent)
-	if tx.claim.Keep {
-		tx.lockOwner, tx.claim.Position, tx.claim.Keep = 0, 0, false // The lock is another's now.
+	if tx.had = tx.locked; tx.claim.Keep {
+		if err != nil {
+			tx.unlockAside(tx.lockOwner, tx.locked)
+		}
+		tx.lockOwner, tx.locked, tx.claim.Position, tx.claim.Keep = 0, nil, 0, false // The lock is another's now.
 	}
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) || api.HasCode(err, api.Code_TOO_OLD) {
 		tx.early = nil // The run may have committed, so it must not be made again.
 	}
-	if key := resp.GetHotKey(); api.HasCode(err, api.Code_CONFLICT) && tx.writes.find(key) >= 0 {
-		tx.db.crowded.add(key)
+	if tx.lostOn = resp.GetHotKey(); api.HasCode(err, api.Code_CONFLICT) && tx.writes.find(tx.lostOn) >= 0 {
+		tx.db.crowded.add(tx.lostOn)
 	}
 	if err != nil {
 		return 0, tx.uncovered(nil, err)
@@ -278,8 +307,14 @@ func (tx *Tx) Rollback() {
 	tx.forgetUnwritten()
 	tx.leaveBatch()
 	tx.renewal.end()
+	tx.err = errEnded
+	tx.unlock()
+}
+
+// unlock gives back all the transaction's locks.
+func (tx *Tx) unlock() {
 	locked := slices.Concat(tx.locked, tx.scanned)
-	tx.err, tx.locked, tx.scanned = errEnded, nil, nil
+	tx.locked, tx.scanned = nil, nil
 	if len(locked) == 0 {
 		return
 	}

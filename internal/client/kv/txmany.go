@@ -25,7 +25,8 @@ type keyRead struct {
 }
 
 func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
-	if err := tx.confirm(); err != nil {
+	tx.timed = true
+	if err := tx.readsOn(); err != nil {
 		return nil, err
 	}
 	rows, reads := make([]*wire.Row, len(wanted)), make([]keyRead, 0, len(wanted))
@@ -38,7 +39,7 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 			if rows[place], err = tx.written(i, lock); err != nil {
 				return nil, err
 			}
-		} else {
+		} else if rows[place] = tx.staged(key, true); rows[place] == nil {
 			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.queuesFor(key)})
 		}
 	}
@@ -73,6 +74,12 @@ func (tx *Tx) readTogether(reads []keyRead) error {
 		if read.lock {
 			locks = append(locks, read.span.Start)
 		}
+	}
+	if len(locks) > 0 && tx.skips(locks...) {
+		for i := range reads {
+			reads[i].lock = false
+		}
+		locks = nil
 	}
 	if err := tx.queueAlone(locks); err != nil {
 		return err
@@ -133,8 +140,9 @@ func (tx *Tx) readSome(reads []keyRead, build func(keyRead) *wire.Request) error
 	}
 	responses, err := tx.db.doReads(tx.ctx, requests)
 	for i, resp := range responses {
-		tx.db.crowded.noteQueue(asked[i].span.Start, resp)
-		asked[i].resp, tx.urgent = resp, tx.urgent || resp.Contended
+		if asked[i].resp = resp; requests[i].Get.LockOwner != 0 && !resp.Uncertain {
+			tx.heardOfLock(asked[i].span.Start, resp)
+		}
 	}
 	return err
 }

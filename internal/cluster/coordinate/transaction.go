@@ -36,7 +36,7 @@ type transaction struct {
 	// since is when it began, and eldest is as in Commit, for the next attempt.
 	since, eldest hlc.Timestamp
 	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
-	// After an early read only its prepares do: later turns go on, but their commits wait behind it in the queue.
+	// After an early read of its one lock, only its prepares do: later turns go on, but their commits wait behind it in the queue.
 	urgent, early bool
 	// small says that it is not worth a goroutine, and young that it is given up if the node is cut off.
 	small, young bool

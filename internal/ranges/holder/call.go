@@ -26,6 +26,15 @@ type Call struct {
 	place txn.Waiter
 	// queued is how long after Began a locking read took place.
 	queued time.Duration
+	// met says that it has met another transaction, counted that this has added to the key's heat, and unlocked that it goes
+	// on without the lock.
+	met, counted, unlocked bool
+	heat                   uint32
+	// chain and agreesUntil are as in its answer.
+	chain       uint64
+	agreesUntil hlc.Timestamp
+	// everywhere is for the intent of a commit.
+	everywhere []*command.Version
 	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
 	overtaker *txn.Intent
 	// arrival is the range's high-water mark when a current read first got this far.

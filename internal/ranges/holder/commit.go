@@ -78,6 +78,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			voteRanOut.Hit()
 			return respond(&wire.Response{Yielded: true})
 		}
+		c.everywhere = h.everywhere(req, plan)
 		if !h.dequeue(req.Id, err == nil) && err == nil {
 			h.txns.Queue.Overtake(plan.Writes)
 		}
@@ -90,7 +91,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
 			}
 			// Those who queue for its keys are likely to read as it did, and so to wait until it is durable.
-			defer h.hurryFor(c.Request.Urgent && plan.EarlyKey() == nil)
+			defer h.hurryFor(c.Request.Urgent && (plan.EarlyKey() == nil || req.Attempt != nil))
 			return h.store(c, req.Id, cmd, results, nil)
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
 			// A caller's own ID keeps its first outcome, even this one.
@@ -113,7 +114,7 @@ func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, results
 	both := &struct {
 		proposal
 		in txn.Intent
-	}{proposal{call: c, timestamp: cmd.Timestamp, rows: results}, txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id}}
+	}{proposal{call: c, timestamp: cmd.Timestamp, rows: results}, txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id, Everywhere: c.everywhere}}
 	if both.intent = &both.in; refusal != nil {
 		both.response = wire.Failure(refusal)
 	}

@@ -13,7 +13,11 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
-var readEarly = probe.New("locking_read_saw_write_in_flight")
+var (
+	readEarly       = probe.New("locking_read_saw_write_in_flight")
+	readEarlyBeside = probe.New("early_read_beside_others")
+	lockRefused     = probe.New("lock_refused_for_its_rank")
+)
 
 var errDeparted = api.Errorf(api.Code_ABORTED, "the transaction's caller has gone away")
 
@@ -22,7 +26,9 @@ func (h *core) identify(c *Call, id uint64, claim *wire.Claim) {
 	if c.party.ID != 0 {
 		return
 	}
-	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: c.Request.Get.GetEarly(), Deadline: c.deadline(), Leaves: c.leaves()}
+	get := c.Request.Get
+	c.party.Owner = txn.Owner{ID: id, Claim: claim, Early: get.GetEarly(), Holds: get.GetHolds(), Climbs: get.GetClimbs(),
+		Newest: get.GetBeside().GetNewest(), Deadline: c.deadline(), Leaves: c.leaves()}
 }
 
 func ageOf(claim *wire.Claim, now hlc.Timestamp) time.Duration {
@@ -41,26 +47,87 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	if h.txns.Departed.Has(get.LockOwner, mono) {
 		return false, refuse(errDeparted)
 	}
+	if c.unlocked = c.unlocked || h.refuses(c, mono); c.unlocked {
+		lockRefused.Hit()
+		h.meet(c, mono)
+		c.heat = h.txns.Locks.Heat(key, mono)
+		return false, verdict{}
+	}
 	if h.txns.Locks.Crowded(key, c.party.Owner) {
 		full := api.Errorf(api.Code_OVERLOADED, "too many transactions queue for key %q", keys.Bare(key))
 		return false, respond(&wire.Response{Error: full, Contended: true})
 	}
 	if turn := h.txns.Acquire(key, &c.party, mono); turn != nil {
+		c.met = true
 		return false, await(turn)
 	}
 	if hot = h.txns.Locks.Hot(key); c.timestamp == 0 {
 		c.queued = mono - c.Began
 	}
 	row, wait := h.txns.LockingRead(key, get.Early && get.Timestamp == 0 && !h.promised, mono)
-	switch {
-	case wait != nil:
-		return hot, await(wait)
-	case row != nil:
-		readEarly.Hit()
-		rows := []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}
-		return hot, respond(&wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: rows, Contended: hot, QueuedUs: uint32(c.queued.Microseconds())})
+	if c.heat = h.txns.Locks.Heat(key, mono); c.met || row != nil || wait != nil && !h.txns.Intents.Settled(key) {
+		h.meet(c, mono)
 	}
-	return hot, verdict{}
+	if wait != nil {
+		return hot, await(wait)
+	}
+	if v = h.agree(c, now); v.stops() || row == nil {
+		return hot, v
+	}
+	if readEarly.Hit(); get.Beside != nil {
+		readEarlyBeside.Hit()
+	}
+	resp := &wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}}
+	c.tellOfLock(resp, hot)
+	return hot, respond(resp)
+}
+
+// refuses reports whether a read must go without its lock, because it may not wait for that (X14).
+func (h *reader) refuses(c *Call, mono time.Duration) bool {
+	key, get := c.Request.Key, c.Request.Get
+	if h.txns.Locks.Refuses(key, c.party.Owner, mono) {
+		return true
+	}
+	if get.Holds != wire.TopRank {
+		return false
+	}
+	// It would keep its locks from others until the key's writes are through.
+	_, has := h.txns.Locks.OwnerOf(key, mono)
+	return !has && (h.txns.Queue.Len(key) > 0 || get.AtOnce && h.txns.Intents.Writer(key, nil, hlc.Max) != nil)
+}
+
+// meet adds a read to its key's heat, once it has left the lock's queue. If those counted that give up there, the key that
+// is locked first would soon seem the hottest.
+func (h *reader) meet(c *Call, mono time.Duration) {
+	if c.met = true; !c.counted {
+		c.counted = true
+		h.txns.Locks.Meet(c.Request.Key, mono)
+	}
+}
+
+// agree lets a locking read go on once what it would see agrees with the caller's other reads (X8).
+func (h *reader) agree(c *Call, now hlc.Timestamp) verdict {
+	beside := c.Request.Get.Beside
+	if beside == nil {
+		return verdict{}
+	}
+	if beside.Newest > h.highWater.Present(now) {
+		return h.reach(c.Request, beside.Newest, now)
+	}
+	until, wait := h.txns.Agrees(c.Request.Key, beside)
+	if wait != nil {
+		return await(wait)
+	}
+	h.highWater.Record(h.highWater.Present(now))
+	c.chain, c.agreesUntil = h.txns.Queue.Chain(), until
+	return verdict{}
+}
+
+// tellOfLock completes the answer to a get. Another key's queue waits for one that is urgent.
+func (c *Call) tellOfLock(resp *wire.Response, hot bool) {
+	resp.Contended, resp.QueuedUs = hot || c.Request.Urgent && c.Request.Get.Timestamp != 0, uint32(c.queued.Microseconds())
+	resp.Heat, resp.Met, resp.Unlocked = c.heat, c.met, c.unlocked
+	resp.Chain, resp.AgreesUntil = c.chain, c.agreesUntil
 }
 
 // lockSpan lets a locking scan go on once the commits that came before it have been proposed.

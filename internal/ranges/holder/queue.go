@@ -87,7 +87,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 	}
 	if places, behind := h.txns.Places(&c.party, plan, mono); behind || crosses {
 		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes,
-			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind}
+			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind, Origin: h.txns.Queue.OriginOf(req.Id, whole)}
 		if crosses {
 			e.trial.Parts = whole.Footprint(bounds)
 		}
@@ -166,6 +166,17 @@ func (h *committer) awaitPlace(c *Call, queued *txn.Queued, mono time.Duration) 
 	}
 	queuedBehind.Hit()
 	return await(ahead.Gone())
+}
+
+// everywhere returns the writes, in all ranges, of a commit that is being decided, or nil if they are not known.
+func (h *committer) everywhere(req *wire.Commit, plan *txn.Plan) []*command.Version {
+	if req.Attempt == nil {
+		return plan.Writes
+	}
+	if queued := h.txns.Queue.Find(req.Id); queued != nil {
+		return queued.Origin.Everywhere
+	}
+	return nil
 }
 
 // dequeue takes a transaction's commit out of the queue, if it is there, and reports whether it was.

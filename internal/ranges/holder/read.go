@@ -83,7 +83,8 @@ func (h *reader) get(c *Call) Wait {
 		row      wire.Row
 		rows     [1]*wire.Row
 	}{}
-	reply.response.Timestamp, reply.response.Contended, reply.response.QueuedUs = r.at, hot, uint32(c.queued.Microseconds())
+	reply.response.Timestamp = r.at
+	c.tellOfLock(&reply.response, hot)
 	if e.Timestamp != 0 {
 		reply.row.Value, reply.row.Timestamp, reply.row.Deleted = e.Value, e.Timestamp, e.Deleted
 		reply.rows[0] = &reply.row

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 	"strconv"
 
@@ -16,11 +15,7 @@ import (
 // slots is the number of classes into which timestamps fall, by their last bits.
 const slots = 1 << 14
 
-var slotTable = crc32.MakeTable(crc32.Castagnoli)
-
-func slotOf(anchor []byte) hlc.Timestamp {
-	return hlc.Timestamp(crc32.Checksum(anchor, slotTable) % slots)
-}
+func slotOf(anchor []byte) hlc.Timestamp { return hlc.Timestamp(wire.KeyHash(anchor) % slots) }
 
 // InSlot returns the first timestamp from ts on that lies in an anchor's slot. It is 16 µs later at most.
 func InSlot(anchor []byte, ts hlc.Timestamp) hlc.Timestamp { return ts + (slotOf(anchor)-ts)%slots }

@@ -19,6 +19,8 @@ type Intent struct {
 	Writes    []*command.Version
 	// Decides names the transaction whose outcome, or one of whose bars, comes with the commit.
 	Decides *wire.TxnID
+	// Everywhere has a commit's writes in all ranges, or is nil if those are not known.
+	Everywhere []*command.Version
 
 	Part *command.Part
 	// Durable says that its command has applied, and Resolving that a part's removal is proposed.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -33,6 +34,13 @@ type Owner struct {
 	Claim *wire.Claim
 	// Early says that it need not wait for the last owner's commit to be durable.
 	Early bool
+	// Holds and Climbs are as in [wire.Get].
+	Holds  uint64
+	Climbs bool
+	// Newest is as in [wire.Beside].
+	Newest hlc.Timestamp
+	// commits says that it wants the lock for a commit, which may have others.
+	commits bool
 	// Deadline is the monotonic time at which its caller gives up, or zero.
 	Deadline time.Duration
 	// Leaves is when its call is sent back, if that is still waiting.
@@ -73,13 +81,14 @@ func (o Owner) lockTime() time.Duration {
 //
 // The oldest waiter goes first, and a transaction keeps its age from run to run, so none starves. One that
 // has other locks too waits only for an older owner, and takes the lock from a younger one, so none wait
-// in a circle.
+// in a circle. Replays go by rank instead (X14).
 type Locks struct {
 	locks index[*lock]
 	// renewed has each owner's last renewal since the last sweep. A lock takes it up when it is next looked at.
 	renewed map[uint64]renewal
 	// awaited has the locks that somebody has waited for, and some that are gone.
 	awaited []*lock
+	heats   heats
 	// sweep is when to look for locks that were never released.
 	sweep time.Duration
 	// contended says that a hot key's lock has passed to an owner that waits for replication.
@@ -98,6 +107,11 @@ type lock struct {
 	waiters []*waiter // oldest first
 	turns   admission.Turns
 	awaited bool
+	heat    uint32
+	// agreesUntil is what [Scheduler.Agrees] last found.
+	agreesUntil hlc.Timestamp
+	// jumps counts the last owners that came out of turn.
+	jumps uint8
 	// quit is when a caller last went away, and patience how long it had waited. utmost is about the longest of late.
 	quit, patience, utmost time.Duration
 }
@@ -177,6 +191,7 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 			l.contended = l.contended || !next.Early && len(k.waiters)+1 >= hotWaiters
 			k.turns.Begin(now)
 			k.grant(next.Owner, next.Until(now, LockTime))
+			k.rerank(l.heats.of(k.key, now))
 			return true
 		}
 	}
@@ -194,14 +209,14 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 	k := l.current(key, now)
 	switch {
 	case k == nil:
-		k = &lock{key: key}
+		k = &lock{key: key, heat: l.heats.of(key, now)}
 		k.turns.Begin(now)
 		l.locks.add(hashOf(key), k)
 	case k.owner.ID == o.ID:
 		if k.commits < o.Claim.GetPosition() {
 			return l.await(k, &k.kept)
 		}
-	case o.Claim.GetSeveral() && o.compare(k.owner) < 0:
+	case o.takesFrom(k.owner):
 		k.dropWaiter(o)
 	default:
 		i, found := k.search(o)
@@ -213,6 +228,7 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 		return l.await(k, &k.waiters[i].granted)
 	}
 	k.grant(o, o.Until(now, o.lockTime()))
+	k.rerank(k.heat)
 	return nil
 }
 
@@ -237,7 +253,7 @@ func (l *Locks) Release(key []byte, o Owner, now time.Duration) {
 	case k == nil:
 	case k.owner.ID != o.ID:
 		k.dropWaiter(o)
-	case o.Claim.GetKeep():
+	case o.Claim.GetKeep() && k.owner.Holds != wire.TopRank: // Only the first lock of a batch passes on.
 		k.commits = max(k.commits, o.Claim.Position+1)
 		k.kept.fire()
 	default:
@@ -289,7 +305,7 @@ func (l *Locks) expire(now time.Duration) {
 	for _, k := range l.locks.all() {
 		l.current(k.key, now)
 	}
-	l.renewed = nil
+	l.renewed, l.heats = nil, l.heats.cooled(now)
 }
 
 // Empty reports whether no key is locked.

@@ -31,6 +31,9 @@ func (k *lock) deadline(w *waiter, now time.Duration) time.Duration {
 // next picks the oldest waiter, unless its time is nearly up. The oldest of the others would then be too late at its
 // next lock or at its commit, so it prefers one that has half its time left.
 func (k *lock) next(now time.Duration) *waiter {
+	if w := k.pressing(now); w != nil {
+		return w
+	}
 	timely := func(w *waiter) bool { return w.expires > now && !k.turns.TooLate(w.came, k.deadline(w, now), now) }
 	i := slices.IndexFunc(k.waiters, timely)
 	if i <= 0 {

@@ -30,6 +30,8 @@ type Queue struct {
 	// arrived has them all, the earliest first.
 	arrived []*Queued
 	sweep   time.Duration
+	// chain is as in [Queue.Chain], or zero if nobody has been told since the last failure.
+	chain uint64
 }
 
 // Queued is a commit in a Queue.
@@ -49,6 +51,7 @@ type Queued struct {
 	// its coordinator has begun.
 	Crosses, Blind, Preparing bool
 	Parts                     Footprint
+	Origin                    Origin
 	// Expires is the monotonic time from which others need not wait for it.
 	Expires time.Duration
 	// Leaves, if not zero, is when its call is sent back. It keeps its place until it expires, but since its caller
@@ -99,6 +102,7 @@ func (q *Queue) Add(c *Queued) {
 // nobody builds on them any further.
 func (q *Queue) Remove(c *Queued, proposed bool) {
 	if proposed == c.Doubtful {
+		q.chain = 0
 		q.doubtBehind(c)
 	}
 	q.byID.remove(idHash(c.ID), c)
@@ -121,7 +125,7 @@ func (q *Queue) doubtBehind(c *Queued) {
 func (q *Queue) doubt(commits []*Queued) {
 	for _, c := range commits {
 		if !c.Doubtful {
-			c.Doubtful = true
+			c.Doubtful, q.chain = true, 0
 			q.doubtBehind(c)
 		}
 	}

@@ -169,6 +169,12 @@ func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Inten
 	return part
 }
 
+// Settled reports whether the first write that key awaits is a part's whose transaction is over.
+func (t *Table) Settled(key []byte) bool {
+	in := t.Writer(key, nil, anyTime)
+	return in != nil && in.Resolving
+}
+
 // Part returns the part that an attempt prepared under key, or nil.
 func (t *Table) Part(key []byte, attempt uint64) *Intent {
 	return first(t.byNonce.find(attempt), func(in *Intent) bool { return in.Part != nil && bytes.Equal(in.Part.Key, key) })

@@ -15,6 +15,7 @@ import (
 )
 
 // This file has the rule of who goes first (X10, X12): nobody takes what an older transaction has locked or waits for.
+// The one exception is a lock that a replay has taken on its way to a hotter one (X14).
 //
 // A transaction is under way while it has a part or a place in a commit queue. Then it waits only for younger parts
 // and for the commits ahead of it, and otherwise gives up all that it has. Its parts count as no younger than those
@@ -193,7 +194,7 @@ func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) *Signal {
 			held = w.Key
 		case p.read(i):
 		case owner.compare(a.Owner) < 0:
-			return s.queueFor(w.Key, a, now)
+			return s.queueFor(w.Key, a, p, now)
 		case younger == nil:
 			younger = w.Key
 		}
@@ -202,13 +203,14 @@ func (s *Scheduler) AwaitLocks(a *Party, p *Plan, now time.Duration) *Signal {
 		return nil
 	}
 	if a.holds = held; held == nil && younger != nil {
-		return s.queueFor(younger, a, now)
+		return s.queueFor(younger, a, p, now)
 	}
 	return nil
 }
 
-func (s *Scheduler) queueFor(key []byte, a *Party, now time.Duration) *Signal {
+func (s *Scheduler) queueFor(key []byte, a *Party, p *Plan, now time.Duration) *Signal {
 	commitQueued.Hit()
+	a.commits = p.Txn.LockOwner != 0 || len(p.Writes) > 1
 	s.Withdraw(a)
 	return s.Acquire(key, a, now)
 }
@@ -254,7 +256,7 @@ func (s *Scheduler) GivesWay(a *Party, p *Plan, alone bool, now time.Duration) (
 		switch {
 		case !locked || rival.ID == a.ID || rival.compare(a.Owner) > 0 || p.read(i) && !rival.Outranks(a.ownerIn(p)):
 		case alone:
-			return true, s.queueFor(w.Key, a, now)
+			return true, s.queueFor(w.Key, a, p, now)
 		default:
 			return true, nil
 		}
