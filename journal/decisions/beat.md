@@ -1,5 +1,7 @@
 # One beat for a store, and a way past it
 
+[The reactor](reactor.md) has since taken the loops off the beat, which now paces only syncs and packets.
+
 ## The problem
 
 At machine size and 80,000 requests/s, a third of a node's CPU did not depend on the number of entries: syncs,

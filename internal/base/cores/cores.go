@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// sleepers is how many processors are usually kept by threads that wait in the kernel, for packets and for the log's sync.
+const sleepers = 2
+
 var available atomic.Int64
 
 // Available returns how many cores the process may use. Unlike GOMAXPROCS, it does not follow the load.
@@ -43,12 +46,12 @@ func FollowLoad(ctx context.Context) {
 		lastAt, lastUsed, before := at, used, g.threads
 		at, used = time.Now(), cpuTime()
 		if g.observe(at.Sub(lastAt), used-lastUsed, waits.lateShare()); g.threads != before {
-			runtime.GOMAXPROCS(g.threads)
+			runtime.GOMAXPROCS(min(g.threads+sleepers, g.most))
 		}
 		if g.threads < g.most && marking.due(readHeap(&samples)) {
 			runtime.GOMAXPROCS(g.most)
 			runtime.GC()
-			runtime.GOMAXPROCS(g.threads)
+			runtime.GOMAXPROCS(min(g.threads+sleepers, g.most))
 			// What the collection took says nothing of the load.
 			at, used = time.Now(), cpuTime()
 			waits.lateShare()

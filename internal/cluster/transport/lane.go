@@ -38,6 +38,10 @@ type lane struct {
 	to       wire.StoreID
 	queue    *queue
 	patience time.Duration
+	// direct lets those who send write to the socket themselves. Heartbeats stay apart from the reactor, so that no load delays them.
+	direct bool
+	// idle has the session's writer while nobody is using it.
+	idle chan *writer
 	// onSilence, if set, is called when this lane goes silent.
 	onSilence func()
 	current   atomic.Pointer[session]
@@ -46,7 +50,7 @@ type lane struct {
 }
 
 func (t *Transport) newLane(to wire.StoreID, patience time.Duration) *lane {
-	return &lane{t: t, to: to, patience: patience, queue: newQueue(t.cfg.Limits)}
+	return &lane{t: t, to: to, patience: patience, queue: newQueue(t.cfg.Limits), idle: make(chan *writer, 1)}
 }
 
 func (l *lane) run() {
@@ -77,7 +81,9 @@ func receive(ctx context.Context, c <-chan struct{}) bool {
 
 // serve uses a session until it fails or falls idle.
 func (l *lane) serve(s *session) error {
-	l.current.Store(s)
+	if l.current.Store(s); l.direct {
+		s.Join(l.t.cfg.Reactor)
+	}
 	watch := newWatch(l.patience, func() { l.wentSilent(s) })
 	var helpers sync.WaitGroup
 	helpers.Go(func() {
@@ -89,9 +95,9 @@ func (l *lane) serve(s *session) error {
 			watch.answered()
 		}
 	})
-	var used atomic.Bool
-	helpers.Go(func() { closeWhenIdle(s, &used) })
-	err := l.pump(s, watch, &used)
+	w := &writer{session: s, watch: watch}
+	helpers.Go(func() { closeWhenIdle(s, &w.used) })
+	err := l.pump(w)
 	s.close()
 	helpers.Wait()
 	watch.timer.Stop()
@@ -106,20 +112,67 @@ func (l *lane) wentSilent(s *session) {
 	}
 }
 
-func (l *lane) pump(s *session, watch *watch, used *atomic.Bool) error {
-	batch := &wire.PeerBatch{}
-	for receive(s.ctx, l.queue.filled) {
-		if !l.queue.take(batch) {
-			continue
+// writer is the right to send on a lane's session.
+type writer struct {
+	*session
+	watch *watch
+	batch wire.PeerBatch
+	used  atomic.Bool
+	// congested says that the socket has not taken all of the last batch.
+	congested bool
+}
+
+// next returns the lane's next batch, or nil.
+func (l *lane) next(w *writer) *rpc.Frame {
+	f := l.queue.take(&w.batch)
+	if f == nil {
+		return nil
+	}
+	w.used.Store(true)
+	w.batch.Ping = w.watch.pingDue(l.proven.Load())
+	f.Append(&w.batch, l.t.stamp(&w.batch).SizeVT())
+	return f
+}
+
+// flush sends a batch if that takes no waiting, and leaves the rest to the pump.
+func (l *lane) flush() {
+	select {
+	case w := <-l.idle:
+		if !w.congested {
+			if f := l.next(w); f != nil {
+				whole, err := w.Offer(f)
+				if w.congested = !whole; err != nil {
+					w.cancel(err)
+				}
+			}
 		}
-		used.Store(true)
-		batch.Ping = watch.pingDue(l.proven.Load())
-		if err := s.Send(l.t.stamp(batch)); err != nil {
+		if w.congested {
+			pace.Signal(l.queue.filled)
+		}
+		l.idle <- w
+	default:
+		pace.Signal(l.queue.filled)
+	}
+}
+
+// pump sends what flush has not, until the session ends. It then keeps the writer.
+func (l *lane) pump(w *writer) error {
+	for {
+		l.idle <- w
+		open := receive(w.ctx, l.queue.filled)
+		if <-l.idle; !open {
+			return context.Cause(w.ctx)
+		}
+		if err := w.Drain(); err != nil {
 			return err
 		}
-		clear(batch.Messages)
+		w.congested = false
+		if f := l.next(w); f != nil {
+			if err := w.SendFrame(f); err != nil {
+				return err
+			}
+		}
 	}
-	return context.Cause(s.ctx)
 }
 
 func closeWhenIdle(s *session, used *atomic.Bool) {

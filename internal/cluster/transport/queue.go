@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 var probeQueueFull = probe.New("transport_queue_full")
@@ -21,9 +22,15 @@ type queue struct {
 	filled chan struct{}
 
 	mu         sync.Mutex
-	messages   []*wire.RangeMessage
+	batches    []batch
 	bytes      int
 	heartbeats []*wire.Heartbeat
+}
+
+// batch is messages that leave together. They are encoded as they come, while they are in the processor's cache.
+type batch struct {
+	*rpc.Frame
+	weight int
 }
 
 func newQueue(limits Limits) *queue { return &queue{limits: limits, filled: make(chan struct{}, 1)} }
@@ -37,7 +44,13 @@ func (q *queue) addMessages(messages []*wire.RangeMessage) {
 			continue
 		}
 		m = withhold(m)
-		q.messages, q.bytes = append(q.messages, m), q.bytes+m.Weight()
+		if n := len(q.batches); n == 0 || q.batches[n-1].weight >= q.limits.BatchBytes {
+			q.batches = append(q.batches, batch{Frame: rpc.NewFrame()})
+		}
+		b, size := &q.batches[len(q.batches)-1], m.SizeVT()
+		b.Bytes = wire.AppendMessageHeader(b.Bytes, size)
+		b.Append(m, size)
+		b.weight, q.bytes = b.weight+m.Weight(), q.bytes+m.Weight()
 	}
 	q.mu.Unlock()
 }
@@ -52,26 +65,25 @@ func (q *queue) addHeartbeat(h *wire.Heartbeat) {
 	pace.Signal(q.filled)
 }
 
-// take moves a batch's worth into b, reusing its slices, and reports whether there was anything.
-func (q *queue) take(b *wire.PeerBatch) bool {
+// take returns a batch's worth of messages, and moves the heartbeats into rest. It returns nil if there is neither.
+func (q *queue) take(rest *wire.PeerBatch) *rpc.Frame {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	b.Heartbeats, q.heartbeats = q.heartbeats, b.Heartbeats[:0]
-	count, taken := len(q.messages), q.bytes
-	if taken > q.limits.BatchBytes {
-		for count, taken = 0, 0; taken < q.limits.BatchBytes; count++ {
-			taken += q.messages[count].Weight()
+	switch rest.Heartbeats, q.heartbeats = q.heartbeats, rest.Heartbeats[:0]; {
+	case len(q.batches) > 0:
+		first := q.batches[0]
+		if q.batches, q.bytes = slices.Delete(q.batches, 0, 1), q.bytes-first.weight; q.bytes > 0 {
+			pace.Signal(q.filled)
 		}
+		return first.Frame
+	case len(rest.Heartbeats) > 0:
+		return rpc.NewFrame()
 	}
-	b.Messages = append(b.Messages[:0], q.messages[:count]...)
-	if q.messages, q.bytes = slices.Delete(q.messages, 0, count), q.bytes-taken; q.bytes > 0 {
-		pace.Signal(q.filled)
-	}
-	return len(b.Messages)+len(b.Heartbeats) > 0
+	return nil
 }
 
 func (q *queue) discard() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.messages, q.bytes, q.heartbeats = nil, 0, nil
+	q.batches, q.bytes, q.heartbeats = nil, 0, nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -58,15 +59,21 @@ type sender struct {
 	stream *rpc.Stream
 	id     wire.StoreID
 	waited time.Duration
+	batch  wire.PeerBatch
 }
 
-// admit notes a batch's stamp, and reports whether its sender may take part in ranges.
+// admitted notes a batch's stamp, and reports whether its sender may take part in ranges.
+func (s *sender) admitted(b *wire.PeerBatch) bool {
+	s.t.cfg.Clock.Observe(b.Clock)
+	return s.t.liveness.Admit(s.id, b.Incarnation, b.Position)
+}
+
+// admit is admitted, with some patience.
 //
 // A store's first range messages race, on another connection, with the heartbeat that completes its
 // check. So each stream may wait a little for that, rather than lose them.
 func (s *sender) admit(b *wire.PeerBatch) bool {
-	s.t.cfg.Clock.Observe(b.Clock)
-	for !s.t.liveness.Admit(s.id, b.Incarnation, b.Position) {
+	for !s.admitted(b) {
 		if len(b.Heartbeats) > 0 || s.waited >= admitGrace || s.stream.Context().Err() != nil {
 			return false
 		}
@@ -76,25 +83,61 @@ func (s *sender) admit(b *wire.PeerBatch) bool {
 	return true
 }
 
-// receiveMessages delivers a peer's batches.
+// receiveMessages delivers a peer's batches. Once the stream has shown itself to be for ranges' messages, the reactor
+// takes those that need no waiting.
 func (t *Transport) receiveMessages(stream *rpc.Stream) error {
 	from, err := t.accept(stream)
-	for err == nil {
-		err = from.deliverNext()
+	for joined := false; err == nil; {
+		var b *wire.PeerBatch
+		if joined {
+			stream.Lend(reactor.Replication, func(frame []byte) bool {
+				if b, err = from.decode(frame); err != nil || !from.deliverAtOnce(b) {
+					return false
+				}
+				b = nil
+				return true
+			})
+		}
+		if b == nil && err == nil {
+			b, err = from.receive()
+		}
+		if err != nil {
+			break
+		}
+		if !joined && len(b.Messages) > 0 {
+			stream.Join(t.cfg.Reactor)
+			joined = true
+		}
+		err = from.deliver(b)
 	}
 	return err
 }
 
-func (s *sender) deliverNext() error {
+func (s *sender) receive() (*wire.PeerBatch, error) {
 	frame, err := s.stream.RecvFrame()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// The entries share one copy of the frame.
-	b := &wire.PeerBatch{}
-	if err := b.UnmarshalVTUnsafe(bytes.Clone(frame)); err != nil {
-		return err
+	return s.decode(frame)
+}
+
+// decode makes one copy of the frame, which the entries share. The batch itself is good until the next call.
+func (s *sender) decode(frame []byte) (*wire.PeerBatch, error) {
+	clear(s.batch.Messages)
+	s.batch = wire.PeerBatch{Messages: s.batch.Messages[:0]}
+	return &s.batch, s.batch.UnmarshalVTUnsafe(bytes.Clone(frame))
+}
+
+// deliverAtOnce is deliver, unless that might wait.
+func (s *sender) deliverAtOnce(b *wire.PeerBatch) (delivered bool) {
+	if b.Ping || len(b.Heartbeats) > 0 || !s.admitted(b) {
+		return false
 	}
+	s.t.deliver(s.id, b.Messages)
+	return true
+}
+
+func (s *sender) deliver(b *wire.PeerBatch) error {
 	if b.Ping {
 		if err := s.acknowledge(); err != nil {
 			return err

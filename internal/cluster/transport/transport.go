@@ -26,7 +26,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
@@ -95,6 +95,8 @@ type Config struct {
 	// Position returns the synced position of the store's log.
 	Position func() uint64
 	RPC      rpc.Options
+	// Reactor takes in range messages. The default is one of the transport's own.
+	Reactor *reactor.Reactor
 	// Superseded is called, perhaps more than once, when a peer knows a later life of this node.
 	Superseded func()
 	// Admission and Disk give the room for whatever the store fetches.
@@ -145,7 +147,7 @@ type link struct {
 // New returns a transport that only queues until it is started, since liveness and the store need it
 // before they exist.
 func New(cfg Config) *Transport {
-	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Limits, cfg.Reactor = cfg.Limits.withDefaults(), cmp.Or(cfg.Reactor, reactor.New())
 	t := &Transport{
 		cfg:        cfg,
 		started:    make(chan struct{}),
@@ -177,11 +179,11 @@ func (t *Transport) Close() {
 	t.wg.Wait()
 }
 
-// Send queues messages, which must not be changed afterwards. They leave at once, together with any that are queued.
+// Send queues messages, which it may change but does not keep. They leave at once, together with any that are queued.
 func (t *Transport) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
-	q := t.link(to).ranges.queue
-	q.addMessages(messages)
-	pace.Signal(q.filled)
+	l := t.link(to).ranges
+	l.queue.addMessages(messages)
+	l.flush()
 }
 
 // Queue is Send, except that the messages wait for the next Send.
@@ -209,6 +211,7 @@ func (t *Transport) link(to wire.StoreID) *link {
 		return l.(*link)
 	}
 	l := &link{ranges: t.newLane(to, rangePatience), heartbeats: t.newLane(to, heartbeatPatience)}
+	l.ranges.direct = true
 	l.snapshots = make(chan struct{}, t.cfg.Limits.Snapshots)
 	l.fetches.slots, l.fetches.busy = newFetchSlots(fetchesPerPeer), map[*fetchConn]bool{}
 	l.backlog.byRange = map[uint64][]*wire.RangeMessage{}

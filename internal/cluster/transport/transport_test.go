@@ -94,7 +94,7 @@ func TestHeartbeatsPassAStoreThatTakesNoMessages(t *testing.T) {
 		q := a.link(2).ranges.queue
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		require.Len(t, q.messages, 2, "the queue is full, and has dropped the rest")
+		require.Equal(t, 2*bulk(limit/2).Weight(), q.bytes, "the queue is full, and has dropped the rest")
 	})
 }
 

@@ -2,13 +2,14 @@ package account
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 // limitUnsent bounds what a connection buffers beyond that which is in flight. Zero lifts the bound.
 func limitUnsent(conn net.Conn, bytes int) {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := conn.(syscall.Conn)
 	if !ok {
 		return
 	}

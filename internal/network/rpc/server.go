@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 )
 
 // lingerTime is how long a stream whose handler has failed waits for the other end to hear why.
@@ -95,7 +96,9 @@ func (s *Server) Handle(kind Kind, patience time.Duration, serve func(*Stream) e
 }
 
 // Serve gives each connection an account, and serves it.
-func (s *Server) Serve(listener net.Listener) error { return s.Server.Serve(s.book.Listen(listener)) }
+func (s *Server) Serve(listener net.Listener) error {
+	return s.Server.Serve(s.book.Listen(adoptable{listener}))
+}
 
 // StandingOf returns that of a connection that has shown a role, and has yet to ask for anything.
 func StandingOf(role auth.Role) account.Standing {
@@ -157,7 +160,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		return nil, nil, err
 	}
 	stream := newStream(ctx, conn, raw)
-	stream.account = own
+	stream.account, stream.socket = own, own.Conn.(*reactor.Conn)
 	s.streams.Go(func() { s.serveStream(stream, rest[0], Kind(rest[1])) })
 	return nil, nil, credentials.ErrConnDispatched
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 )
 
 // Kind says what a stream carries.
@@ -42,6 +43,7 @@ type Stream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	conn    net.Conn
+	socket  *reactor.Conn    // at the bottom of conn
 	account *account.Account // only in a server
 	source  progressReader
 	in      *bufio.Reader
@@ -64,7 +66,8 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 	if err != nil {
 		return nil, broken(err)
 	}
-	if o.TLS != nil {
+	socket := reactor.NewConn(raw)
+	if raw = socket; o.TLS != nil {
 		raw = auth.NewConn(raw)
 	}
 	conn, _, err := o.credentials().ClientHandshake(ctx, addr, raw)
@@ -73,6 +76,7 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 		return nil, broken(err)
 	}
 	s := newStream(ctx, conn, raw)
+	s.socket = socket
 	versions := o.Protocol.OrOwn()
 	if _, err := conn.Write(append([]byte(streamMagic), byte(versions.Newest), byte(kind), byte(versions.Oldest))); err != nil {
 		return nil, s.fail(err)
@@ -181,8 +185,8 @@ func (s *Stream) read(size int) ([]byte, error) {
 	return data, err
 }
 
-// Buffered reports whether more has already come in.
-func (s *Stream) Buffered() bool { return s.in.Buffered() > 0 }
+// Buffered returns how much more has already come in.
+func (s *Stream) Buffered() int { return s.in.Buffered() }
 
 // Recv decodes the next frame into an empty message.
 func (s *Stream) Recv(m Message) error {

@@ -15,6 +15,9 @@ const (
 	requestsPerWorker = 256
 	// A stream's reader serves a job of up to inlineRequests itself.
 	inlineRequests = 128
+	// A node is behind once all its workers are busy, backlogBytes wait in a stream, or its reactor's tasks wait for backlogTime.
+	backlogBytes = 4 << 10
+	backlogTime  = 10 * time.Millisecond
 )
 
 // job is a batch of requests on its way to the store.
@@ -48,7 +51,8 @@ func newJob(st *stream, requests []*wire.Request) *job {
 // worker and its responses to the sender takes two wake-ups, which cost more than a dozen requests.
 func (j *job) startInline() {
 	st, s := j.stream, j.stream.server
-	if behind := s.workers.busy() || st.conn.Buffered(); len(j.requests) > inlineRequests || behind && !j.requests[0].Urgent {
+	behind := s.workers.full() || st.conn.Buffered() > backlogBytes || s.reactor.Wait() > backlogTime
+	if len(j.requests) > inlineRequests || behind && !j.requests[0].Urgent {
 		j.start()
 		return
 	}

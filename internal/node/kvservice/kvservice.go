@@ -4,7 +4,7 @@
 // client's stream unless it is a client operation on users' keys. A commit that the store finds to
 // cross ranges goes on to the node's coordinator.
 //
-// A stream's reader takes each small request as far as it can go without waiting, and writes the answers
+// The node's reactor takes each small request as far as it can go without waiting, and writes the answers
 // itself. Only what needs the disk, or much time, goes to workers.
 //
 // Each response tells its router how many calls it may have in flight, so under overload the excess waits there. What
@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -69,6 +70,8 @@ type Config struct {
 	Store Store
 	// Router comes from route.NewNode.
 	Router *route.Router
+	// Reactor serves the streams. The default is one of the server's own.
+	Reactor *reactor.Reactor
 	// ClockOK reports whether the node's clock agrees with its peers' (T1). Nil means always.
 	ClockOK func() bool
 	// TakesLeases reports whether another store is there to be given a lease now. Nil means never.
@@ -98,6 +101,7 @@ type Server struct {
 	*directory.Directory
 	store       Store
 	router      *route.Router
+	reactor     *reactor.Reactor
 	node        *route.NodeConfig
 	clockOK     func() bool
 	takesLeases func(wire.StoreID) bool
@@ -125,6 +129,7 @@ func Start(config Config) *Server {
 		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, meter: config.Meter,
 		coordinator: coordinate.New(config.Router, config.Store),
 		tasks:       route.NewTasks(),
+		reactor:     cmp.Or(config.Reactor, reactor.New()),
 		started:     time.Now(),
 		takesLeases: config.TakesLeases,
 		checkOpen:   config.CheckOpen,

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -33,7 +34,7 @@ var errOverflow = api.Errorf(api.Code_OVERLOADED, "the client is not reading its
 
 // outbox holds a stream's responses, encoded, until they have been written.
 type outbox struct {
-	wake chan struct{} // has the sender write
+	flush *reactor.Task // has them written
 	// bytes counts what is not yet written, and charged the whole steps of that, which are on the account.
 	bytes, charged atomic.Int64
 	budget         *admission.Controller
@@ -54,17 +55,14 @@ type outbox struct {
 	crowd        int
 	steady, held bool
 	until        time.Time
-	timer        *time.Timer
 }
 
-func (o *outbox) init(budget *admission.Controller, a *account.Account) {
+func (o *outbox) init(budget *admission.Controller, a *account.Account, flush *reactor.Task) {
 	o.account, o.unsent = a, a.Hold(account.Answer)
-	o.budget, o.wake = budget, make(chan struct{}, 1)
-	o.timer = time.AfterFunc(time.Hour, o.hurry)
-	o.timer.Stop()
+	o.budget, o.flush = budget, flush
 }
 
-func (o *outbox) hurry() { pace.Signal(o.wake) }
+func (o *outbox) hurry() { o.flush.Wake() }
 
 // congested reports whether the stream should make no more responses for now. One whose router keeps up
 // is not held back by those that do not.
@@ -141,7 +139,7 @@ func (o *outbox) hold(last bool) bool {
 			return false
 		}
 		o.held = true
-		o.timer.Reset(left)
+		o.flush.WakeAfter(left)
 	}
 	return true
 }
@@ -252,7 +250,7 @@ func (o *outbox) take(spare []*rpc.Frame) []*rpc.Frame {
 	defer freed.release(o.budget)
 	defer o.mu.Unlock()
 	if o.held {
-		o.timer.Stop()
+		o.flush.StopTimer()
 	}
 	if !o.steady && o.count > 0 {
 		o.crowd, o.until = o.count, time.Now().Add(busyHold)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -30,6 +31,7 @@ type stream struct {
 	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
 	pinged     atomic.Bool
+	blocked    chan struct{} // has the sender write what the socket had no room for
 	sent       chan struct{} // what was in the outbox has been written
 
 	// readingSince is not zero while the reader takes in a large frame.
@@ -38,14 +40,18 @@ type stream struct {
 	arriving  *admission.Transfer
 	gapPeriod int64
 	keys      [][]byte
+	in        wire.RequestBatch
 
 	// writing has a token while the sender or the reader writes, and guards what they write with. Simulated
 	// time would stand still while a mutex was waited for.
 	writing chan struct{}
-	frames  []*rpc.Frame
-	news    wire.ResponseBatch
-	moveSeq uint64
-	granted admission.Credit
+	// offered is the bytes of the outbox that the socket has yet to take whole, if it is congested.
+	congested bool
+	offered   int64
+	frames    []*rpc.Frame
+	news      wire.ResponseBatch
+	moveSeq   uint64
+	granted   admission.Credit
 
 	// rereading has a token while a read waits for room for its answer. The others wait for that.
 	rereading chan struct{}
@@ -60,8 +66,9 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
 	st := &stream{server: s, conn: conn, fromClient: fromClient, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	defer s.admission.AddSender()()
-	st.out.init(s.admission, conn.Account())
-	st.rereading, st.resubmit = make(chan struct{}, 1), s.Submit
+	conn.Join(s.reactor)
+	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Requests, st.flush))
+	st.blocked, st.rereading, st.resubmit = make(chan struct{}, 1), make(chan struct{}, 1), s.Submit
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
@@ -76,21 +83,34 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	return nil
 }
 
-// receive reads the stream until it ends.
+// receive reads the stream until it ends. It does so itself only where it may have to wait, and otherwise leaves it to the reactor.
 func (st *stream) receive() {
-	var gets [][]byte
-	for in := new(wire.RequestBatch); st.awaitRoom(); {
-		*in = wire.RequestBatch{Gets: gets[:0]}
-		held, err := st.read(in)
-		if err != nil || st.floods(in) {
-			held.release(st.server.admission)
-			st.conn.Close()
-			return
+	defer st.conn.Close()
+	for sound := true; sound && st.awaitRoom(); {
+		roomy := true
+		st.conn.Lend(reactor.Requests, func(frame []byte) bool {
+			sound = st.take(share{}, st.in.Split(frame, nil))
+			roomy = st.hasRoom()
+			return sound && roomy
+		})
+		if sound && roomy {
+			sound = st.take(st.read(&st.in))
 		}
-		gets = in.Gets
-		st.takeBatch(in, held)
-		clear(gets)
 	}
+}
+
+// take serves the batch that has been read, and reports whether the stream may go on.
+func (st *stream) take(held share, err error) bool {
+	in := &st.in
+	if err != nil || st.floods(in) {
+		held.release(st.server.admission)
+		return false
+	}
+	gets := in.Gets
+	st.takeBatch(in, held)
+	clear(gets)
+	*in = wire.RequestBatch{Gets: gets[:0]}
+	return true
 }
 
 // read takes in the next batch, and returns the budget that it holds.
@@ -153,9 +173,13 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	}
 }
 
+func (st *stream) hasRoom() bool {
+	return !st.out.congested() && !st.deferring() && st.out.owed.Load() <= maxOwed
+}
+
 // awaitRoom returns false if the stream ends first.
 func (st *stream) awaitRoom() bool {
-	for st.out.congested() || st.deferring() || st.out.owed.Load() > maxOwed {
+	for !st.hasRoom() {
 		select {
 		case <-st.sent:
 		case <-st.conn.Context().Done():
@@ -241,33 +265,43 @@ func (st *stream) respond(id uint64, held share, resp *wire.Response) {
 	st.out.add(resp, false, held)
 }
 
-// send writes the responses that the reader has not.
+// send writes the responses that flush has not, and so is the only one to wait for a router that does not read.
 func (st *stream) send() {
 	for {
 		select {
-		case <-st.out.wake:
+		case <-st.blocked:
 		case <-st.conn.Context().Done():
 			return
 		}
 		st.writing <- struct{}{}
-		st.write()
+		if st.conn.Drain() == nil {
+			st.out.shrink(st.offered)
+			st.congested, st.offered = false, 0
+			st.write(func(f *rpc.Frame) (bool, error) { return true, st.conn.SendFrame(f) })
+		}
+		<-st.writing
 	}
 }
 
-// flush has the responses written at once, by the caller unless the sender is at work. Only the reader may
-// call it, since it waits for a router that does not read.
+// flush writes the responses if they are few and the socket has room, and otherwise has the sender do that.
 func (st *stream) flush() {
 	select {
 	case st.writing <- struct{}{}:
-		st.write()
+		few := st.out.bytes.Load() < frameBytes
+		if few && !st.congested {
+			st.write(st.conn.Offer)
+		}
+		if !few || st.congested {
+			pace.Signal(st.blocked)
+		}
+		<-st.writing
 	default:
-		st.out.hurry()
+		pace.Signal(st.blocked)
 	}
 }
 
-// write empties the outbox, and gives back the token. An error ends the stream.
-func (st *stream) write() {
-	defer func() { <-st.writing }()
+// write empties the outbox. It needs the token. An error ends the stream.
+func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 	s := st.server
 	st.frames = st.out.take(st.frames)
 	defer clear(st.frames)
@@ -283,10 +317,14 @@ func (st *stream) write() {
 			news.Credit = uint32(st.granted)
 		}
 		f.Append(news, news.SizeVT())
-		if st.conn.SendFrame(f) != nil {
+		switch whole, err := send(f); {
+		case err != nil:
 			return
+		case whole:
+			st.out.shrink(int64(size))
+		default:
+			st.congested, st.offered = true, st.offered+int64(size)
 		}
-		st.out.shrink(int64(size))
 	}
 	if !st.out.congested() {
 		st.resume()

@@ -19,15 +19,15 @@ type workers struct {
 	lastTaken atomic.Int64 // when work was last taken, or none was waiting
 	mono      func() time.Duration
 
-	mu          sync.Mutex
-	wanted      sync.Cond
-	first, rest []func()
-	working     int
-	closed      bool
+	mu             sync.Mutex
+	wanted         sync.Cond
+	first, rest    []func()
+	count, working int
+	closed         bool
 }
 
 func (w *workers) start(s *Server, count int) {
-	w.wanted.L, w.mono = &w.mu, s.mono
+	w.wanted.L, w.mono, w.count = &w.mu, s.mono, count
 	context.AfterFunc(s.tasks.Context(), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -59,6 +59,16 @@ func (w *workers) add(work func(), first bool) {
 }
 
 func (w *workers) busy() bool { return w.queued.Load() > 0 }
+
+// full reports whether work waits for more than a worker's waking.
+func (w *workers) full() bool {
+	if !w.busy() {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return int(w.queued.Load()) > w.count-w.working
+}
 
 func (w *workers) stuck() bool {
 	return w.busy() && w.mono()-time.Duration(w.lastTaken.Load()) > stuckAfter

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
@@ -131,10 +132,11 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 func (inc *incarnation) startRanges(n *Node) (err error) {
 	self, markStale := inc.identity.Store, inc.markStale
 	inc.disk = inc.storage.disk
+	runs := reactor.New()
 	network := transport.New(transport.Config{
 		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
 		RPC: inc.cfg.rpcOptions(), Superseded: markStale, Limits: inc.cfg.Limits.Transport, Logger: inc.log,
-		Admission: inc.admission, Disk: inc.disk, FlushTrouble: inc.storage.engine.FlushTrouble,
+		Admission: inc.admission, Disk: inc.disk, FlushTrouble: inc.storage.engine.FlushTrouble, Reactor: runs,
 	})
 	inc.network = network
 	inc.onClose(network.Close)
@@ -156,7 +158,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	})
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
-		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal,
+		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has:       inc.members.Has,
@@ -170,7 +172,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
-		CheckOpen: inc.recovery.Check,
+		CheckOpen: inc.recovery.Check, Reactor: runs,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)

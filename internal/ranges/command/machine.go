@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Machine is a range's replicated state, apart from its rows and records. A State is never modified
@@ -28,9 +29,14 @@ func NewMachine(state *State, floor hlc.Timestamp) Machine {
 // Apply moves the state past one entry, and reports whether the command's effects are to be written.
 // The command is nil for an entry that Raft made by itself.
 func (m *Machine) Apply(index, term uint64, c *Command) bool {
+	return m.ApplyWithin(m.State.Range.Span(), index, term, c)
+}
+
+// ApplyWithin is Apply for a caller that has the range's present bounds at hand.
+func (m *Machine) ApplyWithin(bounds span.Span, index, term uint64, c *Command) bool {
 	p := m.Progress
 	p.Index, p.Term = index, term
-	if c == nil || !m.accepts(term, c) {
+	if c == nil || !m.accepts(bounds, term, c) {
 		return false
 	}
 	p.Floor = max(p.Floor, c.Timestamp)
@@ -48,7 +54,7 @@ func (m *Machine) Apply(index, term uint64, c *Command) bool {
 	return true
 }
 
-func (m *Machine) accepts(term uint64, c *Command) bool {
+func (m *Machine) accepts(bounds span.Span, term uint64, c *Command) bool {
 	p := m.Progress
 	if c.Acquire != nil {
 		// L9: the earlier holder's reads must be under the floor, by its doing or by this record's.
@@ -61,11 +67,10 @@ func (m *Machine) accepts(term uint64, c *Command) bool {
 	if c.Fresh && c.Timestamp <= p.Floor {
 		return false
 	}
-	return c.within(m.State.Range)
+	return c.within(bounds)
 }
 
-func (c *Command) within(d *wire.Descriptor) bool {
-	bounds := d.Span()
+func (c *Command) within(bounds span.Span) bool {
 	for _, w := range c.Writes {
 		if !bounds.Contains(w.Key) {
 			return false

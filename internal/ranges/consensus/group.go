@@ -29,6 +29,7 @@ type Group struct {
 
 	// These wait for the next poll.
 	mail        []*wire.RangeMessage
+	mailRoom    [3]*wire.RangeMessage
 	held        Held
 	roleChanged bool
 	// unsynced counts the writes that Stored has yet to hear of, and unsyncedSteady those that steady made.
@@ -240,6 +241,14 @@ func (g *Group) Propose(commands ...*command.Command) bool {
 
 // ProposeAll is Propose for commands of which some are encoded already.
 func (g *Group) ProposeAll(proposals []command.Proposal) bool {
+	if p := proposals[0]; len(proposals) == 1 && p.Command == nil {
+		one := &struct { // one allocation
+			entry wire.Entry
+			list  [1]*wire.Entry
+		}{}
+		one.entry.Data, one.list[0] = p.Encoded, &one.entry
+		return g.propose(one.list[:])
+	}
 	entries := make([]*wire.Entry, len(proposals))
 	for i, p := range proposals {
 		if p.Command == nil {

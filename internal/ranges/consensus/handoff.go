@@ -33,7 +33,7 @@ func (s *steady) handOff(to uint32, d *wire.Descriptor) bool {
 func (s *steady) vote(as role, candidate uint32) {
 	s.state.Term++
 	s.state.Vote, s.role, s.leader, s.roleChanged = uint64(candidate), as, 0, true
-	s.followers, s.aside, s.votedForSelf, s.votedFor = s.followers[:0], 0, false, false
+	s.followers, s.aside, s.votedForSelf, s.votedFor = s.followersRoom[:0], 0, false, false
 }
 
 // succeed acts on a leader's order.

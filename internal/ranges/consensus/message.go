@@ -88,6 +88,17 @@ func fromWire(m *wire.RangeMessage) *raftpb.Message {
 	return msg
 }
 
+// entryOf shares only the data, and takes one allocation.
 func entryOf(e *wire.Entry) *raftpb.Entry {
-	return &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data}
+	own := &struct {
+		entry       raftpb.Entry
+		term, index uint64
+	}{term: e.Term, index: e.Index}
+	own.entry.Term, own.entry.Index, own.entry.Type, own.entry.Data = &own.term, &own.index, &normalEntry, e.Data
+	if kind := raftpb.EntryType(e.Type); kind != normalEntry {
+		own.entry.Type = kind.Enum()
+	}
+	return &own.entry
 }
+
+var normalEntry = raftpb.EntryNormal

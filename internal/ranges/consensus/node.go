@@ -108,6 +108,7 @@ func (g *Group) settle() {
 		return
 	}
 	g.steady, g.node, g.written = s, nil, nil
+	g.steady.followers = append(g.steady.followersRoom[:0], s.followers...)
 }
 
 // takeFollowers reports whether all of a leader's followers are voters that have its whole log, save one that is absent.

@@ -64,8 +64,8 @@ func (g *Group) Poll(out *Output, prompt bool) {
 		g.Announce()
 	}
 	*out = Output{RoleChanged: g.roleChanged, Messages: append(out.Messages[:0], g.mail...), Held: g.held, Committed: out.Committed[:0]}
-	clear(g.mail)
-	g.roleChanged, g.mail, g.held = false, g.mail[:0], Held{}
+	clear(g.mailRoom[:])
+	g.roleChanged, g.mail, g.held = false, g.mailRoom[:0], Held{}
 	switch {
 	case g.node == nil:
 		out.Committed = g.steady.takeCommitted(out.Committed)
@@ -146,8 +146,8 @@ func (g *Group) carryOut() {
 		}
 	}
 	g.mail, g.roleChanged = append(g.mail, s.mail...), g.roleChanged || s.roleChanged
-	clear(s.mail)
-	s.effects = effects{mail: s.mail[:0]}
+	clear(s.mailRoom[:])
+	s.effects = effects{mail: s.mailRoom[:0]}
 }
 
 // write adds to the log what needs a sync, and reports whether there was any.

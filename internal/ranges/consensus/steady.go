@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/slab"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -59,6 +60,11 @@ type steady struct {
 	votedForSelf, votedFor bool
 
 	effects
+
+	// The lists start here, so that they take no cache misses of their own while they are short.
+	tailRoom      [4]*raftpb.Entry
+	followersRoom [2]follower
+	mailRoom      [3]*wire.RangeMessage
 }
 
 type follower struct {
@@ -269,7 +275,10 @@ func (s *steady) awaitsStored() bool {
 func (s *steady) takeCommitted(committed []*raftpb.Entry) []*raftpb.Entry {
 	first := s.last.Index + 1 - uint64(len(s.tail))
 	n := int(max(min(s.state.Commit, s.synced)+1, first) - first)
-	committed, s.tail = append(committed, s.tail[:n]...), slices.Delete(s.tail, 0, n)
+	if n > 0 {
+		committed = append(committed, s.tail[:n]...)
+		s.tail = slab.DropFirst(s.tail, n, s.tailRoom[:])
+	}
 	return committed
 }
 

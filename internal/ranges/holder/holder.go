@@ -106,7 +106,8 @@ func mayBeBrief(req *wire.Request) bool {
 	if t := cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()); t != nil {
 		return t.Small()
 	}
-	return req.Get != nil || req.Scan != nil || req.Resolve != nil || req.Finish != nil || req.Unlock != nil
+	return req.Get != nil || req.Scan != nil || req.Resolve != nil || req.Finish != nil || req.Unlock != nil ||
+		req.Describe != nil || req.TransferLease != nil
 }
 
 func (h *Holder) serve(c *Call) Wait {

@@ -111,7 +111,7 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	locks := h.txns.Carried(h.env.Mono(), h.has(protocol.LockTimes))
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to, Locks: locks}})
-	return waitFor(again)
+	return waitFor(Wait{For: longestWait, Unserved: true})
 }
 
 // mergeTask returns the work that the range's merge needs next, unless that is being done.

@@ -2,13 +2,13 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/slab"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
@@ -117,7 +117,7 @@ func (r *Replica) expels(e *raftpb.Entry, c *command.Command) bool {
 
 func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
 	staged := stagedEntry{term: term, command: c, before: r.machine.State}
-	staged.accepted = r.machine.Apply(index, term, c)
+	staged.accepted = r.machine.ApplyWithin(r.currentShape().bounds, index, term, c)
 	r.staged = append(r.staged, staged)
 	r.traffic.applied(c)
 	return staged
@@ -153,11 +153,11 @@ func (r *Replica) Applied() bool {
 	n := len(r.staged)
 	if n > 0 {
 		r.group.Applied(r.committed[:n:n])
-		r.committed = slices.Delete(r.committed, 0, n)
+		r.committed = slab.DropFirst(r.committed, n, r.room.committed[:])
 		for _, staged := range r.staged {
 			r.announce(staged)
 		}
-		r.staged = slices.Delete(r.staged, 0, n)
+		r.staged = slab.DropFirst(r.staged, n, r.room.staged[:])
 	}
 	switch {
 	case r.saved != r.machine.Progress.Index && r.group != nil:

@@ -17,19 +17,25 @@ type Envelope struct {
 // Outgoing collects, over all replicas of a loop's iteration, what goes to the network and waits for the log together.
 type Outgoing struct {
 	Mail []Envelope
-	// Sync is nil until something waits for the log.
-	Sync   *Sync
+	// WantsSync says that something waits for the log, to which so many Entries were added. Acks are to be sent
+	// after its next sync, and Receipts delivered on the loop.
+	WantsSync bool
+	Entries   int
+	Acks      []Envelope
+	Receipts  []*Receipt
+
 	output consensus.Output
 }
 
-func (o *Outgoing) sync() *Sync {
-	if o.Sync == nil {
-		o.Sync = &Sync{}
-	}
-	return o.Sync
+// Reset empties o, and keeps its memory.
+func (o *Outgoing) Reset() {
+	clear(o.Mail)
+	clear(o.Acks)
+	clear(o.Receipts)
+	o.Mail, o.Acks, o.Receipts, o.WantsSync, o.Entries = o.Mail[:0], o.Acks[:0], o.Receipts[:0], false, 0
 }
 
-func (o *Outgoing) addReceipt(r Receipt) { o.sync().Receipts = append(o.sync().Receipts, r) }
+func (o *Outgoing) addReceipt(r Receipt) { o.WantsSync, o.Receipts = true, append(o.Receipts, &r) }
 
 // Poll takes new proposals to Raft, and adds the replica's messages and receipts to outgoing.
 func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
@@ -38,13 +44,13 @@ func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 		r.proposeQueued(now)
 		r.pollGroup(outgoing, now)
 		if len(r.reports) > 0 {
-			outgoing.addReceipt(Receipt{Replica: r, group: r.group, reports: r.reports})
+			outgoing.addReceipt(Receipt{Replica: r, Sync: r.env.Syncs.next(), group: r.group, reports: r.reports})
 			r.reports = nil
 		}
 	}
 	outgoing.Mail = append(outgoing.Mail, r.mail...)
-	clear(r.mail)
-	r.mail = r.mail[:0]
+	clear(r.room.mail[:])
+	r.mail = r.room.mail[:0]
 }
 
 // HasMail reports whether messages wait for a poll.
@@ -85,9 +91,9 @@ func (r *Replica) send(m *wire.RangeMessage) {
 		m.Doubtful = !r.Vouched()
 		r.election.giveWay(r.env.Mono(), r.stretched(electionTime))
 	}
-	if to := r.member(m.To); consensus.IsHandoffVote(m) && to != nil && m.Term > r.hint.Term {
+	if to := r.storeOf(m.To); consensus.IsHandoffVote(m) && to != 0 && m.Term > r.hint.Term {
 		// The successor has had the order for as long as the vote took to sync, and now holds requests itself.
-		r.setHint(lease.ID{Holder: to.Store, Term: m.Term})
+		r.setHint(lease.ID{Holder: to, Term: m.Term})
 	}
 	m.Awaited = r.lead != nil && r.lead.stall.awaits(m)
 	r.mail = r.address(r.mail, m)
@@ -96,8 +102,8 @@ func (r *Replica) send(m *wire.RangeMessage) {
 // address adds a message to mail, unless its receiver's store is unknown.
 func (r *Replica) address(mail []Envelope, m *wire.RangeMessage) []Envelope {
 	m.Urgent = r.Urgent()
-	if to := r.member(m.To); to != nil {
-		return append(mail, Envelope{to.Store, m})
+	if to := r.storeOf(m.To); to != 0 {
+		return append(mail, Envelope{to, m})
 	}
 	if store, ok := r.strangers[m.To]; ok {
 		return append(mail, Envelope{store, m})
@@ -123,8 +129,8 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		return
 	}
 	r.noticeSync()
-	from := r.member(m.From)
-	if from == nil {
+	var from *wire.Replica
+	if r.storeOf(m.From) == 0 {
 		from = &wire.Replica{Store: store, Serial: m.From}
 		if m.From < r.desc().NextSerial {
 			if m.Kind == wire.RangeMessage_RELEASE {
@@ -138,6 +144,8 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 			r.strangers = map[uint32]wire.StoreID{}
 		}
 		r.strangers[m.From] = store
+	} else if m.Kind != wire.RangeMessage_RAFT {
+		from = r.member(m.From)
 	}
 	r.unusual = r.unusual || m.Kind != wire.RangeMessage_RAFT || m.Term != r.hint.Term || m.Handoff
 	switch m.Kind {

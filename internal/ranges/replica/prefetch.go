@@ -2,39 +2,50 @@ package replica
 
 import "github.com/tallowmere/waybill/internal/base/prefetch"
 
-// Prefetch brings what a message or a poll needs into the processor's cache.
+// These bring what a replica is about to need into the processor's cache. Each follows only pointers that the one
+// before has fetched, so a batch takes all its replicas through one before the next.
+
+// PrefetchOwn comes first, for a message or a poll. It may be called on any goroutine.
+func (r *Replica) PrefetchOwn() { prefetch.Between(&r.view, &r.strangers) }
+
+// Prefetch comes next.
 func (r *Replica) Prefetch() {
-	for _, member := range r.desc().Replicas {
-		prefetch.Struct(member)
-	}
 	prefetch.Struct(r.lead)
+	prefetch.Struct(r.machine.Progress)
 	if r.holder != nil {
 		r.holder.PrefetchLog()
 	}
-	prefetch.Slice(r.mail)
-	prefetch.Slice(r.committed)
 	if r.group != nil {
 		r.group.Prefetch()
 	}
 }
 
-// PrefetchStage does the same for Stage.
-func (r *Replica) PrefetchStage() {
-	if len(r.committed) == 0 {
-		return
+// PrefetchLog comes last.
+func (r *Replica) PrefetchLog() {
+	if r.group != nil {
+		r.group.PrefetchLog()
 	}
-	prefetch.Slice(r.committed[0].Data)
-	prefetch.Struct(r.machine.Progress)
-	prefetch.Slice(r.staged)
-	prefetch.Slice(r.desc().Start)
-	prefetch.Slice(r.desc().End)
 }
 
-// PrefetchHolder does the same for a request. It may be called on any goroutine.
-func (r *Replica) PrefetchHolder() {
-	v := r.view.Load()
-	prefetch.Struct(&r.traffic)
-	if v.holder != nil {
-		v.holder.PrefetchRead()
+// PrefetchStage is for Stage, after a poll.
+func (r *Replica) PrefetchStage() {
+	for _, e := range r.committed[:min(len(r.committed), len(r.room.committed))] {
+		prefetch.Slice(e.Data)
 	}
+}
+
+// PrefetchFront comes first, for a request. It may be called on any goroutine.
+func (r *Replica) PrefetchFront() { prefetch.Between(&r.view, &r.env) }
+
+// PrefetchHolder comes next. It may be called on any goroutine.
+func (r *Replica) PrefetchHolder() {
+	if h := r.Holder(); h != nil {
+		h.PrefetchRead()
+	}
+}
+
+// PrefetchServe is PrefetchHolder for more than a peek.
+func (r *Replica) PrefetchServe() {
+	prefetch.Struct(r.view.Load())
+	prefetch.Struct(r.Holder())
 }

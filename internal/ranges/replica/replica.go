@@ -45,6 +45,7 @@ type Env struct {
 	CatchUps       *CatchUps
 	Births         Births
 	Turns          Turns
+	Syncs          Syncs
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }
@@ -72,41 +73,38 @@ type Host interface {
 	Removed(r *Replica)
 	// Publish asks for a descriptor to be put in the directory.
 	Publish(d *wire.Descriptor)
+	// ViewChanged says that a replica has a new view, which calls may be waiting for.
+	ViewChanged()
 	// Moved says where a lease went from here.
 	Moved(m *wire.Move)
 	// Fatal ends the node, after a failure that leaves its state in doubt.
 	Fatal(err error)
 }
 
-// Replica is one copy of one range.
+// Replica is one copy of one range. What a request needs comes first, and then what an entry does.
 type Replica struct {
-	env *Env
-	id  raftlog.GroupID
+	view atomic.Pointer[view]
+	// serving is the view's holder.
+	serving atomic.Pointer[holder.Holder]
+	traffic traffic
+	urgent  atomic.Bool
+	id      raftlog.GroupID
 
+	env *Env
 	// Schedule is the loop's to use.
 	Schedule struct {
 		Dirty, Stirred, Awake bool
 		Due                   time.Duration
 	}
-
-	view    atomic.Pointer[view]
-	traffic traffic
-	urgent  atomic.Bool
-
 	machine command.Machine
-	records txn.Records
 	// group is nil while the replica's data is being replaced or removed.
 	group *consensus.Group
-	// strangers holds the stores of replicas that the descriptor here does not list yet.
-	strangers map[uint32]wire.StoreID
-
 	// unusual says that more has happened than entries being replicated, since NextTick was last called.
 	unusual bool
-
 	// mail leaves with the next poll.
-	mail      []Envelope
-	unnoticed unnoticed
-
+	mail []Envelope
+	// unnoticed is for the replica's only unsynced write, if no receipt is on its way for that.
+	unnoticed Receipt
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []*raftpb.Entry
 	staged    []stagedEntry
@@ -115,28 +113,35 @@ type Replica struct {
 	// busy says that bulk work is running, and chores holds more that must wait for it.
 	busy   bool
 	chores []func()
-	// removed says that the replica has no future, and retired that another one has taken its data.
-	removed, retired bool
-
-	backing lease.Backing
 	// reports wait until the term that they answer is durable.
-	reports  []*wire.RangeMessage
-	election election
-	turn     turn
-	// newborn says that the range began after the store did, so no promise can have been forgotten.
-	newborn bool
-	// handover has the locks that a split or a handoff has brought, until the range has its next lease.
-	handover *txn.Handover
-	trust    trust
-	ballot   ballot
+	reports []*wire.RangeMessage
 	// lead is set while the replica is its group's leader.
 	lead *leadership
 	// holder may have stopped. It stays until the fate of its proposals is known.
 	holder     *holder.Holder
 	holderTerm uint64
 	// hint names the store that is thought to serve.
-	hint   lease.ID
-	copies copies
+	hint    lease.ID
+	trust   trust
+	records txn.Records
+	shape   shape
+	room    room
+
+	// strangers holds the stores of replicas that the descriptor here does not list yet.
+	strangers map[uint32]wire.StoreID
+
+	// removed says that the replica has no future, and retired that another one has taken its data.
+	removed, retired bool
+
+	backing  lease.Backing
+	election election
+	turn     turn
+	// newborn says that the range began after the store did, so no promise can have been forgotten.
+	newborn bool
+	// handover has the locks that a split or a handoff has brought, until the range has its next lease.
+	handover *txn.Handover
+	ballot   ballot
+	copies   copies
 	// unpublished says that the descriptor may have been missing from the directory when the replica was opened.
 	unpublished bool
 	opened      time.Duration
@@ -182,8 +187,10 @@ func (r *Replica) publish() {
 	if r.lead != nil && r.holderTerm == r.lead.Term {
 		next.holder = r.holder
 	}
+	r.serving.Store(next.holder)
 	if old := r.view.Swap(next); old != nil {
 		close(old.changed)
+		r.env.Host.ViewChanged()
 	}
 	r.env.Published.Add(1)
 }
@@ -208,7 +215,7 @@ func (r *Replica) ID() raftlog.GroupID { return r.id }
 func (r *Replica) Route() *wire.Route { return r.view.Load().route }
 
 // Holder returns the holder if the lease is here, or nil. It may be called on any goroutine.
-func (r *Replica) Holder() *holder.Holder { return r.view.Load().holder }
+func (r *Replica) Holder() *holder.Holder { return r.serving.Load() }
 
 // Urgent reports whether, since the last tick, transactions have queued for a key of the range. Each then
 // waits for the last one's replication, so no step of that should wait for a batch to fill. It may be

@@ -7,32 +7,26 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 )
 
-// Sync is what waits for the log to make durable all that one iteration's replicas have written.
+// Syncs numbers those of a store's log. It is safe for concurrent use.
 //
-// Most of them need not be told. A follower's acknowledgement is ready to go, and a leader's own copy matters only
-// once a follower has answered. Those look at the Sync when something else next brings them to the loop.
-type Sync struct {
-	// Acks are to be sent then, and Receipts delivered on the loop.
-	Acks     []Envelope
-	Receipts []Receipt
-	// Entries counts those that the replicas have added to the log.
-	Entries int
-	done    atomic.Bool
-}
+// Most replicas need not be told of one. A follower's acknowledgement is ready to go, and a leader's own copy matters only
+// once a follower has answered. Those look here when something else next brings them to the loop.
+type Syncs struct{ begun, finished atomic.Uint64 }
 
-// Finish says that the writes are durable. The Sync's lists are the caller's from then on.
-func (s *Sync) Finish() (acks []Envelope, receipts []Receipt) {
-	acks, receipts, s.Acks, s.Receipts = s.Acks, s.Receipts, nil, nil
-	s.done.Store(true)
-	return acks, receipts
-}
+// Begin returns the number of a sync that the log is about to be asked for.
+func (s *Syncs) Begin() uint64 { return s.begun.Add(1) }
 
-// Done reports whether Finish has been called.
-func (s *Sync) Done() bool { return s.done.Load() }
+// Finish says that a sync is over. They end in order.
+func (s *Syncs) Finish(number uint64) { s.finished.Store(number) }
+
+// next returns the number of the first sync that is sure to cover all that the log has been given.
+func (s *Syncs) next() uint64 { return s.begun.Load() + 1 }
 
 // Receipt holds a replica's messages that wait for the log.
 type Receipt struct {
 	Replica *Replica
+	// Sync is the number of the one that they wait for.
+	Sync    uint64
 	group   *consensus.Group
 	held    consensus.Held
 	reports []*wire.RangeMessage
@@ -52,38 +46,31 @@ func (rc *Receipt) Deliver() {
 	}
 }
 
-// unnoticed is a replica's only unsynced write, if no receipt is on its way for it.
-type unnoticed struct {
-	sync    *Sync
-	receipt Receipt
-}
-
-// noticeSync delivers that write's receipt if it is due.
+// noticeSync delivers the unnoticed receipt if it is due.
 func (r *Replica) noticeSync() {
-	if u := &r.unnoticed; u.sync != nil && u.sync.Done() {
-		u.receipt.Deliver()
-		*u = unnoticed{}
+	if u := &r.unnoticed; u.Sync != 0 && u.Sync <= r.env.Syncs.finished.Load() {
+		u.Deliver()
+		*u = Receipt{}
 	}
 }
 
 // awaitSync sees to a group's latest write, which may be empty, and to an unnoticed one before it.
 func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	stalled := r.group.AwaitsStored()
-	if u := &r.unnoticed; u.sync != nil && (stalled || !held.Empty()) {
-		outgoing.addReceipt(u.receipt)
-		*u = unnoticed{}
+	if u := &r.unnoticed; u.Sync != 0 && (stalled || !held.Empty()) {
+		outgoing.addReceipt(*u)
+		*u = Receipt{}
 	}
 	if held.Empty() {
 		return
 	}
-	sync := outgoing.sync()
-	sync.Entries += held.Entries
+	outgoing.WantsSync, outgoing.Entries = true, outgoing.Entries+held.Entries
 	if ack := held.TakeAck(); ack != nil {
-		sync.Acks = r.address(sync.Acks, ack)
+		outgoing.Acks = r.address(outgoing.Acks, ack)
 	}
-	if receipt := (Receipt{Replica: r, group: r.group, held: *held}); stalled || held.HasMessages() {
+	if receipt := (Receipt{Replica: r, Sync: r.env.Syncs.next(), group: r.group, held: *held}); stalled || held.HasMessages() {
 		outgoing.addReceipt(receipt)
 	} else {
-		r.unnoticed = unnoticed{sync, receipt}
+		r.unnoticed = receipt
 	}
 }

@@ -1,102 +1,208 @@
 package store
 
 import (
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/reactor"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-// An iteration costs a sync and a packet to each peer, however few entries it has. So a busy store leaves a gap
-// between iterations, which grows once it has many peers for its cores.
+// A sync, and a packet to each peer, cost the same however few entries they have. So a busy store leaves gaps
+// between them, which grow once it has many peers for its cores.
 const (
-	shortestGap, longestGap = 2 * time.Millisecond, 4 * time.Millisecond
+	shortestSyncGap = 3 * time.Millisecond
+	shortestMailGap = shortestSyncGap / 2
+	longestGap      = 4 * time.Millisecond
 	// gapPerPeer is for a node with one core.
 	gapPerPeer = 1400 * time.Microsecond
-	// A loop with this many events is worth a core of its own.
-	parallelFrom = 192
-	maxLoops     = 4
+	// The log's goroutine sends to this many stores itself. More would hold up its next sync.
+	fewStores = 4
 )
 
-// beat paces all loops' iterations. Urgent events do not wait for it.
+// beat decides when the log syncs and when mail leaves. The loops never wait for it, and urgent work has both at once.
 type beat struct {
-	// due is signalled when an event is posted.
-	due chan struct{}
-	// entries counts those that iterations have added to the log since the last beat.
-	entries atomic.Int64
+	store *Store
+	task  *reactor.Task
+
+	mu       sync.Mutex
+	governor pace.Governor
+	// The gaps are zero unless the store is busy. They count from synced and sent.
+	syncGap, mailGap time.Duration
+	synced, sent     time.Duration
+	// wantsSync says that something waits for the next sync, which will have so many entries.
+	wantsSync bool
+	entries   int
+	// acks wait for the next sync, and receipts each for their own.
+	acks, spareAcks []replica.Envelope
+	receipts        []*replica.Receipt
+	// wantsMail says that the courier has parcels, or that the network keeps messages for the queued stores.
+	wantsMail bool
+	queued    []wire.StoreID
 }
 
-// keepBeat runs the loops whenever they have events, and no more often than is worth while.
-func (s *Store) keepBeat() {
-	d := newDriver(s)
-	defer d.close()
-	var governor pace.Governor
-	var next time.Duration
-	available := time.Duration(cores.Available())
-	for {
-		select {
-		case <-s.beat.due:
-		case <-s.ctx.Done():
-			return
-		}
-		began := s.env.Mono()
-		d.driveAll()
-		gap := min(max(time.Duration(s.index.peers.Load())*gapPerPeer/available, shortestGap), longestGap)
-		waits := governor.Waits(began, s.beat.entries.Swap(0), gap)
-		if waits {
-			// A timer that was late does not put off the beats after it.
-			next = max(next, began-gap/2) + gap
-			time.Sleep(next - s.env.Mono())
-		}
-		d.patient = d.awaited() && waits
-	}
-}
-
-// driveAll runs all loops that have little to do as one, and leaves the others to their own drivers.
-func (d *driver) driveAll() {
-	taken := make([]*loop, 0, maxLoops)
-	for _, l := range d.store.loops {
-		switch backlog := l.inbox.admit(); {
-		case backlog == 0:
-		case (backlog < parallelFrom || len(taken) == 0) && l.tryTake():
-			taken = append(taken, l)
-		default:
-			pace.Signal(l.called)
-		}
-	}
-	d.outgoing.Mail = d.store.courier.takeMail(d.outgoing.Mail)
-	d.drive(taken...)
-}
-
-func (l *loop) tryTake() bool {
-	select {
-	case <-l.free:
-		return true
-	default:
-		return false
-	}
-}
-
-// run drives the loop whenever it is called. It leaves a stopped store with just the rows of its applied
-// indexes, and nothing to apply twice.
-func (l *loop) run() {
-	d := newDriver(l.store)
-	defer d.close()
-	for {
-		select {
-		case <-l.called:
-		case <-l.store.ctx.Done():
-		}
-		if <-l.free; l.store.ctx.Err() != nil {
-			break
-		}
-		d.drive(l)
-	}
-	if l.failed {
+// add empties what a loop's replicas have left for the log and the network. If that is urgent, it goes at once.
+func (b *beat) add(out *replica.Outgoing, urgent bool) {
+	if len(out.Mail) == 0 && !out.WantsSync {
 		return
 	}
-	if _, err := l.save(); err != nil {
-		l.store.cfg.Logger.Warn("the last entries will be applied again at the next start", "error", err)
+	addressed := b.queue(out.Mail, make([]wire.StoreID, 0, fewStores))
+	b.mu.Lock()
+	b.acks, b.receipts, b.entries = append(b.acks, out.Acks...), append(b.receipts, out.Receipts...), b.entries+out.Entries
+	switch {
+	case out.WantsSync && urgent:
+		b.sync(b.store.env.Mono(), true)
+	case out.WantsSync && !b.wantsSync:
+		b.wantsSync = true
+		b.task.WakeAfter(b.synced + b.syncGap - b.store.env.Mono())
 	}
+	if !urgent {
+		b.sendLater(addressed...)
+		addressed = nil
+	}
+	b.mu.Unlock()
+	b.send(addressed)
+	out.Reset()
+}
+
+var packets = sync.Pool{New: func() any { return new([]*wire.RangeMessage) }}
+
+// queue gives the network mail, which it spoils, and adds the stores that it is for to a set.
+func (b *beat) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.StoreID {
+	packet := packets.Get().(*[]*wire.RangeMessage)
+	defer packets.Put(packet)
+	for len(mail) > 0 {
+		to := mail[0].To
+		mail = slices.DeleteFunc(mail, func(l replica.Envelope) bool {
+			if l.To == to {
+				*packet = append(*packet, l.Message)
+			}
+			return l.To == to
+		})
+		b.store.cfg.Network.Queue(to, *packet...)
+		if *packet = slices.Delete(*packet, 0, len(*packet)); !slices.Contains(stores, to) {
+			stores = append(stores, to)
+		}
+	}
+	return stores
+}
+
+// sendLater needs b.mu.
+func (b *beat) sendLater(stores ...wire.StoreID) {
+	for _, to := range stores {
+		if b.wantMail(); !slices.Contains(b.queued, to) {
+			b.queued = append(b.queued, to)
+		}
+	}
+}
+
+func (b *beat) wantMail() {
+	if !b.wantsMail {
+		b.wantsMail = true
+		b.task.WakeAfter(b.sent + b.mailGap - b.store.env.Mono())
+	}
+}
+
+// parcelsWait is told that the courier has some.
+func (b *beat) parcelsWait() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wantMail()
+}
+
+// sendAll sends all mail that waits.
+func (b *beat) sendAll() {
+	b.mu.Lock()
+	stores := append(make([]wire.StoreID, 0, fewStores), b.queued...)
+	b.queued, b.wantsMail, b.sent = b.queued[:0], false, b.store.env.Mono()
+	b.setTimer(b.sent)
+	b.mu.Unlock()
+	b.send(b.queue(b.store.courier.takeMail(make([]replica.Envelope, 0, fewStores)), stores))
+}
+
+func (b *beat) send(stores []wire.StoreID) {
+	for _, to := range stores {
+		b.store.cfg.Network.Send(to)
+	}
+}
+
+// run does what is due.
+func (b *beat) run() {
+	if !b.store.enter() {
+		return
+	}
+	defer b.store.leave()
+	now := b.store.env.Mono()
+	b.mu.Lock()
+	if b.wantsSync && now >= b.synced+b.syncGap {
+		b.sync(now, false)
+	}
+	mailDue := b.wantsMail && now >= b.sent+b.mailGap
+	if !mailDue {
+		b.setTimer(now)
+	}
+	b.mu.Unlock()
+	if mailDue {
+		b.sendAll()
+	}
+}
+
+func (b *beat) setTimer(now time.Duration) {
+	if b.task.StopTimer(); b.wantsSync {
+		b.task.WakeAfter(b.synced + b.syncGap - now)
+	}
+	if b.wantsMail {
+		b.task.WakeAfter(b.sent + b.mailGap - now)
+	}
+}
+
+// sync has the log make all that it has durable. It needs b.mu.
+func (b *beat) sync(now time.Duration, urgent bool) {
+	s := b.store
+	gap := min(time.Duration(s.index.peers.Load())*gapPerPeer/time.Duration(cores.Available()), longestGap)
+	// Mail waits a little longer than its gap, so that it goes with the acknowledgements if those are as frequent.
+	b.syncGap, b.mailGap = max(gap, shortestSyncGap), max(gap, shortestMailGap)*5/4
+	if !b.governor.Waits(now, int64(b.entries), min(b.syncGap, b.mailGap)) {
+		b.syncGap, b.mailGap = 0, 0
+	}
+	number, acks := s.env.Syncs.Begin(), b.acks
+	b.synced, b.wantsSync, b.entries, b.acks, b.spareAcks = now, false, 0, b.spareAcks, nil
+	s.cfg.Log.Append(nil, func() { b.finish(number, acks, urgent) })
+}
+
+// finish runs on the log's goroutine after a sync. An urgent one takes others' writes along, but must not multiply their packets.
+func (b *beat) finish(number uint64, acks []replica.Envelope, urgent bool) {
+	s, due := b.store, make([]wire.StoreID, 0, fewStores)
+	s.env.Syncs.Finish(number)
+	for _, ack := range acks {
+		if ack.Message.Urgent && !slices.Contains(due, ack.To) {
+			due = append(due, ack.To)
+		}
+	}
+	addressed := b.queue(acks, make([]wire.StoreID, 0, fewStores))
+	b.mu.Lock()
+	all := (b.wantsMail || len(addressed) > 0) && (!urgent || b.mailGap == 0)
+	b.spareAcks, b.wantsMail = acks[:0], b.wantsMail || all
+	if b.sendLater(addressed...); all && len(b.queued) > fewStores {
+		all, b.sent = false, s.env.Mono()-b.mailGap
+		b.task.Wake()
+	}
+	events := make([]event, 0, fewEvents)
+	b.receipts = slices.DeleteFunc(b.receipts, func(r *replica.Receipt) bool {
+		if r.Sync <= number {
+			events = append(events, event{replica: r.Replica, receipt: r})
+		}
+		return r.Sync <= number
+	})
+	b.mu.Unlock()
+	if all {
+		b.sendAll()
+	} else {
+		b.send(due)
+	}
+	s.post(events)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
@@ -109,7 +108,7 @@ func (s *Store) pack(to wire.StoreID, id uint64, m item, urgent bool) {
 	parcel.Context = appendItem(parcel.Context, id, m)
 	c.mu.Unlock()
 	if first {
-		pace.Signal(s.beat.due)
+		s.beat.parcelsWait()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
@@ -12,58 +11,38 @@ import (
 
 const (
 	stepEvents = 32
-	// So many outgoing messages are sent without waiting for more.
-	maxOutgoing = 1024
+	// A long iteration does not keep its writes and messages for more than so many steps.
+	stepsPerSync = 32
 	// stepBytes bounds the entries that are read or staged together, but for the last replica's. Each range has its own bound,
 	// but a store that catches up, or helps another to, has a backlog in all of them at once.
 	stepBytes = 8 << 20
 )
 
-// driver is a goroutine's means of running loops.
+// driver is the memory that a loop works with.
 type driver struct {
 	store    *Store
 	events   []event
 	polled   []*replica.Replica
 	outgoing replica.Outgoing
 	batch    *mvcc.Batch
-	// A patient driver's ordinary mail waits for its sync, to share a packet with the acknowledgements.
-	patient bool
-	// lastSync is the one that it asked for last, and queued has the stores whose mail waits for that.
-	lastSync *replica.Sync
-	queued   []wire.StoreID
 }
 
 func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
 
 func (d *driver) close() { d.batch.Close() }
 
-// drive handles the urgent and admitted events of loops that the caller has taken, and releases them.
-//
-// It works in short steps, so that an urgent event is never behind much else. What the steps leave for the
-// network and the log still goes out together, unless it is urgent.
-func (d *driver) drive(loops ...*loop) {
-	for more := true; more && d.store.ctx.Err() == nil; {
-		more = false
-		for _, l := range loops {
-			d.step(l, 0, false)
-		}
-		for i, l := range loops {
-			more = d.step(l, stepEvents, !more && i == len(loops)-1) || more
-		}
-	}
-	if d.patient {
-		// Nothing has left yet, so the votes that have just become durable need not wait for the next beat.
-		d.outgoing.Mail = d.store.courier.takeMail(d.outgoing.Mail)
-	}
-	d.flush(d.patient)
-	for _, l := range loops {
-		l.release()
+// drive handles the events that a loop has now, and any urgent ones that come meanwhile.
+// It works in short steps, so that those are never behind much else.
+func (d *driver) drive(l *loop) {
+	l.inbox.admit()
+	for steps, more := 1, true; more; steps++ {
+		d.step(l, 0, false)
+		more = d.step(l, stepEvents, steps%stepsPerSync == 0)
 	}
 }
 
-// step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports
-// whether the loop has more. The iteration's last step need not keep anything back.
-func (d *driver) step(l *loop, limit int, last bool) (more bool) {
+// step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports whether the loop has more.
+func (d *driver) step(l *loop, limit int, prompt bool) (more bool) {
 	if d.store.ctx.Err() != nil {
 		return false // If a write failed, the replicas are ahead of their groups and of the engine.
 	}
@@ -76,7 +55,7 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 		}
 	}
 	clear(d.events)
-	d.settle(l, urgent || last && !more && !d.patient)
+	d.settle(l, urgent || prompt)
 	return more
 }
 
@@ -84,9 +63,7 @@ func (d *driver) step(l *loop, limit int, last bool) (more bool) {
 func (d *driver) settle(l *loop, prompt bool) {
 	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
 		now := d.poll(l)
-		if prompt || len(d.outgoing.Mail) >= maxOutgoing {
-			d.flush(false)
-		}
+		d.store.beat.add(&d.outgoing, prompt)
 		if err := d.apply(l, now); err != nil {
 			l.failed = true
 			d.store.fatal(err)
@@ -123,70 +100,6 @@ func (d *driver) poll(l *loop) (now time.Duration) {
 		room -= r.UnappliedBytes()
 	}
 	return now
-}
-
-// flush has the log sync its writes, and sends the outgoing messages: at once, or if patient, after that sync.
-func (d *driver) flush(patient bool) {
-	s, mail, sync := d.store, d.outgoing.Mail, d.outgoing.Sync
-	d.outgoing.Mail, d.outgoing.Sync = mail[:0], nil
-	queued := s.queue(mail, nil)
-	if sync == nil || !patient {
-		s.sendQueued(queued)
-		queued = nil
-	}
-	if sync == nil {
-		return
-	}
-	d.lastSync, d.queued = sync, append(d.queued, queued...)
-	s.beat.entries.Add(int64(sync.Entries))
-	s.cfg.Log.Append(nil, func() {
-		acks, receipts := sync.Finish()
-		s.sendQueued(s.queue(acks, queued))
-		s.postReceipts(receipts)
-	})
-}
-
-// awaited reports whether the last sync is over. If it is not, the mail stops waiting for it.
-func (d *driver) awaited() bool {
-	over := d.lastSync == nil || d.lastSync.Done()
-	if !over {
-		d.store.sendQueued(d.queued)
-	}
-	d.queued = d.queued[:0]
-	return over
-}
-
-// queue gives the network mail, which it spoils, and adds the stores that it is for to a set.
-func (s *Store) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.StoreID {
-	packet := make([]*wire.RangeMessage, 0, len(mail))
-	for len(mail) > 0 {
-		to := mail[0].To
-		mail = slices.DeleteFunc(mail, func(l replica.Envelope) bool {
-			if l.To == to {
-				packet = append(packet, l.Message)
-			}
-			return l.To == to
-		})
-		s.cfg.Network.Queue(to, packet...)
-		if packet = packet[:0]; !slices.Contains(stores, to) {
-			stores = append(stores, to)
-		}
-	}
-	return stores
-}
-
-func (s *Store) sendQueued(stores []wire.StoreID) {
-	for _, to := range stores {
-		s.cfg.Network.Send(to)
-	}
-}
-
-func (s *Store) postReceipts(receipts []replica.Receipt) {
-	events := make([]event, len(receipts))
-	for i := range receipts {
-		events[i] = event{replica: receipts[i].Replica, receipt: &receipts[i]}
-	}
-	s.post(events)
 }
 
 // apply writes what the replicas have committed.

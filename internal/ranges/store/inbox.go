@@ -37,14 +37,16 @@ func (e event) urgent() bool {
 type inbox struct {
 	mu     sync.Mutex
 	urgent []event
-	// Of the ordinary events, the first taken are gone, and the next admitted need not wait for a beat.
+	// Of the ordinary events, the first taken are gone, and the next admitted belong to the present iteration.
 	ordinary        []event
 	taken, admitted int
 	bytes           int
+	// fresh says that events have come since the last were admitted.
+	fresh bool
 }
 
-// add reports which kinds of events it was given.
-func (in *inbox) add(events []event) (urgent, ordinary bool) {
+// add reports whether the events are the first since any were admitted.
+func (in *inbox) add(events []event) (first bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, e := range events {
@@ -58,12 +60,13 @@ func (in *inbox) add(events []event) (urgent, ordinary bool) {
 		}
 		if e.urgent() && len(in.ordinary)-in.taken <= maxPassed {
 			in.hasten(e.replica)
-			urgent, in.urgent = true, append(in.urgent, e)
+			in.urgent = append(in.urgent, e)
 		} else {
-			ordinary, in.ordinary = true, append(in.ordinary, e)
+			in.ordinary = append(in.ordinary, e)
 		}
 	}
-	return urgent, ordinary
+	first, in.fresh = !in.fresh, true
+	return first
 }
 
 // hasten makes a replica's ordinary events urgent.
@@ -77,13 +80,12 @@ func (in *inbox) hasten(r *replica.Replica) {
 	in.ordinary, in.admitted = in.ordinary[:in.taken+len(left)], min(in.admitted, len(left))
 }
 
-// admit lets all ordinary events be taken, and returns their number.
-func (in *inbox) admit() int {
+// admit lets all ordinary events be taken.
+func (in *inbox) admit() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.ordinary, in.taken = slices.Delete(in.ordinary, 0, in.taken), 0
-	in.admitted = len(in.ordinary)
-	return in.admitted
+	in.admitted, in.fresh = len(in.ordinary), false
 }
 
 // take fills buffer with all urgent events, and then up to limit admitted ones. It reports whether any were

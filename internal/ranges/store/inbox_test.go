@@ -25,7 +25,7 @@ func TestUrgentEventPassesOnlyOtherReplicas(t *testing.T) {
 	add(cold, 1, false)
 	add(hot, 2, false)
 	add(cold, 3, false)
-	require.Empty(t, take(9), "before the beat")
+	require.Empty(t, take(9), "before the iteration")
 	in.admit()
 	require.Equal(t, []uint64{1}, take(1))
 	add(hot, 4, true)
@@ -42,10 +42,10 @@ func TestUrgentEventWaitsBehindALongQueue(t *testing.T) {
 	for range maxPassed + 1 {
 		in.add([]event{{replica: cold}})
 	}
-	urgent, ordinary := in.add([]event{{replica: hot, message: &wire.RangeMessage{Urgent: true}}})
-	require.False(t, urgent)
-	require.True(t, ordinary)
-	events, _, more := in.take(nil, in.admit())
+	in.add([]event{{replica: hot, message: &wire.RangeMessage{Urgent: true}}})
+	require.Empty(t, in.urgent)
+	in.admit()
+	events, _, more := in.take(nil, maxPassed+2)
 	require.False(t, more)
 	require.Len(t, events, maxPassed+2)
 	require.Same(t, hot, events[maxPassed+1].replica)

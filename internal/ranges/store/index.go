@@ -62,14 +62,14 @@ func (x *index) get(id uint64) *replica.Replica {
 	return nil
 }
 
-// addressees returns the replicas, or nil, of the ranges that some messages are for.
-func (x *index) addressees(messages []*wire.RangeMessage) []*replica.Replica {
-	replicas := make([]*replica.Replica, len(messages))
+// addressees fills in the replicas, where there are any, of the ranges that some messages are for.
+func (x *index) addressees(messages []*wire.RangeMessage, replicas []*replica.Replica) []*replica.Replica {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for i, m := range messages {
 		if s := x.byID[m.Range]; s != nil {
 			replicas[i] = s.replica
+			s.replica.PrefetchFront()
 		}
 	}
 	return replicas

@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -14,15 +15,17 @@ const (
 	tickTime = 25 * time.Millisecond
 	// Of the time between two ticks, what exceeds lateTick is lost to the loop's replicas.
 	lateTick = 2 * tickTime
+	maxLoops = 4
+	// So many events fit on the stack.
+	fewEvents = 32
 )
 
-// loop is a share of the store's replicas, and the events that wait for them. One driver at a time runs it.
+// loop is a share of the store's replicas, and the events that wait for them.
 type loop struct {
-	store *Store
-	// free holds a token while no driver has the loop.
-	free chan struct{}
-	// called has the loop's own driver run it.
-	called chan struct{}
+	store        *Store
+	task, ticker *reactor.Task
+	// driver is here while the store is open and the task is not running.
+	driver chan *driver
 
 	inbox inbox
 
@@ -39,26 +42,57 @@ type loop struct {
 }
 
 func newLoop(s *Store) *loop {
-	l := &loop{store: s, free: make(chan struct{}, 1), called: make(chan struct{}, 1)}
-	l.free <- struct{}{}
+	l := &loop{store: s, driver: make(chan *driver, 1)}
+	l.task = s.cfg.Reactor.NewTask(reactor.Replication, l.run)
+	tick := event{run: func() {
+		l.ticking = false
+		l.tick()
+	}}
+	l.ticker = s.cfg.Reactor.NewTask(reactor.Replication, func() { l.post(tick) })
 	return l
+}
+
+// live lets the loop run until the store stops. It then leaves that with just the rows of its applied
+// indexes, and nothing to apply twice.
+func (l *loop) live() {
+	d := newDriver(l.store)
+	defer d.close()
+	l.driver <- d
+	l.task.Wake()
+	<-l.store.ctx.Done()
+	<-l.driver
+	if l.ticker.StopTimer(); l.failed {
+		return
+	}
+	if _, err := l.save(); err != nil {
+		l.store.cfg.Logger.Warn("the last entries will be applied again at the next start", "error", err)
+	}
+}
+
+// run is one iteration.
+func (l *loop) run() {
+	select {
+	case d := <-l.driver:
+		if d.drive(l); !l.ticking && len(l.awake) > 0 {
+			l.ticking = true
+			l.ticker.WakeAfter(tickTime)
+		}
+		l.driver <- d
+	default:
+	}
 }
 
 func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%uint64(len(s.loops))] }
 
 func (l *loop) post(events ...event) {
-	urgent, ordinary := l.inbox.add(events)
-	if urgent {
-		pace.Signal(l.called)
-	}
-	if ordinary {
-		pace.Signal(l.store.beat.due)
+	if first := l.inbox.add(events); first {
+		l.task.Wake()
 	}
 }
 
 // post gives each of the events, which all have replicas, to its loop. It spoils the slice.
 func (s *Store) post(events []event) {
-	var few [64]event
+	var few [fewEvents]event
 	for len(events) > 0 {
 		l, share, others := s.loopOf(events[0].replica), few[:0], events[:0]
 		for _, e := range events {
@@ -71,20 +105,6 @@ func (s *Store) post(events []event) {
 		l.post(share...)
 		events = others
 	}
-}
-
-// release lets the next driver have the loop.
-func (l *loop) release() {
-	if !l.ticking && len(l.awake) > 0 {
-		l.ticking = true
-		time.AfterFunc(tickTime, func() {
-			l.post(event{run: func() {
-				l.ticking = false
-				l.tick()
-			}})
-		})
-	}
-	l.free <- struct{}{}
 }
 
 // save writes the applied indexes of the loop's replicas to the engine, and returns them.
@@ -156,7 +176,11 @@ func (l *loop) tick() {
 	}
 	l.ticked = now
 	for _, r := range l.awake {
+		prefetch.Struct(&r.Schedule)
+	}
+	for _, r := range l.awake {
 		if r.Schedule.Due <= now {
+			r.PrefetchOwn()
 			r.Prefetch()
 		}
 	}

@@ -10,10 +10,16 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// Deliver hands messages from another store to their replicas. It keeps the messages, and does not wait.
+// Deliver hands messages from another store to their replicas. It keeps the messages, but not their slice, and does not wait.
 func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
-	events := make([]event, 0, len(messages))
-	for i, r := range s.index.addressees(messages) {
+	for some := range slices.Chunk(messages, fewEvents) {
+		s.deliver(from, some)
+	}
+}
+
+func (s *Store) deliver(from wire.StoreID, messages []*wire.RangeMessage) {
+	events := make([]event, 0, fewEvents)
+	for i, r := range s.index.addressees(messages, make([]*replica.Replica, len(messages), fewEvents)) {
 		switch m := messages[i]; {
 		case m.Kind == wire.RangeMessage_PARCEL:
 			s.unpack(from, m)

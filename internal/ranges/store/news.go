@@ -5,17 +5,23 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 )
 
 // keptMoves is how many lease moves a store remembers for its clients.
 const keptMoves = 256
 
+// gatherMoves is how long the directory may go untold of a move. Clients hear sooner, with their answers.
+const gatherMoves = 50 * time.Millisecond
+
 // news holds what the store has to tell the directory and its clients.
 type news struct {
-	signal chan struct{}
+	signal      chan struct{}
+	signalLater *reactor.Task
 	// moveCount is the number of moves so far.
 	moveCount atomic.Uint64
 	listed    atomic.Pointer[routeList]
@@ -32,12 +38,20 @@ type routeList struct {
 	published uint64
 }
 
+func (n *news) init(r *reactor.Reactor) {
+	n.signal = make(chan struct{}, 1)
+	n.signalLater = r.NewTask(reactor.Replication, func() { pace.Signal(n.signal) })
+}
+
 func (n *news) moved(m *wire.Move) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.moves[n.moveCount.Load()%keptMoves] = m
-	n.moveCount.Add(1)
-	pace.Signal(n.signal)
+	if n.moveCount.Add(1)%(keptMoves/8) == 0 {
+		pace.Signal(n.signal)
+	} else {
+		n.signalLater.WakeAfter(gatherMoves)
+	}
 }
 
 func (n *news) changed(d *wire.Descriptor) {
@@ -65,7 +79,7 @@ func (s *Store) MovesSince(seq uint64) (moves []*wire.Move, next uint64) {
 	return moves, next
 }
 
-// Changed is signalled when TakeChanged or MovesSince has something to return.
+// Changed is signalled when TakeChanged has, or soon after MovesSince has something to return.
 func (s *Store) Changed() <-chan struct{} { return s.news.signal }
 
 // TakeChanged returns the descriptors that should be put in the directory, once each.

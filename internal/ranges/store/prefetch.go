@@ -13,7 +13,11 @@ const prefetchKeys = 32
 // Prefetch brings what requests for the keys will need into the processor's cache.
 func (s *Store) Prefetch(keys [][]byte) {
 	for some := range slices.Chunk(keys, prefetchKeys) {
-		s.prefetched(some)
+		for _, r := range s.prefetched(some) {
+			if r != nil {
+				r.PrefetchServe()
+			}
+		}
 	}
 }
 
@@ -23,7 +27,7 @@ func (s *Store) prefetched(keys [][]byte) (replicas [prefetchKeys]*replica.Repli
 	s.index.byKey.Load().findAll(keys, &replicas)
 	for _, r := range replicas[:len(keys)] {
 		if r != nil {
-			r.PrefetchHolder()
+			r.PrefetchFront()
 		}
 	}
 	return replicas
@@ -32,15 +36,12 @@ func (s *Store) prefetched(keys [][]byte) (replicas [prefetchKeys]*replica.Repli
 // prefetchEvents does the same for a loop's events.
 func prefetchEvents(events []event) {
 	for i := range events {
-		prefetch.Struct(events[i].replica)
-		prefetch.Struct(events[i].message)
 		prefetch.Struct(events[i].receipt)
 	}
-	for i := range events {
-		if e := &events[i]; e.replica != nil {
-			e.replica.Prefetch()
-			for _, entry := range e.message.GetEntries() {
-				prefetch.Slice(entry.Data)
+	for _, step := range [...]func(*replica.Replica){(*replica.Replica).PrefetchOwn, (*replica.Replica).Prefetch, (*replica.Replica).PrefetchLog} {
+		for i := range events {
+			if r := events[i].replica; r != nil {
+				step(r)
 			}
 		}
 	}

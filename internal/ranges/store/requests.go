@@ -52,7 +52,7 @@ func (s *Store) TryBrief(req *wire.Request, done func(*wire.Response)) (rest fun
 	case wait.AtOnce():
 		c.Brief, rest = false, func() { s.serve(c) }
 	case wait.Pending():
-		go s.hold(c, wait)
+		s.await(c, wait)
 		return nil
 	}
 	s.leave()
@@ -84,7 +84,7 @@ func (s *Store) serve(c *holder.Call) {
 	if !s.enter() {
 		c.Done(&wire.Response{Redirect: true})
 	} else if wait := s.try(c); wait.Pending() {
-		go s.hold(c, wait)
+		s.await(c, wait)
 	} else {
 		s.leave()
 	}
@@ -114,6 +114,11 @@ func (s *Store) Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Time
 		some := keys[first:min(first+prefetchKeys, len(keys))]
 		replicas := s.prefetched(some)
 		s.cfg.Engine.Prefetch(some)
+		for _, r := range replicas[:len(some)] {
+			if r != nil {
+				r.PrefetchHolder()
+			}
+		}
 		for i, key := range some {
 			if r := replicas[i]; r != nil {
 				if v, at, ok := r.Peek(p, key); ok {

@@ -1,8 +1,8 @@
 // Package store runs all the replicas of one node, over one engine and one log.
 //
-// A few event loops share the replicas among them, and run together, to one beat. An iteration
-// makes one write to the log, one to the engine and one packet to each peer, for all replicas that have
-// something to do. Requests run on their callers' goroutines, and get one of their own only if they must wait.
+// A few event loops share the replicas among them, and are tasks of the node's reactor. One beat decides when the log
+// syncs what they have written, and when their messages leave, in one packet for each peer.
+// Requests run on their callers' goroutines, and get one of their own only if they must wait.
 package store
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
@@ -28,7 +29,7 @@ import (
 
 // Network carries messages to other stores.
 type Network interface {
-	// Send never blocks, and may drop messages. It keeps them, but not their slice.
+	// Send never blocks, and may drop messages. It keeps none of them.
 	Send(to wire.StoreID, messages ...*wire.RangeMessage)
 	// Queue is Send, except that the messages may wait for the next Send to that store, which need have none.
 	Queue(to wire.StoreID, messages ...*wire.RangeMessage)
@@ -50,6 +51,8 @@ type Config struct {
 	Liveness *liveness.Table
 	Network  Network
 	Cluster  Cluster
+	// Reactor runs the loops. The default is one of the store's own.
+	Reactor *reactor.Reactor
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
 	DiskFull func(wire.StoreID) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
@@ -81,6 +84,7 @@ type Store struct {
 	early     earlyMessages
 	news      news
 	courier   courier
+	lobby     lobby
 	horizon   horizon
 	dropped   dropped
 	retention retention
@@ -112,14 +116,16 @@ func Open(cfg Config) (*Store, error) {
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.OutcomeTime = cmp.Or(cfg.OutcomeTime, time.Hour)
+	cfg.Reactor = cmp.Or(cfg.Reactor, reactor.New())
 	if cfg.DiskFull == nil {
 		cfg.DiskFull = func(wire.StoreID) bool { return false }
 	}
 	s := &Store{cfg: cfg, cutting: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stopping, s.beginStop = context.WithCancel(s.ctx)
-	s.beat.due = make(chan struct{}, 1)
-	s.news.signal = make(chan struct{}, 1)
+	s.beat.store, s.beat.task = s, cfg.Reactor.NewTask(reactor.Replication, s.beat.run)
+	s.lobby.task = cfg.Reactor.NewTask(reactor.Replication, s.serveLobby)
+	s.news.init(cfg.Reactor)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
@@ -135,9 +141,8 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	for _, l := range s.loops {
-		s.tasks.Go(l.run)
+		s.tasks.Go(l.live)
 	}
-	s.tasks.Go(s.keepBeat)
 	s.tasks.Go(s.maintain)
 	return s, nil
 }

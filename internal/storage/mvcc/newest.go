@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -126,14 +126,14 @@ const fetchedAtOnce = 16
 // wait for each in turn.
 func (n *newestCache) fetch(hashes ...uint64) {
 	for _, hash := range hashes {
-		n.shard(hash).writes.Load()
-		n.word(n.bucketAt(hash))
+		prefetch.Struct(n.shard(hash))
+		prefetch.Struct(&n.memory[n.bucketAt(hash)])
 	}
 }
 
 // fetchEntries follows fetch. It looks at the buckets with no lock, which at worst fetches the wrong memory.
 func (n *newestCache) fetchEntries(hashes []uint64) {
-	const lineBytes, lines = 64, 5
+	const entryBytes = 320
 	starts := make([]uint64, 0, fetchedAtOnce)
 	for _, hash := range hashes {
 		bucket, indexBytes := n.bucketAt(hash), n.buckets*bucketBytes
@@ -146,14 +146,9 @@ func (n *newestCache) fetchEntries(hashes []uint64) {
 		}
 	}
 	for _, start := range starts {
-		for at := start; at < min(start+lines*lineBytes, uint64(len(n.memory))); at += lineBytes {
-			n.word(at &^ 7)
-		}
+		prefetch.Slice(n.memory[start:min(start+entryBytes, uint64(len(n.memory)))])
 	}
 }
-
-// word reads from memory in a way that the compiler keeps.
-func (n *newestCache) word(at uint64) { atomic.LoadUint32((*uint32)(unsafe.Pointer(&n.memory[at]))) }
 
 func (n *newestCache) lock(hash uint64) *newestShard {
 	s := n.shard(hash)

@@ -18,6 +18,8 @@ type contents struct {
 	sideFiles map[uint64]*sideFile
 	fresh     map[string]*sideFile
 	scratch   record
+	// written is the group that a record is being added for, if any, which spares the search for it.
+	written *Group
 }
 
 func (c *contents) group(id GroupID) *Group {
@@ -45,7 +47,10 @@ func (c *contents) apply(address uint64, b []byte) error {
 			c.notes[string(r.name)] = slices.Clone(r.value)
 			continue
 		}
-		g := c.group(r.group)
+		g := c.written
+		if g == nil {
+			g = c.group(r.group)
+		}
 		g.mu.Lock()
 		ok := g.apply(r)
 		g.mu.Unlock()

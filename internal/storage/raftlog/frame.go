@@ -89,8 +89,8 @@ type tail struct {
 	current *frame
 	// last is the newest frame. After Open it is an empty one that marks where the next begins.
 	last *frame
-	// forced is the position up to which the writer must sync.
-	forced uint64
+	// forced is the position up to which the next sync must reach, and asked what that was when one was last asked for.
+	forced, asked uint64
 }
 
 const slabBytes = 256 << 10
@@ -114,7 +114,7 @@ func (t *tail) open(segmentBytes int64) *frame {
 
 // take returns the next frame to write, which then accepts no more records, or nil.
 func (t *tail) take() *frame {
-	if len(t.pending) == 0 || t.pending[0].position > t.forced {
+	if len(t.pending) == 0 || t.pending[0].position > t.asked {
 		return nil
 	}
 	if t.pending[0] == t.current {

@@ -204,6 +204,8 @@ func (l *Log) write(w *Write) {
 	if !g.stored {
 		g = l.contents.group(g.id) // the handle may have outlived a drop
 	}
+	l.contents.written = g
+	defer func() { l.contents.written = nil }()
 	r := record{group: g.id}
 	if w.Drop {
 		r.flags = flagDrop
@@ -242,7 +244,7 @@ func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
 
 // await arranges for the forced frames to be synced, and for done to run after that.
 func (l *Log) await(done func()) {
-	if done != nil {
+	if l.tail.asked = l.tail.forced; done != nil {
 		l.waiters = append(l.waiters, waiter{position: l.tail.forced, done: done})
 	} else if l.tail.forced <= l.synced.Load() {
 		return

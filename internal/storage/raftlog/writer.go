@@ -33,7 +33,7 @@ func (l *Log) writeUntilClosed() error {
 			// A last, empty frame lets recovery tell damage to the one before it from a torn write.
 			l.mu.Lock()
 			l.tail.current = nil
-			l.tail.forced = l.tail.open(l.opts.SegmentBytes).position
+			l.tail.asked = l.tail.open(l.opts.SegmentBytes).position
 			l.mu.Unlock()
 			return l.drain(&due)
 		}

@@ -1,0 +1,143 @@
+package reactor
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller is an epoll instance. Go's own would wake a thread for each packet, even while a runner is about to look.
+type poller struct {
+	fd, waker int
+	// gate is a second instance, which holds the first and which Go polls. It passes one event on each time that it is armed.
+	gate *os.File
+	// quiet says that the last sleep was too long for a nap. The next then goes through Go's scheduler, so that
+	// an idle process comes to rest. Only the sleeper uses it.
+	quiet bool
+}
+
+// events is a runner's memory for a poll.
+type events struct {
+	raw   [64]unix.EpollEvent
+	ready [64]event
+}
+
+func newPoller() (*poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	waker, wakerErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err = errors.Join(err, wakerErr, gateErr, unix.SetNonblock(gate, true),
+		unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, waker, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(waker)}),
+		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	p := &poller{fd: fd, waker: waker, gate: os.NewFile(uintptr(gate), "epoll")}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) close() { _, _, _ = p.gate.Close(), unix.Close(p.waker), unix.Close(p.fd) }
+
+// take returns a descriptor of the connection that only this poller knows.
+func (p *poller) take(conn *net.TCPConn) (fd int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(own uintptr) { fd, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(closed, err); err != nil {
+		return 0, err
+	}
+	wanted := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}
+	if err = unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, wanted); err != nil {
+		_ = unix.Close(fd)
+	}
+	return fd, err
+}
+
+// drop must come before the descriptor is closed, since a child process that is just starting may have a copy.
+func (p *poller) drop(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
+
+// ring ends a wait. The waker is never read, since each write is an event and its count has 64 bits.
+func (p *poller) ring() {
+	one := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.waker), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+}
+
+// wait returns what has happened. It may return early with nothing.
+func (p *poller) wait(into *events, patience time.Duration, mayNap bool) []event {
+	var n int
+	switch began := time.Now(); {
+	case patience <= 0:
+		n = look(p.fd, into)
+	case p.quiet || !mayNap:
+		if n = look(p.fd, into); n == 0 {
+			p.park(into, patience)
+			n = look(p.fd, into)
+		}
+		p.quiet = time.Since(began) >= longestNap
+	default:
+		n = doze(p.fd, into, min(patience, longestNap))
+		p.quiet = time.Since(began) >= longestNap
+	}
+	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	for i, e := range into.raw[:n] {
+		into.ready[i] = event{fd: e.Fd, readable: e.Events&(unix.EPOLLIN|ended) != 0, writable: e.Events&(unix.EPOLLOUT|ended) != 0, ended: e.Events&ended != 0}
+	}
+	return into.ready[:n]
+}
+
+func (p *poller) park(scratch *events, patience time.Duration) {
+	// These fail only at the deadline, since the files are open.
+	raw, _ := p.gate.SyscallConn()
+	_ = p.gate.SetReadDeadline(time.Now().Add(min(patience, time.Hour)))
+	armed := false
+	_ = raw.Read(func(gate uintptr) (over bool) {
+		if over, armed = armed, true; !over {
+			look(int(gate), scratch)
+			_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		}
+		return over
+	})
+}
+
+// doze waits on the caller's own thread.
+func doze(fd int, into *events, patience time.Duration) int {
+	timeout := struct{ seconds, nanoseconds int64 }{0, int64(patience)}
+	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(fd), uintptr(unsafe.Pointer(&into.raw)), uintptr(len(into.raw)), uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	switch errno {
+	case 0:
+		return int(n)
+	case unix.EINTR:
+		return 0
+	}
+	// Linux before 5.11 counts only milliseconds.
+	found, _ := unix.EpollWait(fd, into.raw[:], int((patience+time.Millisecond-1)/time.Millisecond))
+	return max(found, 0)
+}
+
+func look(fd int, into *events) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&into.raw)), uintptr(len(into.raw)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// receive and send do not tell Go's scheduler, since the sockets never block.
+func receive(fd int, p []byte) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
+	return int(n), errno
+}
+
+func send(fd int, p []byte) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(n), errno
+}
