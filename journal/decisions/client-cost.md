@@ -19,6 +19,7 @@ The commit "Have slow handles send together" allowed for both, and held a slow h
 | | Without | With |
 |---|---|---|
 | Row operations per core-second, from 70 handles at 200 requests/s to one node | 23,700; 25,000 | 32,300; 26,000 |
-| Prompt transactions in `test/overload` over the capacity, with two cores for its 200 handles. It wants 0.28 | 0.31; 0.44; 0.71; 0.95; one shortened run gave no figure | 0.09; 0.09; 0.10; 0.20; 0.34; 0.41 |
+| Prompt transactions in `test/overload` over the capacity, with two cores for its 200 handles. It wants 0.28 | 0.06; 0.15; 0.19; 0.31; 0.44; 0.54; 0.71; 0.95; one shortened run gave no figure | 0.09; 0.09; 0.10; 0.20; 0.34; 0.41 |
 
-So it was taken out. In the bad runs, goroutines [piled up on a mutex](client-backlog.md#holding-back-stays-for-dear-calls). The next thing to try is the same only while the process is not behind.
+So it was taken out, though perhaps wrongly. The three worst runs without it came later, and `72cf4eef`'s client also missed in two runs of seven on those cores.
+In the bad runs, goroutines [piled up on a mutex](client-backlog.md#holding-back-stays-for-dear-calls). It deserves another trial on a quiet machine.
