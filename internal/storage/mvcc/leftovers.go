@@ -43,11 +43,10 @@ type LeftoverOptions struct {
 // Leftovers reads the first page of s, which has about MaxScanned versions, or else one key. Among live rows, it also
 // ends while erasing it is still a small change.
 func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
-	const farShare = 128
+	const farShare, thinShare = 128, 16
 	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
 	c := e.spanCursor(s)
 	full := func() bool { return c.moves >= o.MaxScanned }
-	h := hint{c: c, above: o.StoredAbove, upTo: hlc.Max, wanted: func(v rows.Entry) bool { return o.wants(&v) }}
 	c.first()
 	for first := true; c.valid; first = false {
 		shown, before := false, left
@@ -74,8 +73,9 @@ func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 			left.Keys, listing, listFull = nil, false, false
 		}
 		// Without a list, ClearImport would have to read all that is passed over.
-		if c.valid && listing && !listFull && left.LiveBytes > left.Bytes && c.moves-lastRow > o.MaxScanned/farShare {
-			h.skip(full)
+		thin := c.moves-min(lastRow, thinShare*int(left.Rows)) > o.MaxScanned/farShare
+		if c.valid && !passed && listing && !listFull && left.LiveBytes > left.Bytes && thin {
+			c.narrow(o.StoredAbove)
 			passed = true
 		}
 		if c.valid && (listFull || full()) {
@@ -83,10 +83,18 @@ func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 			break
 		}
 	}
-	if h.close(); passed {
+	if passed {
 		left.LiveBytes = math.MaxUint64
 	}
 	return left, c.close()
+}
+
+// narrow makes a cursor that has just reached a key go on as one of cursorAbove.
+func (c *cursor) narrow(above hlc.Timestamp) {
+	c.hold()
+	c.fail(c.it.Close())
+	c.it = c.view.Scan(c.bounds, above)
+	c.seek(c.held, latest)
 }
 
 func (o *LeftoverOptions) wants(v *rows.Entry) bool {
