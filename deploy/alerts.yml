@@ -97,6 +97,12 @@ groups:
         annotations:
           summary: "Nodes can make no connection in {{ $value | humanizeDuration }}, when a certificate ({{ $labels.holder }}) ends."
 
+      - alert: WaybillDiskKeepsFailing
+        expr: increase(waybill_damage_ended_total[1d]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has mended damage several times in a day. Replace its disk."
+
       - alert: WaybillCommitsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(waybill_request_duration_seconds_bucket{kind="commit"}[5m]))) > 0.5
         for: 10m

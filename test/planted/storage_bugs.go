@@ -7,6 +7,21 @@ const (
 
 var storageBugs = []bug{
 	{
+		"I4", "a compaction drops an undecided import's row",
+		[]edit{{"internal/storage/mvcc/sieve.go", " || outcomes.hides(&v)", ""}},
+		versionTests, "TestCompactionsDropOnlyWhatNoReadSees",
+	},
+	{
+		"B8", "a compaction drops versions that can still be read",
+		[]edit{{"internal/storage/mvcc/sieve.go", " && s.above <= h.Oldest", ""}},
+		versionTests, "TestCompactionsDropOnlyWhatNoReadSees",
+	},
+	{
+		"R2", "a follower erases a deletion above versions that its holder had dropped",
+		[]edit{{"internal/storage/mvcc/collect.go", "downTo = 0", "downTo = step.DownTo"}},
+		versionTests, "TestAStepThatWasPlannedOnASievedReplicaRevivesNothingOnAnother",
+	},
+	{
 		"R2", "a compaction brings back a span that was replaced while it ran",
 		[]edit{{"internal/storage/lsm/compact.go", "span.NewSet(*db.replaced...)", "span.NewSet()"}},
 		treeTests, "TestCompactionSparesWhatIsReplacedMeanwhile",

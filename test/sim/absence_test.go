@@ -72,6 +72,22 @@ func TestALongAbsenceCostsNoCopyAndThenNoSpace(t *testing.T) {
 	})
 }
 
+func TestRepairRatePacesWhatIsSent(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		_, err := s.db.SetSetting(s.within(patience), "repair_rate", "1MiB")
+		require.NoError(t, err)
+		s.node(3).crash()
+		time.Sleep(5 * time.Second)
+		for range 3 {
+			s.fill()
+		}
+		began := time.Now()
+		s.node(3).start(0)
+		require.NoError(t, s.awaitHealth())
+		require.Greater(t, time.Since(began), 10*time.Second, "12 MiB, in simulated time")
+	})
+}
+
 func TestAnAbsenceThatOutlastsTheShelfEndsWithCopies(t *testing.T) {
 	onPreparedStage(t, 3, func(s stage) {
 		shortLogs(s)

@@ -17,6 +17,7 @@ type Values struct {
 	History                time.Duration
 	RangeSize              uint64
 	BackupRate, ImportRate uint64
+	RepairRate             uint64
 	SplitLoad              uint64
 	MergeAfter, DeadAfter  time.Duration
 	CheckEvery             time.Duration
@@ -26,7 +27,7 @@ type Values struct {
 func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
-		BackupRate: 3 << 20, ImportRate: 1 << 20, CheckEvery: 7 * 24 * time.Hour,
+		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 128 << 20, CheckEvery: 7 * 24 * time.Hour,
 	}
 }
 
@@ -47,6 +48,7 @@ func (v *Values) settings() []setting {
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
 		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
+		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},
 		{"check_every", "How often each node reads all its blocks, and each range's replicas are compared", duration{&v.CheckEvery, 10 * time.Second}},
 	}
 }

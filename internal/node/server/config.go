@@ -108,6 +108,7 @@ type Limits struct {
 func (l Limits) settings() policy.Values {
 	v := policy.Defaults()
 	v.RangeSize, v.DeadAfter = cmp.Or(l.SplitBytes, v.RangeSize), cmp.Or(l.DeadAfter, v.DeadAfter)
+	v.RepairRate = cmp.Or(uint64(l.Transport.SnapshotBytesPerSecond), v.RepairRate)
 	return v
 }
 

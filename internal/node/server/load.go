@@ -121,6 +121,7 @@ func (inc *incarnation) keepPublishing(ctx context.Context) {
 		select {
 		case <-look.C:
 			inc.publish()
+			inc.network.SetSnapshotRate(inc.cfg.Limits.settings().With(inc.members.Policy()).RepairRate)
 			look.Reset(inc.untilNextLook())
 		case <-changed:
 			changed = inc.members.Changed()

@@ -52,7 +52,7 @@ func (s *Store) wantsOfAbsent() (wants []raftlog.Want) {
 		if !known {
 			a.since = now
 		}
-		if !s.Heard(peer) && !s.cfg.Liveness.Peer(peer).Lost() {
+		if p := s.cfg.Liveness.Peer(peer); p.Grant().Until <= now && !p.Lost() {
 			a.until = now + RetainTime + min(now-a.since, longestReturn)
 		}
 		if now < a.until {
