@@ -99,3 +99,20 @@ func TestTheScrubberFindsABadBlockOnEachNodeAndItCostsOnlyItsRange(t *testing.T)
 		s.compareReplicas()
 	})
 }
+
+func TestNoReadFailsWhileALeaseKeepsReturningToADamagedReplica(t *testing.T) {
+	onPreparedStage(t, 3, func(s stage) { s.limits.Transport.SnapshotBytesPerSecond, s.limits.Transport.ChunkBytes = 1500, 1500 }, func(s stage) {
+		s.fillTables()
+		s.rotRow(s.node(1), 2, 1)
+		began := time.Now()
+		for probe.Counts()["server_damaged_replicas_replaced"] == 0 {
+			_ = s.db.TransferLease(s.within(time.Second), blockKey(2, 0), 1)
+			value, err := s.db.Get(s.within(5*time.Second), blockKey(2, blockRows/2))
+			require.NoError(s.t, err)
+			require.True(s.t, bytes.Equal(blockValue(2, blockRows/2), value))
+			require.Less(s.t, time.Since(began), 2*time.Minute)
+			time.Sleep(time.Second)
+		}
+		require.Greater(s.t, time.Since(began), 30*time.Second, "the copy is slow")
+	})
+}

@@ -26,7 +26,7 @@ const (
 func (s *Service) Run(ctx context.Context) {
 	var due span.Set
 	last := time.Now()
-	for looks := 1; pace.Sleep(ctx, min(s.cfg.Period()/looksPerPeriod, longestLook)); looks++ {
+	for looks := 1; s.awaitLook(ctx); looks++ {
 		now, period := time.Now(), s.cfg.Period()
 		for _, r := range s.cfg.Store.Ranges() {
 			if d := r.Route.Range; pace.Round(d.Id, last, period) != pace.Round(d.Id, now, period) && s.answersFor(d) {
@@ -41,6 +41,19 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		due = slices.DeleteFunc(s.checkSlowly(ctx, due), span.Span.Empty)
 	}
+}
+
+// awaitLook notices a shorter period while it waits. It returns false once ctx has ended.
+func (s *Service) awaitLook(ctx context.Context) bool {
+	const poll = 2 * time.Second
+	for began := time.Now(); ctx.Err() == nil; {
+		left := min(s.cfg.Period()/looksPerPeriod, longestLook) - time.Since(began)
+		if left <= 0 {
+			return true
+		}
+		pace.Sleep(ctx, min(left, pace.Coarse(poll)))
+	}
+	return false
 }
 
 // checkSlowly returns what is left of each span.

@@ -101,7 +101,7 @@ func (inc *incarnation) healDamage(ctx context.Context) {
 // outlastDamage reports whether the damage has ended before the store could be given up.
 func (inc *incarnation) outlastDamage(ctx context.Context) bool {
 	began := time.Now()
-	for failures := 0; failures == 0 || healAgain.Wait(ctx, failures); failures++ {
+	for failures := 0; failures == 0 || inc.keepMending(ctx, healAgain.Delay(failures)); failures++ {
 		if inc.storage.sectors.readable() {
 			inc.storage.raft.ForgetFailedReads()
 		}
@@ -123,11 +123,23 @@ func (inc *incarnation) outlastDamage(ctx context.Context) bool {
 	return false
 }
 
+func (inc *incarnation) diskSound(store wire.StoreID) bool {
+	return inc.members.Node(wire.NodeOf(store)).GetDiskFault() == ""
+}
+
+// keepMending passes the time until the damaged tables are read again. It returns false once ctx has ended.
+func (inc *incarnation) keepMending(ctx context.Context, wait time.Duration) bool {
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	inc.store.KeepMending(waiting, inc.diskSound)
+	return ctx.Err() == nil
+}
+
 // mend also replaces what it can of a store that is to be given up, which may have a long wait.
 func (inc *incarnation) mend(overdue bool) {
 	confined, err := inc.storage.engine.Assess()
 	e := extent{ranges: inc.extent().ranges, whole: !confined, overdue: overdue || err != nil}
-	ranges, mendErr := inc.store.Mend(func(store wire.StoreID) bool { return inc.members.Node(wire.NodeOf(store)).GetDiskFault() == "" })
+	ranges, mendErr := inc.store.Mend(inc.diskSound)
 	if len(ranges) > 0 {
 		e.ranges = ranges
 		inc.log.Warn("damaged replicas wait for copies", "ranges", ranges)

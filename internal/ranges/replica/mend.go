@@ -39,15 +39,15 @@ func (r *Replica) AtRest(visit func(command.Machine)) {
 }
 
 // Mend takes the next step toward a copy for a replica that is Unsound. Only a leader sends one, so the lease must go first,
-// if possible to a store that is sound.
-func (r *Replica) Mend(sound func(wire.StoreID) bool) {
+// to a store that is sound or, if it insists and there is none, to any.
+func (r *Replica) Mend(sound func(wire.StoreID) bool, insists bool) {
 	switch h := r.Holder(); {
 	case r.group == nil || !r.Unsound():
 	case r.lead == nil:
 		r.askForCopy()
 	case h != nil:
 		current := h.CurrentFollowers()
-		if best := slices.DeleteFunc(slices.Clone(current), func(s wire.StoreID) bool { return !sound(s) }); len(best) > 0 {
+		if best := slices.DeleteFunc(slices.Clone(current), func(s wire.StoreID) bool { return !sound(s) }); len(best) > 0 || !insists {
 			current = best
 		}
 		key := r.desc().Start

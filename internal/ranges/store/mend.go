@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +29,12 @@ func (s *Store) Mend(sound func(wire.StoreID) bool) (ranges []uint64, err error)
 		return nil, errClosed
 	}
 	defer s.leave()
+	s.sound.Store(&sound)
 	var held []span.Span
 	for _, r := range s.index.all() {
 		if held = append(held, r.Route().Range.Span()); r.Unsound() {
 			ranges = append(ranges, r.ID().Range)
-			host{s}.Post(r, func() { r.Mend(sound) })
+			host{s}.Post(r, func() { r.Mend(sound, true) })
 		}
 	}
 	// A block that ends one replica's keys and begins another's also spans the keys between them.
@@ -42,6 +44,25 @@ func (s *Store) Mend(sound func(wire.StoreID) bool) (ranges []uint64, err error)
 		}
 	}
 	return ranges, err
+}
+
+// KeepMending repeats the cheap part of Mend until ctx ends: a copy may have been overtaken by a split, or a lease have come back.
+func (s *Store) KeepMending(ctx context.Context, sound func(wire.StoreID) bool) {
+	for pace.Sleep(ctx, askAgain) {
+		for _, r := range s.index.all() {
+			if r.Unsound() {
+				host{s}.Post(r, func() { r.Mend(sound, false) })
+			}
+		}
+	}
+}
+
+// hasSoundPeer reports whether a range has another voter that is in touch, and that Mend would give the lease to.
+func (s *Store) hasSoundPeer(d *wire.Descriptor) bool {
+	sound := s.sound.Load()
+	return sound != nil && slices.ContainsFunc(d.Replicas, func(other *wire.Replica) bool {
+		return other.Store != s.cfg.ID && other.Role != wire.Replica_LEARNER && s.Heard(other.Store) && (*sound)(other.Store)
+	})
 }
 
 func (s *Store) clearGap(gap span.Span) error {
@@ -74,7 +95,7 @@ func (s *Store) Replace(ctx context.Context, rangeID uint64) error {
 		return nil
 	}
 	for r.Distrust(); r.Unsound() && s.index.get(rangeID) == r; {
-		host{s}.Post(r, func() { r.Mend(func(wire.StoreID) bool { return true }) })
+		host{s}.Post(r, func() { r.Mend(func(wire.StoreID) bool { return true }, true) })
 		if !pace.Sleep(s.stopping, askAgain) || ctx.Err() != nil {
 			return api.Errorf(api.Code_UNAVAILABLE, "no copy of range %d has come yet", rangeID)
 		}

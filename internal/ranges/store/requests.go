@@ -68,12 +68,13 @@ func (h host) Resume(c *holder.Call) {
 	}
 }
 
-// HandOn lets a call fail only if no sound replica has taken the lease in time.
+// HandOn lets a call fail only if no sound replica is there to take the lease.
 func (h host) HandOn(c *holder.Call, err error) bool {
-	if !h.cfg.Engine.MetDamage(err) || time.Since(h.cfg.Engine.LatestDamage().Found) > handOnTime {
+	if !h.cfg.Engine.MetDamage(err) {
 		return false
 	}
-	if r := h.index.find(routingKey(c.Request)); r != nil && !r.Shared() {
+	late := time.Since(h.cfg.Engine.LatestDamage().Found) > handOnTime
+	if r := h.index.find(routingKey(c.Request)); r != nil && (!r.Shared() || late && !h.hasSoundPeer(r.Route().Range)) {
 		return false
 	}
 	h.sendBack(c, holder.Wait{})

@@ -38,6 +38,7 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 	rangeID, from, release := own.Range, own.Serial, func() {}
 	defer func() { release() }()
 	var unreadable atomic.Bool
+	var needlessFrom uint64
 	err = h.cfg.Network.SendSnapshot(ctx, to.Store, func(begin func(*wire.SnapshotHeader) error, body io.Writer) (err error) {
 		defer func() { unreadable.Store(h.cfg.Engine.MetDamage(err)) }()
 		view, err := h.cfg.Engine.Pin()
@@ -60,7 +61,8 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
 		}
 		if h.has(protocol.Shelves) {
-			header.Body, header.NeedlessFrom = wire.SnapshotHeader_PACKED_ROWS, h.needlessFrom(own, lack)
+			needlessFrom = h.needlessFrom(own, lack)
+			header.Body, header.NeedlessFrom = wire.SnapshotHeader_PACKED_ROWS, needlessFrom
 		}
 		if err := begin(header); err != nil {
 			return err
@@ -68,7 +70,7 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 		return writeRows(body, view, header)
 	})
 	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
-		return 0, nil
+		return needlessFrom, nil // Raft asks for copies until it is told how far the follower has come.
 	} else if err != nil {
 		h.cfg.Logger.Debug("snapshot not taken", "range", rangeID, "node", wire.NodeOf(to.Store), "error", err)
 	}

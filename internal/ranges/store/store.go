@@ -90,6 +90,8 @@ type Store struct {
 	retention retention
 	// cutting is held by a cut of the log, or by a copy that needs entries which have been applied.
 	cutting chan struct{}
+	// sound is what Mend was last given.
+	sound atomic.Pointer[func(wire.StoreID) bool]
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
 	// stirs counts requests up to fewRequests. An iteration of a loop counts as that many.
