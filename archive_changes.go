@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -102,7 +103,24 @@ func (a *Archive) planFeed(s *Span, o FeedOptions) (*archiveFeed, error) {
 	if o.Cursor == "" && f.at.Since == end.AsOf {
 		return f, nil
 	}
-	return f, a.catalog.CheckPosition(f.at.Since, max(f.at.Since, f.at.Until), f.at.PastLoss)
+	return f, cmp.Or(a.catalog.CheckPosition(f.at.Since, max(f.at.Since, f.at.Until), f.at.PastLoss), f.checkProof())
+}
+
+// checkProof fails if the links that cover the cursor's time were made from disks that had lost its history (F6).
+func (f *archiveFeed) checkProof() error {
+	var later, ends cursor.Proof
+	for _, p := range f.periods[0] {
+		reached, _ := cursor.DecodeProof(p.Link.CursorProof) // The link of an earlier release has none.
+		later.Add(reached...)
+		for _, end := range p.Link.RunEnds {
+			ends.Add(&wire.Reached{Store: end.Store, Incarnation: end.Incarnation, Position: end.Position})
+		}
+	}
+	if f.proof.LostBy(later, ends) {
+		return api.Errorf(api.Code_NOT_COVERED, "disks were put back after the cursor was given, and the backup may lack writes that "+
+			"the consumer has: build it again from a scan")
+	}
+	return nil
 }
 
 // give yields the rest of a period, and then its end.
@@ -131,7 +149,7 @@ func (f *archiveFeed) give(ctx context.Context, links []chain.Period, yield func
 	return yield(Event{Resolved: Timestamp(until), Cursor: f.cursorAt(links, f.at)}, nil)
 }
 
-// cursorAt returns a cursor of a period. It keeps the proof that the feed started with, since only the cluster can check that.
+// cursorAt returns a cursor of a period. It keeps the proof that the feed started with, since the cluster may know of a loss that no link shows.
 func (f *archiveFeed) cursorAt(links []chain.Period, at cursor.Position) Cursor {
 	last := links[len(links)-1].Link
 	proof, _ := cursor.DecodeProof(last.CursorProof) // The link of an earlier release has none.

@@ -48,6 +48,11 @@ var feedBugs = []bug{
 		"./internal/cluster/lineage", "TestOldDiskIsExcusedOnlyByPeersThatOutlastedIt",
 	},
 	{
+		"F6", "a link does not say where its stores' runs ended",
+		[]edit{{"internal/jobs/backup/runends.go", "return runs[:i]", "return nil"}},
+		"./internal/jobs/restore", "TestChainRefusesACursorFromLostHistory",
+	},
+	{
 		"F6", "a chain's cursor drops the proof that its feed began with",
 		[]edit{{"archive_changes.go", "proof.Add(f.proof...)", ""}},
 		"./internal/jobs/restore", "TestCatchUpFromAChainKeepsTheProofOfALostCursor",

@@ -87,9 +87,10 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 	links := c.In(run)
 	first, m := links[0], links[len(links)-1].CloneVT()
 	m.First, m.Parent, m.Start, m.Introduced, m.Ledger = run.First, first.Parent, first.Start, first.Introduced, StatusesOf(links)
-	m.Joined, m.Root, m.Bytes, m.Writers, m.Earlier = nil, nil, 0, nil, namedBy(links)
+	m.Joined, m.RunEnds, m.Root, m.Bytes, m.Writers, m.Earlier = nil, nil, nil, 0, nil, namedBy(links)
 	for _, l := range links {
 		m.Joined = append(m.Joined, l.hashes()...)
+		m.RunEnds = append(m.RunEnds, l.RunEnds...)
 		if l.LostUntil != 0 {
 			m.LostFrom, m.LostUntil = min(cmp.Or(m.LostFrom, l.LostFrom), l.LostFrom), max(m.LostUntil, l.LostUntil)
 		}

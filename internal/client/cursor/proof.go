@@ -67,7 +67,7 @@ func (p Proof) Encode() []byte {
 		if r.Sole {
 			step++
 		}
-		for _, n := range [...]uint64{step, uint64(wire.LifeOf(r.Store)), r.Incarnation >> 32, r.Position} {
+		for _, n := range [...]uint64{step, uint64(wire.LifeOf(r.Store)), Starts(r.Incarnation), r.Position} {
 			data = binary.AppendUvarint(data, n)
 		}
 		data, last = binary.BigEndian.AppendUint32(data, uint32(r.Incarnation)), node

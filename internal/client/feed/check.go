@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/client/cursor"
 )
 
 const (
@@ -33,9 +34,7 @@ func (v *verdict) noteLacking(store wire.StoreID, sole bool) {
 	v.lacking, v.sole = append(without(v.lacking, store), store), v.sole || sole
 }
 
-// lost reports whether a version may be on no disk. It was on two unless its range had one voter, and a range
-// that goes on without it has admitted one of those. Stores that are gone prove nothing by that alone: their ranges were copied first.
-func (v verdict) lost() bool { return v.sole || len(v.lacking) > 0 && len(v.lacking)+len(v.gone) > 1 }
+func (v verdict) lost() bool { return cursor.Lost(len(v.lacking), len(v.gone), v.sole) }
 
 // String names the disks that make a loss.
 func (v verdict) String() string {

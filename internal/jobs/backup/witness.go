@@ -56,7 +56,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 	if err != nil {
 		return err
 	}
-	draft.CursorProof = r.reached.Encode()
+	draft.CursorProof, draft.RunEnds = r.reached.Encode(), r.runEnds(ctx, catalog, draft)
 	diverged := lacking != 0
 	if diverged {
 		if err := r.whyDiverged(ctx, catalog); draft.Link > 0 || !errors.Is(err, errDiverged) {

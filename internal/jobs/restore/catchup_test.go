@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,20 +75,41 @@ func TestAgeOfAPositionDoesNotHideThatItIsLost(t *testing.T) {
 }
 
 // F6. No link held the lost write, so the chain goes on and knows nothing.
+func TestChainRefusesACursorFromLostHistory(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := start(t, nodes, blobtest.NewMemory().Faulty, withServer).served()
+			first := c.link(waybill.BackupOptions{})
+			kept := c.scanned()
+			saved := c.coldCopy()
+			c.write(state{"k": "lost"})
+			lost := c.scanned()
+			c.putBack(saved)
+			c.coldCopy() // After this restart, only the ends of runs show the loss.
+			require.Equal(t, first.Chain, c.link(waybill.BackupOptions{}).Chain)
+			_, err := lastCursor(c.open().Feed(t.Context(), nil, startAt(lost)))
+			require.ErrorIs(t, err, waybill.ErrNotCovered)
+			caughtUp, err := lastCursor(c.open().Feed(t.Context(), nil, startAt(kept)))
+			require.NoError(t, err)
+			_, err = c.resume(caughtUp)
+			require.NoError(t, err)
+		})
+	}
+}
+
+// No link shows this loss, since it comes after the last.
 func TestCatchUpFromAChainKeepsTheProofOfALostCursor(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, blobtest.NewMemory().Faulty, withServer).served()
-	first := c.link(waybill.BackupOptions{})
-	kept := c.scanned()
+	link := c.link(waybill.BackupOptions{})
 	saved := c.coldCopy()
-	c.write(state{"k": "lost"})
-	lost := c.scanned()
+	_, lost, err := c.db.AsOf(link.End).WithCursor(t.Context(), waybill.Span{})
+	require.NoError(t, err)
 	c.putBack(saved)
-	require.Equal(t, first.Chain, c.link(waybill.BackupOptions{}).Chain)
-	for cursor, want := range map[waybill.Cursor]error{kept: nil, lost: waybill.ErrNotCovered} {
-		caughtUp, err := lastCursor(c.open().Feed(t.Context(), nil, startAt(cursor)))
-		require.NoError(t, err)
-		_, err = c.resume(caughtUp)
-		require.ErrorIs(t, err, want)
-	}
+	caughtUp, err := lastCursor(c.open().Feed(t.Context(), nil, startAt(lost)))
+	require.NoError(t, err)
+	_, err = c.resume(caughtUp)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
 }

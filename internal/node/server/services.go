@@ -48,7 +48,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
-		Has:  inc.has, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
+		Has:  inc.has, Runs: inc.members.Runs, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
