@@ -80,6 +80,23 @@ The first run was not profiled, so this cause fits it but is not proven. Since b
 
 An election costs about 0.2 ms, so a failover grows with a node's leases. With 5,000 of them and two nodes left on four cores, probes waited 2.8 s.
 
+## A whole zone
+
+`test/faults --nodes 9 --zones 3 --drill zone-lost --ranges 11100` kills three nodes of 3,700 replicas each. All nodes, the proxies and the ledger's 1,000 requests a second shared four cores. Each row is one run.
+
+| `--probes`: writes a second to random ranges | Longest wait after the loss, s | After the zone's return, s |
+|---|---|---|
+| 300 | 2.5 | 2.7 |
+| 1,000 | 2.6 | 3.9 |
+| 2,000 | 2.9 | 8.2 |
+
+Two more runs with 1,000 took 2.0 s after the loss. The wait after the return is for CPU: on simulated time, with 999 ranges, it was at most 0.15 s.
+Putting off a returning node's check of its readiness, which asks all its ranges, left 3.0 s against 3.8 in one run each, and was not kept.
+
+A failover and the first write take 32 messages, of which the poll and the vote are six. So polling or voting for a pair of stores at once could save little, and was not built.
+Asking about the last holder in the first claim, in place of a lease record that is bound to fail, left 28. But the 600 ranges of `TestAllRangesOfADenseStoreServeWithinThreeSeconds` then took 8.1 s, against 7.6, so that was dropped.
+Most of the rest are etcd's probes and notices of commits. The way that is left is to elect in the steady state, as a handoff does.
+
 ## Wrong guesses
 
 - *A returning node takes leases before it has caught up.* No trace showed it. A handoff waits for the target's log, and

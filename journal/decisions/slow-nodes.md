@@ -41,3 +41,14 @@ The options that were not chosen were reasoned about, and not built.
 | Is it unhealthy? | Always, also on probation. A rolling restart would then wait for minutes | Only while it is slow |
 
 A test on a crowded machine sees times near the limits on all nodes, with long tails. A symptom therefore adds to a score, which a good look lowers three times as fast as a bad one raises it.
+
+## Results
+
+`test/faults --nodes 9 --zones 3 --drill NAME --duration 30s`, with 900 ranges and 1,000 requests a second. Each row is one run on four cores of a shared machine, in which no request failed.
+A p99 is the median second of five, for reads and transactions.
+
+| Drill | Named, and without leases, after | p99 before, ms | In the first 5 s | From 15 to 20 s | Has leases again, after the end |
+|---|---|---|---|---|---|
+| `slow-link` | 6.5 s | 1.7, 14 | 197, 524 | 2.6, 15 | 5.9 s |
+| `slow-cpu` | 8.4 s | 1.5, 13 | 180, 295 | 1.7, 14 | 8.1 s |
+| `flapping` | 2.1 s from the end of its second freeze | 2.8, 15 | 21, 49 | 1.7, 12 | 18 s |

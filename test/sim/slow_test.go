@@ -111,3 +111,24 @@ func TestDecommissionOfThreeNodesHoldsUpNoCommit(t *testing.T) {
 		require.Less(t, slowest, 200*time.Millisecond)
 	})
 }
+
+func TestZoneFailsOverWithinThreeSecondsAndReturnsUnnoticed(t *testing.T) {
+	onPreparedStage(t, 9, inThreeZones, func(s stage) {
+		keys := numbered(300)
+		s.deal(keys)
+		aWhile := func() { time.Sleep(5 * time.Second) }
+		s.slowestCommit(keys, aWhile)
+		zone := []*machine{s.node(3), s.node(6), s.node(9)}
+		for _, m := range zone {
+			m.crash()
+		}
+		lost := s.slowestCommit(keys, aWhile)
+		for _, m := range zone {
+			m.start(0)
+		}
+		back := s.slowestCommit(keys, aWhile)
+		t.Logf("the slowest commit took %v after the loss, and %v after the return", lost, back)
+		require.Less(t, lost, 3*time.Second)
+		require.Less(t, back, 500*time.Millisecond)
+	})
+}
