@@ -89,7 +89,8 @@ type DB struct {
 	// replaced collects the spans that are replaced or ingested into while a compaction runs. It is nil between them.
 	replaced *[]span.Span
 
-	saving sync.Mutex
+	// saving is held across syncs. It is a channel, since simulated time cannot pass while a goroutine waits for a mutex.
+	saving chan struct{}
 	// saved is the generation of the tree in the manifest.
 	saved atomic.Uint64
 
@@ -134,7 +135,7 @@ func Open(o Options) (*DB, error) {
 	_, tables := OpenFiles()
 	db := &DB{
 		opts: o, cache: table.NewCache(o.CacheBytes, tables),
-		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
+		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1), saving: make(chan struct{}, 1),
 	}
 	db.roomy.L, db.complaints.Interval = &db.mu, 5*time.Second
 	db.spare = o.Disk.Spare(db.path(spareName), uint64(o.BufferBytes))

@@ -53,8 +53,8 @@ func (db *DB) remove(f *file) {
 
 // save makes the present tree durable. Its tables' contents are so already.
 func (db *DB) save() error {
-	db.saving.Lock()
-	defer db.saving.Unlock()
+	db.saving <- struct{}{}
+	defer func() { <-db.saving }()
 	t := db.state.Load().tree
 	if t.generation == db.saved.Load() {
 		return nil
