@@ -13,6 +13,9 @@ Other kinds of caller turned out to collapse too, each for its own reason.
 A call is sent back after a second, and then looked like a newcomer with little patience. A waiter's time now counts from its transaction's beginning.
 A part under a caller's own ID that is already stale no longer queues for a lock to learn that.
 
+With all that, HTTP callers with locks still collapsed in one run of about twenty. A lock ran out while its owner waited at its second lock behind older callers, or for credit that the waiters had used up.
+So a waiter with other locks now goes first, three times in four, and a node sends the reads of a contended key before new work. In 75 runs they then kept 84% or more.
+
 **Wrong guess.** We first blamed the doomed first runs for the collapse over HTTP. Failing those early changed nothing there.
 
 **Tests.** `TestNoCollapseOf...` in `test/sim`.

@@ -44,6 +44,7 @@ func (db *DB) ReadFor(ctx context.Context, key []byte, at hlc.Timestamp, room ui
 	}
 	req := getRequest(key, at, 0)
 	req.FreshRange, req.Get.Room = at == 0, room
+	req.Begun = at != 0 && db.crowded.has(key) // Its caller may have the lock for which the others wait.
 	resp, err := db.router.Do(ctx, req)
 	if err != nil {
 		return nil, 0, err

@@ -91,7 +91,8 @@ func (tx *Tx) lockKeys(wanted [][]byte) error {
 // lockKey waits for a key's lock, and reports whether the key has a version above the snapshot.
 func (tx *Tx) lockKey(ctx context.Context, key []byte) (newer bool, _ error) {
 	req := tx.getRequest(key, tx.snapshot.at, hlc.Max, true)
-	req.Get.Room = 1
+	// Those who wait for the locks that it has may have used up the credit.
+	req.Get.Room, req.Urgent = 1, tx.claim.Several && tx.db.crowded.has(tx.locked[0])
 	resp, err := tx.db.router.Do(ctx, req)
 	tx.db.crowded.noteLock(key, resp)
 	if errors.As(err, new(wire.WantsRoom)) {

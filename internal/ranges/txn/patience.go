@@ -28,20 +28,23 @@ func (k *lock) deadline(w *waiter, now time.Duration) time.Duration {
 	return min(guess, cmp.Or(w.Deadline, guess))
 }
 
+func (k *lock) timely(w *waiter, now time.Duration) bool {
+	return w.expires > now && !k.turns.TooLate(w.came, k.deadline(w, now), now)
+}
+
 // next picks the oldest waiter, unless its time is nearly up. The oldest of the others would then be too late at its
 // next lock or at its commit, so it prefers one that has half its time left.
 func (k *lock) next(now time.Duration) *waiter {
 	if w := k.pressing(now); w != nil {
 		return w
 	}
-	timely := func(w *waiter) bool { return w.expires > now && !k.turns.TooLate(w.came, k.deadline(w, now), now) }
-	i := slices.IndexFunc(k.waiters, timely)
+	i := slices.IndexFunc(k.waiters, func(w *waiter) bool { return k.timely(w, now) })
 	if i <= 0 {
 		return k.waiters[0]
 	}
 	ample := func(w *waiter) bool {
 		deadline := k.deadline(w, now)
-		return timely(w) && (deadline == 0 || deadline-now >= now-w.came)
+		return k.timely(w, now) && (deadline == 0 || deadline-now >= now-w.came)
 	}
 	return k.waiters[i+max(0, slices.IndexFunc(k.waiters[i:], ample))]
 }

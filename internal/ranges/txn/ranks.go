@@ -113,11 +113,11 @@ func (k *lock) rerank(heat uint32) {
 	}
 }
 
-// pressing returns a waiter that goes out of turn because it holds up another hot key's queue, or nil. One that could not yet
+// pressing returns the oldest waiter that should go out of turn because it has other locks, or nil. One that could not yet
 // see the key's chain would only hold up this queue too.
 func (k *lock) pressing(now time.Duration) *waiter {
 	i := slices.IndexFunc(k.waiters, func(w *waiter) bool {
-		return w.expires > now && w.Holds != 0 && w.Newest <= cmp.Or(k.agreesUntil, w.Newest)
+		return w.Claim.GetSeveral() && k.timely(w, now) && w.Newest <= cmp.Or(k.agreesUntil, w.Newest)
 	})
 	if i < 0 || k.jumps == maxJumps {
 		k.jumps = 0
