@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -72,18 +73,22 @@ func (p *poller) ring() {
 }
 
 // wait returns what has happened. It may return early with nothing.
-func (p *poller) wait(into *events, patience time.Duration, mayNap bool) []event {
-	var n int
+func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
+	into, n := &w.events, 0
 	switch began := time.Now(); {
 	case patience <= 0:
 		n = look(p.fd, into)
 	case p.quiet || !mayNap:
 		if n = look(p.fd, into); n == 0 {
 			p.park(into, patience)
-			n = look(p.fd, into)
+			n, w.parked = look(p.fd, into), true
 		}
 		p.quiet = time.Since(began) >= longestNap
 	default:
+		if w.parked {
+			w.parked = false
+			runtime.Gosched() // This thread was polling for Go. Another must take that over.
+		}
 		n = doze(p.fd, into, min(patience, longestNap))
 		p.quiet = time.Since(began) >= longestNap
 	}

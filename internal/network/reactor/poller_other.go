@@ -21,7 +21,7 @@ func (*poller) close()                                    {}
 func (*poller) take(*net.TCPConn) (int, error)            { return 0, errors.ErrUnsupported }
 func (*poller) drop(int)                                  {}
 func (*poller) ring()                                     {}
-func (*poller) wait(*events, time.Duration, bool) []event { return nil }
+func (*poller) wait(*runner, time.Duration, bool) []event { return nil }
 func receive(int, []byte) (int, syscall.Errno)            { return 0, syscall.ENOSYS }
 func send(int, []byte) (int, syscall.Errno)               { return 0, syscall.ENOSYS }
 func (*bell) ring()                                       {}

@@ -65,8 +65,10 @@ type runner struct {
 	// since is when it began its task, or never if it is in none.
 	since   time.Duration
 	yielded time.Duration
-	events  events
-	bell    bell
+	// parked says that its last sleep was in Go's scheduler, and no nap.
+	parked bool
+	events events
+	bell   bell
 }
 
 // New returns a reactor.
@@ -132,8 +134,9 @@ func (r *Reactor) run(w *runner) {
 
 func (w *runner) yield(now time.Duration) {
 	if now-w.yielded > yieldEvery {
-		w.yielded = now
-		runtime.Gosched()
+		if w.yielded = now; !w.parked {
+			runtime.Gosched()
+		}
 	}
 }
 
@@ -185,7 +188,7 @@ func (r *Reactor) awake() (n int) {
 func (r *Reactor) poll(w *runner, patience time.Duration) {
 	p := r.poller
 	r.mu.Unlock()
-	ready := p.wait(&w.events, patience, r.cores >= napCores)
+	ready := p.wait(w, patience, r.cores >= napCores)
 	r.mu.Lock()
 	if r.looked = r.now(); r.sleeper == w {
 		r.sleeper = nil
