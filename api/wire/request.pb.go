@@ -2781,6 +2781,8 @@ type ImportStep struct {
 	// For BEGIN. Unless it is zero or the rule is PURGE, the step that finds one of the import's keys written after
 	// this time fails with CONFLICT.
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// For DELETE: the sender serves no clients, so a range that is not being written may take many deletions at once.
+	Calm bool `protobuf:"varint,21,opt,name=calm,proto3" json:"calm,omitempty"`
 	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
 	// For a BEGIN under REPLACE_SPAN, not zero if the rows come from another cluster.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -2857,6 +2859,13 @@ func (x *ImportStep) GetUnchangedSince() uint64 {
 		return x.UnchangedSince
 	}
 	return 0
+}
+
+func (x *ImportStep) GetCalm() bool {
+	if x != nil {
+		return x.Calm
+	}
+	return false
 }
 
 func (x *ImportStep) GetTimestamp() uint64 {
@@ -3589,7 +3598,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xe8\x04\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xfc\x04\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3597,7 +3606,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12D\n" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12'\n" +
-	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x1c\n" +
+	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x12\n" +
+	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +

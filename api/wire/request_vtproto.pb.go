@@ -712,6 +712,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.Step = m.Step
 	r.OnExisting = m.OnExisting
 	r.UnchangedSince = m.UnchangedSince
+	r.Calm = m.Calm
 	r.Timestamp = m.Timestamp
 	r.StatusTime = m.StatusTime
 	r.Offer = m.Offer.CloneVT()
@@ -3206,6 +3207,18 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Calm {
+		i--
+		if m.Calm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.UnchangedSince != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnchangedSince))
@@ -4542,6 +4555,9 @@ func (m *ImportStep) SizeVT() (n int) {
 	}
 	if m.UnchangedSince != 0 {
 		n += 10
+	}
+	if m.Calm {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10046,6 +10062,26 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnchangedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Calm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16173,6 +16209,26 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnchangedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Calm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

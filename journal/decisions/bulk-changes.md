@@ -22,3 +22,24 @@ overwrote 364 of 747 live postings. A purge was a client's loop at 100,000 rows 
 
 Scans skip long stretches of deleted rows. An import's deletions join those only for a reader who knows its commit, and from that time on.
 The engine's own search knows no outcomes, so the first scan after a purge walks the deletions once.
+
+## The speed of a purge
+
+The aim was to purge rows as fast as they are imported. The first version took 31 s for 30 M rows whose import took 19 s. The guess that keys alone are cheap was wrong:
+each replica took them through its write buffer, while an import into empty space goes as files.
+
+These are for 8 M rows of 15 bytes, on three nodes that shared four cores of a busy machine. Each version ran twice, in turn.
+
+| | Seconds | The nodes' CPU seconds |
+|---|---|---|
+| Importing the rows | 4.5 to 7.6 | 8.4 to 11.5 |
+| Purging, in pages of 128 KiB | 9.1, 11.6 | 22.5, 25.5 |
+| Counting spared rows without reading the others | 7.8, 9.7 | 21.9, 22.2 |
+| And pages of up to 4 MiB, as files | 3.0, 2.3 | 8.1, 8.1 |
+
+A large page holds up its range's writes, and empties its keys from the cache. So it is used only while the job's node has no clients, and the range has had no write since the purge began.
+
+## Schedules
+
+A schedule starts ordinary purges. A filter at read time would give a feed no event, and a transaction no conflict. All schedules are one row, which the whole cluster reads once in five seconds.
+Their ages go by the time that has lasted (T4), and a recovery suspends them, as it does the expiry of backups.

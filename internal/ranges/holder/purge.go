@@ -8,14 +8,18 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
+// calmPages is how many times larger a page may be if no write is likely to wait behind it. It then goes as a file.
+const calmPages = 32
+
 // stageDeletions gives an import a hidden deletion for each row of one page that its rule dooms (I11). Like any
 // deletion, it goes on when a disk is nearly full.
 func (h *importer) stageDeletions(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	var bulks uint64
+	var newest hlc.Timestamp
 	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
-		r, bulks = h.begin(req, 0), h.log.bulks
+		r, bulks, newest = h.begin(req, 0), h.log.bulks, h.newest
 		return h.readyToDelete(step, r)
 	}); v.stops() {
 		return c.conclude(v)
@@ -24,9 +28,13 @@ func (h *importer) stageDeletions(c *Call) Wait {
 	if imp.OnExisting == wire.ImportStep_PURGE || imp.Guarded() {
 		upTo = imp.UnchangedSince
 	}
+	pageBytes := h.env.Engine.SmallBytes()
+	if step.Calm && newest <= imp.Opened {
+		pageBytes *= calmPages
+	}
 	page, err := h.env.Engine.PlanPurge(r.span, mvcc.PurgeOptions{
 		Import: imp.Id, Opened: imp.Opened, UpTo: upTo, Outcomes: r.state.Committed,
-		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
+		MaxBytes: pageBytes, MaxScanned: h.env.PageScanned,
 	})
 	if err == nil && imp.Guarded() {
 		err = h.refuseWritten(r, imp, imp.UnchangedSince, page.Later)
@@ -35,7 +43,11 @@ func (h *importer) stageDeletions(c *Call) Wait {
 	if err != nil || len(page.Block) == 0 {
 		return h.finish(c, r, response, err)
 	}
-	cmd := &command.Command{Timestamp: imp.Opened, Ingest: command.NewIngest(imp.Id, r.span, page.Block)}
+	r.at = imp.Opened
+	cmd, err := h.pack(imp.Id, r, page.Block)
+	if err != nil {
+		return c.fail(err)
+	}
 	return h.locked(c, func(c *Call, _ hlc.Timestamp) verdict {
 		// Another copy of this request may have been answered meanwhile. Its count must stay that of all the page's deletions.
 		if h.log.exclusive != nil || h.log.bulks != bulks || h.version.Load() != r.version {

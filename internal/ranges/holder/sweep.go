@@ -32,10 +32,15 @@ func (h *importer) sweep(c *Call) Wait {
 		return c.conclude(v)
 	}
 	imp := r.state.Import(step.Import)
-	left, err := h.env.Engine.Leftovers(r.span, mvcc.LeftoverOptions{
+	options := mvcc.LeftoverOptions{
 		Import: imp.Id, StoredAbove: max(imp.Opened, 1) - 1, Outcomes: r.state.Committed,
 		MaxScanned: h.env.PageScanned, Searched: searched,
-	})
+	}
+	// A purge's deletion moves up when it becomes dormant, so those that stayed need not be read.
+	if imp.OnExisting == wire.ImportStep_PURGE && imp.Phase == command.Import_COMMITTED {
+		options.StoredAbove, options.OnlyAbove = imp.Opened, true
+	}
+	left, err := h.env.Engine.Leftovers(r.span, options)
 	if err == nil && h.noteSearched(imp.Id, left.Searched) {
 		return h.finish(c, r, &wire.Response{AmongLive: true, Resume: req.Key}, nil)
 	}

@@ -36,6 +36,8 @@ type LeftoverOptions struct {
 	StoredAbove hlc.Timestamp
 	Outcomes    Outcomes
 	MaxScanned  int
+	// OnlyAbove skips all that is stored at or below StoredAbove, and so leaves the live rows unmeasured.
+	OnlyAbove bool
 	// Searched is that of an earlier page, if any.
 	Searched Searched
 }
@@ -45,7 +47,11 @@ type LeftoverOptions struct {
 func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 	const farShare, thinShare = 128, 16
 	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
-	c := e.spanCursor(s)
+	var above hlc.Timestamp
+	if o.OnlyAbove {
+		above, passed = o.StoredAbove, true
+	}
+	c := e.cursorAbove(s, above, false)
 	full := func() bool { return c.moves >= o.MaxScanned }
 	c.first()
 	for first := true; c.valid; first = false {
@@ -69,7 +75,7 @@ func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 			break
 		}
 		listFull := len(left.Keys) >= e.SmallBytes()
-		if listFull && left.LiveBytes == 0 {
+		if listFull && left.LiveBytes == 0 && !o.OnlyAbove {
 			left.Keys, listing, listFull = nil, false, false
 		}
 		// Without a list, ClearImport would have to read all that is passed over.
