@@ -128,13 +128,7 @@ func (a *app) printImport(r waybill.ImportResult, opts waybill.ImportOptions) er
 		return a.print(object, "%s", r.Job)
 	}
 	object = object.With("rows", r.Rows).With("skipped", r.Skipped).With("duplicates", r.Duplicates).With("deleted", r.Deleted)
-	rows := fmt.Sprintf("%d rows", r.Rows)
-	if r.Deleted > 0 {
-		rows += fmt.Sprintf(" and %d deletions", r.Deleted)
-	}
-	if r.Skipped+r.Duplicates > 0 {
-		rows += fmt.Sprintf(" (leaving out %d existing and %d duplicate)", r.Skipped, r.Duplicates)
-	}
+	rows := describeCounts(r)
 	switch {
 	case r.Timestamp != 0:
 		return a.print(object.With("timestamp", r.Timestamp), "import %s committed %s at %s", r.Job, rows, showTime(r.Timestamp))
@@ -144,6 +138,21 @@ func (a *app) printImport(r waybill.ImportResult, opts waybill.ImportOptions) er
 		return a.print(object, "import %[1]s holds %[2]s, hidden until you run one of:\n"+
 			"  waybill import commit %[1]s\n  waybill import abort %[1]s", r.Job, rows)
 	}
+}
+
+// describeCounts words a result so that it fits a purge too.
+func describeCounts(r waybill.ImportResult) string {
+	text := fmt.Sprintf("%d rows", r.Rows)
+	if r.Deleted > 0 {
+		text = either(r.Rows > 0, text+" and ", "") + fmt.Sprintf("%d deletions", r.Deleted)
+	}
+	if r.Skipped > 0 {
+		text += fmt.Sprintf(" (keeping %d live rows as they are)", r.Skipped)
+	}
+	if r.Duplicates > 0 {
+		text += fmt.Sprintf(" (leaving out %d duplicates)", r.Duplicates)
+	}
+	return text
 }
 
 // choice is a flag that takes one of some names, and sets that name's index.

@@ -37,6 +37,11 @@ func TestPurgeNeedsItsSpanNamed(t *testing.T) {
 	}
 	require.EqualValues(t, 0, s.jobFields(0, "purge", "--prefix", "p/", "--before", "-400d")["deleted"])
 	require.Equal(t, "2\n", s.ok("count"))
+	s.ok("put", "p/2", "v")
+	held := s.jobFields(0, "purge", "--prefix", "p/", "--hold")["job"].(string)
+	s.ok("put", "p/2", "again")
+	said, _ := s.run(0, "import", "commit", held)
+	require.Contains(t, said, "committed 1 deletions (keeping 1 live rows as they are)")
 	require.EqualValues(t, 1, s.jobFields(0, "purge", "--prefix", "p/")["deleted"])
 	require.EqualValues(t, 1, s.jobFields(0, "count")["rows"])
 
