@@ -67,7 +67,7 @@ func publicSetup(s *api.ClusterSetup) *ClusterSetup {
 }
 
 // Restore writes the state that a backup holds for one time, without its history, into key space that
-// has no live rows. All rows appear at once or, if it fails, none does. A time that the backup does not
+// has no live rows, or in their place. All rows appear at once or, if it fails, none does. A time that the backup does not
 // cover gives ErrNotCovered, and damage gives ErrDamaged. If ctx ends first, the job goes on.
 func (db *DB) Restore(ctx context.Context, url string, o RestoreOptions) (Restored, error) {
 	id, err := db.StartRestore(ctx, url, o)

@@ -14,7 +14,7 @@ func restoreCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore URL --as-of T|latest",
 		Short: "Restore a backup's state at one time",
-		Long: `Restore the state at one time, without its history, into key space with no live rows.
+		Long: `Restore the state at one time, without its history, into key space with no live rows or, with --replace-span, in place.
 All rows appear at once, or none does. Without a span, the chain's whole scope is restored.
 
 If the cluster that made the backup is lost, a chain that has also lost its last links looks like a shorter one.
