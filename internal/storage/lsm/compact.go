@@ -139,8 +139,8 @@ func (db *DB) Settle() (err error) {
 
 // compact carries out a plan for the present tree, and reports whether that had anything to do.
 func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err error) {
-	db.compacting.Lock()
-	defer db.compacting.Unlock()
+	db.compacting <- struct{}{}
+	defer func() { <-db.compacting }()
 	db.editing.Lock()
 	db.replaced = new([]span.Span)
 	v := db.Pin()

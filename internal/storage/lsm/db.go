@@ -94,8 +94,8 @@ type DB struct {
 	// saved is the generation of the tree in the manifest.
 	saved atomic.Uint64
 
-	// compacting is held for each compaction. resume is, for each level, where the next into it starts.
-	compacting sync.Mutex
+	// compacting is held for each compaction, as saving is. resume is, for each level, where the next into it starts.
+	compacting chan struct{}
 	resume     [levels][]byte
 	// lowered is how far the young runs have been merged into a level, while that is under way.
 	lowered []byte
@@ -135,7 +135,8 @@ func Open(o Options) (*DB, error) {
 	_, tables := OpenFiles()
 	db := &DB{
 		opts: o, cache: table.NewCache(o.CacheBytes, tables),
-		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1), saving: make(chan struct{}, 1),
+		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
+		saving: make(chan struct{}, 1), compacting: make(chan struct{}, 1),
 	}
 	db.roomy.L, db.complaints.Interval = &db.mu, 5*time.Second
 	db.spare = o.Disk.Spare(db.path(spareName), uint64(o.BufferBytes))
