@@ -1,0 +1,84 @@
+# Restoring a heavy chain from storage like S3
+
+## The problem
+
+A week's increments outweigh their full backup, and S3 takes about 30 ms over a request. Our largest run had increments of a thousandth of
+its full backup, and our blob server answers at once. `bench heavychain` puts both right. On a chain of 2.1 GB, `72cf4eef` made 23,505 reads of 96 KiB,
+and took 2.7 times as long as for one full backup of the same state. Its objects had 3.5 MiB, and an expiry deleted them one by one.
+
+[The manual](../../docs/backups.md#measured) has the current figures. Those below that say "idle" are medians of three on that machine. The others are single runs on four
+busy cores with a chain of 0.8 GB, where CPU time varied by half from run to run, so only their counts mean much.
+
+## Large requests in little memory
+
+A node gives 64 MiB to its four exports, and 32 MiB to each of its four merges. One MiB for each of 170 links does not fit, nor does one object of 32 MiB for each export.
+
+| Option | Verdict |
+|---|---|
+| Multipart uploads | Not built. Parts of 5 MiB are as many requests as before. One that is never finished costs storage that no listing shows |
+| Keep each link's answer open, and read it slowly | Not built. That is 680 connections a node, and the memory only moves to their sockets |
+| One merge a node, with all 128 MiB | Not built. It gives 750 KB a link with nothing fetched ahead |
+| Merge some links at a time | Not built. It writes the rows twice, and partial merges are where deletions get lost |
+| **A spool of scratch files** | Chosen. It serves both ways, and asks nothing new of the server |
+
+The spool is page cache while memory is plentiful, and disk when it is not. It costs two copies of the stored bytes: 3.8% of a heavy restore's CPU in a profile.
+Nothing trusts it. A block that fails its hash is fetched again before the backup is blamed, and an upload withholds its last bytes unless they complete the checksum that was taken in memory.
+
+**The spool alone gained next to nothing:** 14,552 reads became 13,627. I had blamed the memory, but the bytes were not next to each other. Each node writes
+its own ranges, so what a link has of some keys lies in one *run* for each range. A run has an index, which took a request of its own, and a unit's bound made four requests of two.
+
+| Change | Gain |
+|---|---|
+| An index says how many bytes before it hold its blocks, and comes with them | Half the requests for a run that has an index |
+| Units end between ranges, and the job's owner reads the upper indexes once for all units | With the above, one request for each run: 96 for 48 links of two ranges, which a test asserts |
+| Larger units where runs are too small to have an index | With both, 13,627 reads became 5,406 |
+| Several batches of a heavy link in flight | One full backup: 5.4 s became 3.6 s, idle |
+| The planner reads neighbouring indexes side by side | It had taken 2.0 s of a restore of 4.8 s, for 64 reads in turn |
+| Idle nodes take the last units of busy ones | Before, a heavy restore used 4.4 of 12 cores, idle. Not timed apart from the line above |
+
+So a read is as large as a range's share of a link. That is over a megabyte for full ranges and a week's churn, and less in a small cluster. Only sending all of a stretch of keys to one writer would change that.
+
+## Prefixes, listings and deletions
+
+S3 cuts a busy stretch of names only after minutes, and each job's folder was a new one. A large full backup now uses `data/a/JOB/` to `data/p/JOB/`, so the cuts outlast the job. Incrementals do not:
+a restore reads those of 169 jobs at once, and a backup every 10 s would list sixteen more folders each time. No run here reached S3's rate for one prefix, so this gain is reasoned and not measured.
+
+With objects of 64 MiB, 90 TB is 1,400 pages of listing and as many batches of deletions. One node does that in minutes, and S3 counts each deleted object against its rate anyway. So that work is not spread over the nodes.
+Expiring the 2.1 GB chain down to a base took 2,716 deletions and 37 s before, and 7 and 15 s after, in one idle run each.
+
+## What a restore costs
+
+The ledger's mean row has 153 bytes, and 85 in one copy of the store. The floor for one, from one full backup, on these cores:
+
+| Work | ns | Basis |
+|---|---|---|
+| The row's SHA-256, for the fingerprint | 210 | Measured, on a busy core |
+| The block's SHA-256 | 70 | 1.1 GB/s |
+| Decompressing, and compressing for the store | 130 | From a profile |
+| Five passes through a socket, and three into files | 220 | 3 GB/s, assumed |
+| **In all** | **630** | **135 MB of one copy for each core-second** |
+
+A heavy chain has 2.5 times the versions to fetch, hash and decompress, and must order them, for about 350 ns more. So even at the floor it costs one and a half times
+the CPU of one full backup. The aim of 1.2 times the time holds only where something else than the CPU is the limit, or after `backup compact`.
+
+| Tried | Result |
+|---|---|
+| Decoding a row in place, with a short path for common lengths | `BenchmarkMerge` of one link: 148 ms became 99. Kept |
+| Using an ingest's blocks again, at sender and holder | They were a third of the bytes allocated. With the line above, 37.8 MB a core-second became 39.0, idle. Kept |
+| Comparing 16 bytes of key without branches (`3804bfde`) | 289 to 325 ms for 170 links, against 251 to 319. Taken out |
+| Touching a link's next row ahead of its turn | 306 to 453 ms. Not kept |
+| Hashing a row with one write in place of three | 202 to 230 ns against 218. Not kept |
+
+What is left above the floor, in a profile of the small chain: a sixth to a third for the first touch of pages, 6% for the count of the staged rows before the commit (I8),
+about 5% for three checks of each block at its holder, and two copies of each table on its way into Raft. Building the table where the rows are merged would save the checks and one copy.
+
+## The fingerprint
+
+The export hashes each key's newest version as its pages pass, so the sum owes nothing to the packing, the indexes or the merge that it is to check. With the spool, that took a full backup from 9.0 to 11.2 core-seconds, in one idle run each.
+An incremental would need the old value of each key that it changes, which is a random read each, so it has a fingerprint only if it is empty. A sum that a compaction took would come from the same merge as the restore's, and prove little.
+
+## Uploads over a long link
+
+A node's window is 64 KiB, and widens only for the message that it is reading, so an upload moved one batch of 0.45 MB a round trip. A wider window would give every caller that memory, and several streams
+would need a new call. The client now joins the batches that wait, up to the 4 MiB that any release takes in one message. A dry run of a file of 210 MB at 40 ms took 19.3 to 20.2 s before and 4.2 to 4.5 s after,
+three times each in turn. The limit is now 100 MB/s at 40 ms.
