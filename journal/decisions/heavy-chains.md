@@ -34,9 +34,10 @@ its own ranges, so what a link has of some keys lies in one *run* for each range
 | Larger units where runs are too small to have an index | With both, 13,627 reads became 5,406 |
 | Several batches of a heavy link in flight | One full backup: 5.4 s became 3.6 s, idle |
 | The planner reads neighbouring indexes side by side | It had taken 2.0 s of a restore of 4.8 s, for 64 reads in turn |
-| Idle nodes take the last units of busy ones | Before, a heavy restore used 4.4 of 12 cores, idle. Not timed apart from the line above |
+| Idle nodes take the last units of busy ones | With the line above and twice as many units, the 2.1 GB chain went from 8.0 to 7.1 s, idle, but from 7,907 reads to 12,523 |
 
-So a read is as large as a range's share of a link. That is over a megabyte for full ranges and a week's churn, and less in a small cluster. Only sending all of a stretch of keys to one writer would change that.
+So a read is as large as a range's share of a link. The chain of 20 GB came to 815 KiB a read, which misses the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
+Only sending all of a stretch of keys to one writer would make reads independent of ranges.
 
 ## Prefixes, listings and deletions
 
@@ -59,7 +60,9 @@ The ledger's mean row has 153 bytes, and 85 in one copy of the store. The floor 
 | **In all** | **630** | **135 MB of one copy for each core-second** |
 
 A heavy chain has 2.5 times the versions to fetch, hash and decompress, and must order them, for about 350 ns more. So even at the floor it costs one and a half times
-the CPU of one full backup. The aim of 1.2 times the time holds only where something else than the CPU is the limit, or after `backup compact`.
+the CPU of one full backup. Today, with more spent on ingesting, it costs 1.2 times at 20 GB.
+
+The aim of 60 MB a core-second is missed, at 40. Two things are not explained: at 20 GB one full backup kept only 6 of 12 cores busy where the chain kept 9.6, and at 2.1 GB the chain kept 5.
 
 | Tried | Result |
 |---|---|
