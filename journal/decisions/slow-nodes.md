@@ -52,3 +52,6 @@ A p99 is the median second of five, for reads and transactions.
 | `slow-link` | 6.5 s | 1.7, 14 | 197, 524 | 2.6, 15 | 5.9 s |
 | `slow-cpu` | 8.4 s | 1.5, 13 | 180, 295 | 1.7, 14 | 8.1 s |
 | `flapping` | 2.1 s from the end of its second freeze | 2.8, 15 | 21, 49 | 1.7, 12 | 18 s |
+| `slow-writes` | 2.9 s | 1.7, 13 | 2.6, 262 | 4.6, 18 | 6.3 s |
+
+The last row misses the aim of 1.5 times the earlier p99. It was 1.9 ms from 5 to 10 s, so the machine's other work may be the cause. Slow reads have no drill, and are tested only on the rule itself and with reads that hang.
