@@ -722,6 +722,7 @@ type Response struct {
 	// Scan: the rows that count_up_to asks for. ImportStep DELETE: the import's deletions among the keys covered.
 	Counted uint64 `protobuf:"varint,90,opt,name=counted,proto3" json:"counted,omitempty"`
 	// ImportStep INGEST: the rows land among live ones, so the next should come a few at a time.
+	// DELETE: clients are writing to the range.
 	AmongLive bool `protobuf:"varint,24,opt,name=among_live,json=amongLive,proto3" json:"among_live,omitempty"`
 	// ImportStep, with a key that exists in rows: the origin of the import's row for that key.
 	Origin uint64 `protobuf:"varint,40,opt,name=origin,proto3" json:"origin,omitempty"`

@@ -39,6 +39,18 @@ These are for 8 M rows of 15 bytes, on three nodes that shared four cores of a b
 
 A large page holds up its range's writes, and empties its keys from the cache. So it is used only while the job's node has no clients, and the range has had no write since the purge began.
 
+## The speed of a partner's file
+
+The aim was twice the speed of PostgreSQL's `MERGE`, beside traffic. These are single runs on the same four cores, of 2 M lines over 2 M live rows, a fifth of them cancellations.
+
+| | Seconds |
+|---|---|
+| PostgreSQL 15 with two standbys, one synchronous: `COPY` to a temporary table and `MERGE`, with no traffic | 14.3 |
+| The import, with no traffic | 3.4 |
+| The import beside one writer, whose p99 was 8 ms | 23.5 |
+
+So the aim is missed beside traffic, where the default `import_rate` sets the pace.
+
 ## Schedules
 
 A schedule starts ordinary purges. A filter at read time would give a feed no event, and a transaction no conflict. All schedules are one row, which the whole cluster reads once in five seconds.

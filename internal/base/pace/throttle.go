@@ -36,6 +36,13 @@ func (t *Throttle) Pay(ctx context.Context, bytes int) {
 	}
 }
 
+// PayAnyway is Pay for work on another node that serves clients, whether or not this one does.
+func (t *Throttle) PayAnyway(ctx context.Context, bytes int) {
+	if t != nil {
+		Sleep(ctx, t.book(bytes, time.Now()))
+	}
+}
+
 // Busy reports whether work has to be paid for.
 func (t *Throttle) Busy() bool { return t != nil && t.idle() <= calmAfter }
 
@@ -43,6 +50,11 @@ func (t *Throttle) charge(bytes int, now time.Time) time.Duration {
 	if !t.Busy() {
 		return 0
 	}
+	return t.book(bytes, now)
+}
+
+// book returns how long it will be until some more bytes are paid for.
+func (t *Throttle) book(bytes int, now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free.Before(now) {

@@ -21,7 +21,11 @@ func (p *Protocol) StageDeletions(ctx context.Context, id uint64, s span.Span, s
 		return &wire.Request{ImportStep: &wire.ImportStep{Import: id, Step: wire.ImportStep_DELETE, Calm: !p.Throttle.Busy()}}
 	}, func(piece span.Span, resp *wire.Response) error {
 		staged(piece, resp.Counted)
-		p.Throttle.Pay(ctx, price(0, resp.Counted, true)/stores)
+		pay := p.Throttle.Pay
+		if resp.AmongLive {
+			pay = p.Throttle.PayAnyway
+		}
+		pay(ctx, price(0, resp.Counted, true)/stores)
 		return nil
 	})
 }

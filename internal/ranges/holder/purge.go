@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -17,8 +19,9 @@ func (h *importer) stageDeletions(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	var bulks uint64
-	var newest hlc.Timestamp
-	if v := h.admitted(c, func(*Call, hlc.Timestamp) verdict {
+	var newest, lately hlc.Timestamp
+	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
+		lately = hlc.Add(now, -time.Second)
 		r, bulks, newest = h.begin(req, 0), h.log.bulks, h.newest
 		return h.readyToDelete(step, r)
 	}); v.stops() {
@@ -39,7 +42,7 @@ func (h *importer) stageDeletions(c *Call) Wait {
 	if err == nil && imp.Guarded() {
 		err = h.refuseWritten(r, imp, imp.UnchangedSince, page.Later)
 	}
-	response := &wire.Response{Counted: page.Deletions, Resume: resume(req, r.span, page.Resume)}
+	response := &wire.Response{Counted: page.Deletions, AmongLive: newest > max(imp.Opened, lately), Resume: resume(req, r.span, page.Resume)}
 	if err != nil || len(page.Block) == 0 {
 		return h.finish(c, r, response, err)
 	}
