@@ -37,6 +37,8 @@ These are for 8 M rows of 15 bytes, on three nodes that shared four cores of a b
 | Counting spared rows without reading the others | 7.8, 9.7 | 21.9, 22.2 |
 | And pages of up to 4 MiB, as files | 3.0, 2.3 | 8.1, 8.1 |
 
+The 30 M rows then took 8.4 s, against 14.6 s for their import. The largest node had 581 MB of memory afterwards, and 847 MB after the import.
+
 A large page holds up its range's writes, and empties its keys from the cache. So it is used only while the job's node has no clients, and the range has had no write since the purge began.
 
 ## The speed of a partner's file
