@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
 // Followers is what the leader knows of the range's other replicas.
@@ -24,6 +25,8 @@ type Followers struct {
 	Generation uint64
 	// Failing ones keep failing to take a copy of the range.
 	Failing []wire.StoreID
+	// Copying voters are being sent one, and may apply nothing until they have it.
+	Copying []wire.StoreID
 }
 
 // shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.
@@ -104,6 +107,13 @@ func (s *shaper) split(c *Call) move {
 	}
 	if req.Generation < s.state.Merged {
 		return move{describe: true, verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d has merged since the split was planned", d.Id))}
+	}
+	applies := func(store wire.StoreID) bool {
+		return store == s.self || slices.Contains(s.followers.Live, store) && !slices.Contains(s.followers.Copying, store)
+	}
+	// The split would commit, but the new range would have no majority.
+	if len(s.followers.Copying) > 0 && !lease.Majority(d, applies) {
+		return move{verdict: waitFor(soon)}
 	}
 	left, right := s.state.Split(key, req.Range, req.Pinned)
 	return move{change: &command.Command{State: left, Right: right}}

@@ -352,6 +352,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			return
 		}
 		followers.Live = append(followers.Live, store)
+		if r.copies[f.Serial] == copyUnderWay && r.member(f.Serial).Role != wire.Replica_LEARNER {
+			followers.Copying = append(followers.Copying, store)
+		}
 		if known.failed.persistent() {
 			followers.Failing = append(followers.Failing, store)
 		}

@@ -1,3 +1,6 @@
+// The race detector takes half a minute over these 48 MiB.
+//go:build !race
+
 package store_test
 
 import (
