@@ -27,6 +27,17 @@ against 200 and then 585. Now most replays wait with no lock, which also bounds 
 Two more changes moved counts, but no rate that we could tell from noise. A waiter that could not yet see the chain no longer goes first, which left 36 stalls a second of 62.
 Heat counts only reads that are served. Under overload the key that was locked first had seemed the hottest, and four equal keys kept changing places, with 519 refusals a second.
 
+The whole change (`607a9f08`) against its parent and PostgreSQL 18, there, with 512 callers and three runs of 2 s in turn:
+
+| Shape | Before | After | PostgreSQL |
+|---|---|---|---|
+| `transfer` | 1,946, 1,102, 1,663 | 4,622, 4,325, 3,401 | 3,526, 2,388, 2,600 |
+| `depot`: one account is always the same | 453, 202, 455 | 7,511, 6,031, 5,904 | 577, 466, 554 |
+| `uniform`, where any difference should be noise | 9,482, 4,864, 6,668 | 13,483, 6,208, 9,478 | 5,086, 3,959, 3,799 |
+| `bench hot` at 6,000 a second: commits' p99, ms | 15, 58, 64 | 16, 25, 91 | |
+
+The p99 of `transfer` is still about 1 s at that load, against PostgreSQL's 0.3, since callers pile up at the hottest key.
+
 ## One state for every run
 
 Locks may be lost, so they prove nothing about what a run sees.
