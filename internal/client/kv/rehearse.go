@@ -57,7 +57,13 @@ func (tx *Tx) prefersReplay(key []byte, alone bool) bool {
 
 // heardOfLock takes the last answer to a locking get.
 func (tx *Tx) heardOfLock(key []byte, resp *wire.Response) {
-	tx.db.crowded.noteLock(key, resp)
+	if tx.managed {
+		tx.db.crowded.noteLock(key, resp)
+	} else if resp.Contended || resp.Met && resp.Heat >= warmHeat {
+		// A free lock tells one from Begin nothing, since its rivals may have yet to take any.
+		tx.db.crowded.noteLock(key, resp)
+		tx.db.crowded.add(key)
+	}
 	if tx.urgent = tx.urgent || resp.Contended; resp.Unlocked {
 		tx.skipped = append(tx.skipped, key)
 		if len(tx.locked) <= fewKeys {
