@@ -300,3 +300,46 @@ The simulator's last read of the changes is **looser** by one refusal: that of [
 
 `TestRefusedPollDoesNotFailAJob` fills the node's door again if its first poll got in. The client's own poll of the members may hold a place while the door is filled, and then free it.
 That was found by reading, and shown with a call that was ended by hand. It must still meet a refusal, and its checks and limits are the same.
+
+## Since the third release
+
+Someone who wrote none of them read every change to an existing test, check or planted bug since 72cf4eef, from the diff. Changes of names and signatures alone are left out here.
+
+### Looser, and made strict again
+
+| Change | What it lost | Now |
+|---|---|---|
+| The load marked every later run of a hot `Update` as a replay, which may read early | Runs that used `GetRowForUpdate`, `GetMany` or a scan, which are never early, could see a failed attempt. They also left `write-under-read` and the checks of lists | Only runs that got bare values count as replays |
+| `refusal` allowed any `conflict` of an import with `UnchangedSince` | The refusal needed no cause | One of its keys must have a later version |
+| `refusal` allowed `span_busy` in a replaced span at any time, and for the replacement itself | A span that stayed reserved would pass | Only for others, and not once the commit was acknowledged. After an abort it is still allowed |
+| `TestRevertThatStopsPartWayNamesItsTimestamp` went when reverts became atomic | Nothing checked that a revert in doubt names its timestamp | `TestRevertInDoubtNamesItsTimestamp` |
+| `requireNotResumed` checked each event of a feed | A feed with no event passed | The first event must be the refusal |
+| The planted bug "a run after a conflict takes no locks" also turned replays off | A larger bug is easier to catch | The first edit alone, which was caught in 9 runs of 9 |
+
+### Looser, and left so
+
+| Change | Why it stays |
+|---|---|
+| A discarded replay may have one early read among several | The design allows it now. The new rule demands one state, made by real attempts. It stops following a chain at a deletion or a blind write |
+| A bare time is no longer refused after all disks were put back. The tests of receipts, outages and whole milliseconds are gone | The promise moved to cursors, on purpose. Each scene of a loss remains, with a cursor. A consumer that keeps only times has lost that protection |
+| Five tests that are expected to fail name an assumption, not a known issue: `TestTwoOldDisksAreNoticed`, `TestAbortOutlastsAllDisksBeingPutBack`, `TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack`, `TestLossOfAChainsEndIsNoticedWithoutItsCluster` and `TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld` | They still run, and must still fail. **What they show is not fixed,** though it has left the known issues |
+| `TestLoopbackNodeWithNoJoinListFoundsNoSecondCluster`, which was expected to fail, is gone | Its successor keeps the join list. A node that loses both disk and list while the others are off can still found a second cluster, and no test shows it |
+| The simulator collects each replica before it compares them | Compactions now drop garbage at each store's own time. Replicas may differ unseen in what no read can reach, and a comparison relies on `Collect` |
+| Of the streams that stop reading, two at the border may be closed or not | The new test also bounds the bytes, and forbids closing while nobody waits |
+| A slow disk's probation may end within 3.5 s, where that was about 2 s | The least length is now checked, and the time to find the disk is shorter |
+| `test/guards` has 20 minutes in CI, not 10, and a test node drains without its limit of 5 s | No assertion changed. The drain has the product's own limits |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| A restore's target is `span_busy` for reads, in the checker, the failover's probe and `TestResumedRestoreSkipsNoRowAndCountsNoneTwice` | The checker wants a restore of that span, and the test now shows by a feed that no row came early |
+| Damage may end by a mend, in `test/faults` and `server` | Two tests now demand the same life. Those of giving up damage a block that no copy mends, and keep their assertions |
+| Repair adds no replica where none fits; a large revert has one timestamp; a slow disk is a problem, not a note | Each expects one exact result, as the changed design says |
+| Tests of what worked beside protocol 3 are gone | So is that code. Stores of all three releases still open, and the rolling upgrade gained feeds and a schedule |
+| Clusters grow, and lone survivors return, with a join list | The assertions are the same |
+| Tests of the door, of unsent answers, of witnesses and of slow disks moved with their code | Each has a successor with the same steps. Reads that are answered all at once may hold less, and none may be refused |
+| A follower may finish a period after its disks went back | That period's cursor must then be refused, and so must the follower |
+| `TestCatchUpFromAChainKeepsTheProofOfALostCursor` has a new scene | The old one is now refused by the chain itself, in a test of its own |
+| `shortenLogs` and a third of the seeds have no shelf | So they still need copies |
+| `-short` skips clusters of processes, and CI overlaps its stages | CI runs every command that it did, without `-short` |

@@ -7,7 +7,9 @@ func (c *checker) checkRefusal(op *Op) {
 	switch {
 	case op.Code == Conflict && len(op.Writes) > 0 && len(op.Reads) == 0 && !op.Fresh && op.UnchangedSince == 0:
 		c.violate("P2", "refusal", evidence(op), "a transaction that read nothing had a conflict")
-	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget) && !c.mayHaveMetARestore(op):
+	case op.Code == Conflict && op.UnchangedSince != 0 && !c.mayHaveMetAChange(op):
+		c.violate("P6", "refusal", evidence(op), "an import had no changed key to fail for: %s", op.Message)
+	case op.Code == SpanBusy && op.Kind != Restore && !slices.ContainsFunc(op.Writes, c.inATarget) && !c.mayHaveMetARestore(op) && !c.mayHaveMetAReplacement(op):
 		c.violate("P6", "refusal", evidence(op), "keys that no restore was filling were busy: %s", op.Message)
 	// A held import's Call is that of its decision, and it may have met a key before.
 	case op.Code == AlreadyExists && op.Kind == Import && op.TxnID == "" && !c.mayHaveMetARow(op):
@@ -18,9 +20,25 @@ func (c *checker) checkRefusal(op *Op) {
 }
 
 func (c *checker) inATarget(w Write) bool {
+	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Restore && op.Source.Target().Contains(w.Key) })
+}
+
+// mayHaveMetAReplacement knows only when one ended, since a held import's Call is that of its decision.
+func (c *checker) mayHaveMetAReplacement(writer *Op) bool {
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool {
-		return op.Kind == Restore && op.Source.Target().Contains(w.Key) || op.Clears != nil && op.Before == 0 && op.Clears.Contains(w.Key)
+		if op == writer || op.Clears == nil || op.Before != 0 || op.Outcome == OK && op.Return < writer.Call {
+			return false
+		}
+		return slices.ContainsFunc(writer.Writes, func(w Write) bool { return op.Clears.Contains(w.Key) })
 	})
+}
+
+func (c *checker) mayHaveMetAChange(op *Op) bool {
+	changed := func(key string) bool {
+		return slices.ContainsFunc(c.model.timelines[key], func(v version) bool { return v.at > op.UnchangedSince && v.op.Call < op.Return })
+	}
+	return slices.ContainsFunc(op.Writes, func(w Write) bool { return changed(w.Key) }) ||
+		op.Clears != nil && slices.ContainsFunc(c.model.in(*op.Clears), changed)
 }
 
 func (c *checker) mayHaveMetARestore(scan *Op) bool {

@@ -15,6 +15,9 @@ func TestARefusalNeedsACause(t *testing.T) {
 	}{
 		"a blind write conflicts": {Conflict, Op{Reads: saw(Key("e")), Writes: puts("a", "no")}, func(op *Op) { op.Reads = nil }, "P2"},
 		"live keys are busy":      {SpanBusy, Op{Writes: puts("r/a", "no")}, func(op *Op) { op.Writes[0].Key = "i1" }, "P6"},
+		"an unchanged key conflicts": {
+			Conflict, Op{Kind: Import, UnchangedSince: 19, Writes: puts("a", "no")}, func(op *Op) { op.UnchangedSince = 20 }, "P6",
+		},
 		"a deleted key exists": {
 			AlreadyExists, Op{Kind: Import, OnExisting: FailExisting, Writes: puts("a", "no")}, func(op *Op) { op.Writes[0].Key = "c" }, "P6",
 		},
@@ -48,6 +51,15 @@ func TestARestoreSharesItsTargetWithNobody(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 	s.op("intruder").Timestamp = 89
 	require.Contains(t, findings(&s.Record), "P7 target")
+}
+
+func TestReplacementThatHasCommittedMakesNoKeyBusy(t *testing.T) {
+	s := newStory()
+	s.add("replacement", Op{Kind: Import, Reply: at(200), Clears: &Span{"y/", "y0"}, Writes: puts("y/a", "new")})
+	s.add("busy write", Op{Writes: puts("y/b", "no"), Reply: Reply{Outcome: Failed, Code: SpanBusy}})
+	require.Equal(t, []string{"P6 refusal"}, findings(&s.Record))
+	s.overlap("replacement", "busy write")
+	require.Empty(t, findings(&s.Record))
 }
 
 func TestOnlyARunningRestoreMakesAScanBusy(t *testing.T) {

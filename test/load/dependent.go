@@ -55,6 +55,7 @@ func (c *client) readWithoutUpdate(ctx context.Context, key string) {
 }
 
 // beginLate starts an Update with any read but the early one. It asks for no timestamp, since that would wait.
+// A read that gives its rows' timestamps is not early even in a replay.
 func (c *client) beginLate(ctx context.Context, first, second string) {
 	c.updateAndLookAgain(ctx, "hot-late", first, func(r run) (err error) {
 		switch r.IntN(4) {
@@ -62,9 +63,9 @@ func (c *client) beginLate(ctx context.Context, first, second string) {
 			err = r.getWith(r.tx.Get, first)
 		case 1:
 			row, failure := r.tx.GetRowForUpdate([]byte(first))
-			err = noteRow(r.op, first, row, failure)
+			r.op.Replay, err = false, noteRow(r.op, first, row, failure)
 		default:
-			err = r.getMany([]string{first, second}[:1+r.IntN(2)], r.oneIn(2))
+			r.op.Replay, err = false, r.getMany([]string{first, second}[:1+r.IntN(2)], r.oneIn(2))
 		}
 		if err != nil {
 			return err
@@ -90,7 +91,8 @@ func (c *client) beginEarly(ctx context.Context, first, second string) {
 	})
 }
 
-// readOn follows an early read with one of any kind. If that succeeds, the run is held to the commits.
+// readOn follows an early read with one of any kind. If that succeeds, the run is held to the commits, unless it is a replay
+// that has only got values.
 func (r run) readOn(key string) (err error) {
 	switch r.IntN(4) {
 	case 0:
@@ -98,10 +100,10 @@ func (r run) readOn(key string) (err error) {
 	case 1:
 		err = r.getWith(r.tx.Get, key)
 	case 2:
-		err = r.getMany([]string{key}, r.oneIn(2))
+		r.op.Replay, err = false, r.getMany([]string{key}, r.oneIn(2))
 	default:
 		s := r.someScan(registers())
-		err = s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
+		r.op.Replay, err = false, s.note(r.op, r.tx.Scan(spanOf(s.Span), s.options()...))
 	}
 	r.op.Early = len(r.op.Reads) == 1
 	return err

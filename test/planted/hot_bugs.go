@@ -183,7 +183,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X10", "a run after a conflict takes no locks",
-		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}, {"internal/client/kv/replay.go", "maxReplays = 8", "maxReplays = 0"}},
+		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
 		clientTests, "TestSlowTransactionDoesNotStarve",
 	},
 	{

@@ -45,10 +45,11 @@ func (s stage) requireResumed(position any) waybill.Cursor {
 // requireNotResumed requires a refusal before any version.
 func (s stage) requireNotResumed(position any) {
 	s.t.Helper()
-	for _, err := range s.db.Feed(s.within(patience), waybill.Span{}, startAt(position)) {
-		require.ErrorIs(s.t, err, waybill.ErrNotCovered)
-		require.Empty(s.t, api.AsError(err).Windows)
-	}
+	next, stop := iter.Pull2(s.db.Feed(s.within(patience), waybill.Span{}, startAt(position)))
+	defer stop()
+	_, err, _ := next()
+	require.ErrorIs(s.t, err, waybill.ErrNotCovered)
+	require.Empty(s.t, api.AsError(err).Windows)
 }
 
 // scanned returns the cursor of a scan of all keys.

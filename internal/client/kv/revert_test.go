@@ -24,6 +24,28 @@ func (c watchedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// A time such as -10m may lie after the mistake by the second run, which would then put the mistake back.
+func TestRevertInDoubtNamesItsTimestamp(t *testing.T) {
+	const size = 10 << 10
+	f := start(t, 1, nil)
+	then := f.put("k", string(make([]byte, size)))
+	f.put("k", "a mistake")
+	ctx, interrupt := context.WithCancel(f.ctx)
+	defer interrupt()
+	db := f.connect(waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return watchedConn{conn, func(n int) {
+			if n >= size {
+				interrupt()
+				conn.Close()
+			}
+		}}, err
+	}))
+	_, err := db.Revert(ctx, waybill.Span{}, then)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "the timestamp "+then.String())
+}
+
 func TestLargeRevertAppliesAtOneTimestampOrNotAtAll(t *testing.T) {
 	f := start(t, 1, nil)
 	var then waybill.Timestamp
