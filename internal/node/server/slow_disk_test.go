@@ -70,7 +70,8 @@ func TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell(t *testing.T) {
 
 	require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "node 1 is slow")
 	for i := range slowRanges {
-		require.NoError(t, c.db.MoveLease(c.ctx, fmt.Appendf(nil, "r%03d", i)))
+		// A lease that was moved by hand stays for a minute, so most are left alone, to come back.
+		require.NoError(t, c.db.MoveLease(c.ctx, fmt.Appendf(nil, "r%03d", i%(slowRanges/5))))
 		c.put(fmt.Sprint(i))
 		nodes, err := c.db.Nodes(c.ctx)
 		require.NoError(t, err)
