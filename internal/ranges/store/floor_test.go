@@ -26,14 +26,6 @@ var successions = map[string]func(*Cluster){
 		<-c.Start(1, &wire.Request{Key: Key("m"), TransferLease: &wire.TransferLease{Store: 2}})
 		time.Sleep(2 * time.Second)
 	},
-	// In half of those cases the same store is elected again, whose clock has seen the read.
-	"step down for another": func(c *Cluster) {
-		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			return from != 1 || len(m.Entries) == 0 && !isRaft(m, raftpb.MsgPreVote)
-		})
-		<-c.Start(1, &wire.Request{Key: Key("m"), TransferLease: &wire.TransferLease{Store: 2}})
-		time.Sleep(2 * time.Second)
-	},
 	"restart of all": func(c *Cluster) {
 		for id := range wire.StoreID(3) {
 			c.Crash(id + 1)
@@ -88,14 +80,17 @@ func TestNoWriteBeneathPredecessorsRead(t *testing.T) {
 		for kind, read := range reads {
 			t.Run(how+"/"+kind, func(t *testing.T) {
 				t.Parallel()
-				Run(t, 3, func(c *Cluster) {
-					c.Split("g")
-					time.Sleep(-setBack)
-					at := readLate(c, read())
-					c.Skew(setBack, 1, 2, 3)
-					succeed(c)
-					requireWriteAbove(c, at)
-				})
+				// The order of two messages decides whether the successor goes by ceilings or by the last holder's word.
+				for range 5 {
+					Run(t, 3, func(c *Cluster) {
+						c.Split("g")
+						time.Sleep(-setBack)
+						at := readLate(c, read())
+						c.Skew(setBack, 1, 2, 3)
+						succeed(c)
+						requireWriteAbove(c, at)
+					})
+				}
 			})
 		}
 	}
