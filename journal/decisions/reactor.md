@@ -35,6 +35,24 @@ No function of Waybill's has over 1.5%. So what is left is the number of steps i
 - **The lobby** keeps the calls that meet a handoff, which each had a goroutine and a timer. A transfer no longer goes to a worker, and the directory hears of moves in batches.
 - **A steady replica lies together.** Its lists, bounds and members are within it, and are fetched by prefetch instructions. Messages are encoded as they are made.
 
+## All together
+
+The ledger workload at machine size with everything running but the restores, at 300,000 requests/s for a minute, from 16 processes. The commit before and this one ran
+in turn, three times each, on an idle 32-core machine. One run of the old code, on an overcommitted host, did not end in 170 s. No answer was wrong.
+
+| | Before | With the reactor |
+|---|---|---|
+| Row operations per core-second | 37,439; 40,056 | 44,544; 43,376; 43,106 |
+| Reads' median, ms | 3.7; 3.5 | 3.9; 4.0; 3.8 |
+| Reads' p99, ms | 2,212; 23.9 | 10.0; 11.4; 10.7 |
+| Transactions' median, ms | 23.7; 18.9 | 16.2; 16.8; 15.8 |
+| Transactions' p99, ms | 2,392; 116 | 40.5; 47.1; 49.7 |
+| Failed requests | 8,008; 0 | None |
+
+So the tail is far shorter, and a core does about a tenth more. The reads' p99 is still just over its limit at this rate, so these runs are no headline, and the target of 100,000 is far off.
+With only lease moves, in single runs of 10 s at 360,000/s before the lobby, the transactions' p99 fell from 69 to 32 ms, and CPU by 2%.
+Two small clusters side by side on a busy machine used the same CPU at 300 requests/s, 15% less with the reactor at 3,000, and 17% less at 20,000 under TLS. Those are single runs.
+
 ## What each gained by itself
 
 Whole runs drift by 10% from one to the next. So one cluster switched between variants every 100 ms, and each variant's samples were divided by those of the
@@ -48,6 +66,7 @@ engine's reads, which none of them touches. That resolves about 2% of the whole,
 | Prefetch instructions for plain loads; for no prefetching | −1%; −4% | Kept |
 | The replica's layout | Not told apart from that | Kept |
 | Replication's tasks take turns with requests (240,000/s) | Within the noise | Transactions' p99 25 ms for 27. Kept |
+| A second runner naps on its own thread, and does not end at once (240,000/s) | Within the noise | Kept, on reasoning alone |
 | Pools for all messages | −0.4% | Each message needs an owner. Dropped |
 | The log's goroutine sleeps on its own thread | None | Dropped |
 | An idle runner ignores its sockets for 0.4 ms | −3% | Reads wait for it, and they set the top rate. Dropped |
