@@ -83,11 +83,16 @@ func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (J
 		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun, Expect: o.Expect,
 		ReplaceSpan: o.ReplaceSpan,
 	}
-	if len(o.Expect) > 0 {
+	// A node of an earlier release would ignore these options. One protocol version brought both.
+	if len(o.Expect) > 0 || o.ReplaceSpan {
 		known, err := callBackups(ctx, db, api.BackupsClient.GetLastLink, &api.GetLastLinkRequest{Url: url})
-		if err != nil {
+		switch {
+		case err != nil:
 			return 0, err
-		} else if !known.ChecksHeads {
+		case known.ChecksHeads:
+		case o.ReplaceSpan:
+			return 0, api.ErrNoBulkChanges()
+		default:
 			return 0, chain.CannotExpect()
 		}
 	}
