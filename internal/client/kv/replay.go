@@ -79,7 +79,9 @@ func (tx *Tx) nextScript() *script {
 	for _, read := range tx.snapshot.reads {
 		add(read.Start, tx.script != nil && bytes.Equal(read.Start, tx.lostOn))
 	}
-	if !locks {
+	// A run that had the only lock that it needs goes on by age, which works off a backlog in order.
+	lacked := func(s sight) bool { return s.lock && (len(tx.had) == 0 || !bytes.Equal(s.key, tx.had[0])) }
+	if !locks || tx.script == nil && !slices.ContainsFunc(next.sights, lacked) {
 		return nil
 	}
 	return next

@@ -119,7 +119,7 @@ func (tx *Tx) fetch(key []byte, lock, timed bool) (*wire.Row, error) {
 	if row := tx.staged(key, timed); row != nil {
 		return row, nil
 	}
-	if err := tx.readsOn(); err != nil {
+	if err := tx.readsOn(lock); err != nil {
 		return nil, err
 	}
 	if lock = lock && !tx.skips(key) || tx.queuesFor(key); lock {

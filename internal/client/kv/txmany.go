@@ -26,7 +26,7 @@ type keyRead struct {
 
 func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 	tx.timed = true
-	if err := tx.readsOn(); err != nil {
+	if err := tx.readsOn(lock); err != nil {
 		return nil, err
 	}
 	rows, reads := make([]*wire.Row, len(wanted)), make([]keyRead, 0, len(wanted))
