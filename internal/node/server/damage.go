@@ -39,7 +39,7 @@ func (s storage) damage() error {
 	if damage := s.engine.Damage(); damage != nil {
 		return damage
 	}
-	return s.raft.Damage()
+	return cmp.Or(s.raft.Damage(), s.raft.Spoiled())
 }
 
 func (inc *incarnation) extent() (e extent) {
@@ -66,7 +66,8 @@ func (inc *incarnation) describeDamage(damage error) string {
 // onlyMending reports whether the disk has no fault but damage to some ranges, which should be over soon.
 func (inc *incarnation) onlyMending() bool {
 	e := inc.extent()
-	return inc.storage.engine.Damage() != nil && !e.whole && !e.overdue && inc.storage.engine.FlushTrouble() == nil && !inc.faults.readsHung.Load()
+	damaged := inc.storage.damage() != nil || inc.faults.mending.Load() != nil
+	return damaged && !e.whole && !e.overdue && inc.storage.engine.FlushTrouble() == nil && !inc.faults.readsHung.Load()
 }
 
 func (inc *incarnation) checkEvery() time.Duration {
@@ -85,12 +86,14 @@ func (inc *incarnation) healDamage(ctx context.Context) {
 	for pace.Sleep(ctx, faultPoll) {
 		if damage := inc.storage.damage(); damage != nil {
 			inc.log.Error("the store is damaged", "error", damage)
+			inc.faults.mending.Store(&damage)
 			if inc.publish(); !inc.outlastDamage(ctx) {
 				return
 			}
 			if e := inc.faults.extent.Swap(nil); len(e.ranges) > 0 {
 				probeMended.Hit()
 			}
+			inc.faults.mending.Store(nil)
 			inc.faults.healed.Add(1)
 			inc.log.Warn("the damage is over, and the store is kept")
 			inc.publish()
@@ -101,11 +104,12 @@ func (inc *incarnation) healDamage(ctx context.Context) {
 // outlastDamage reports whether the damage has ended before the store could be given up.
 func (inc *incarnation) outlastDamage(ctx context.Context) bool {
 	began := time.Now()
+	_ = inc.storage.raft.FindSpoiled() // The sooner one is cut, the less likely it is to be needed. safeToRestart looks again.
 	for failures := 0; failures == 0 || inc.keepMending(ctx, healAgain.Delay(failures)); failures++ {
 		if inc.storage.sectors.readable() {
 			inc.storage.raft.ForgetFailedReads()
 		}
-		if inc.mend(time.Since(began) > mendTime); inc.storage.damage() == nil {
+		if inc.mend(time.Since(began) > mendTime); inc.storage.damage() == nil && inc.safeToRestart() {
 			return true
 		}
 		if inc.publish(); failures == 0 || !inc.extent().whole {
@@ -121,6 +125,16 @@ func (inc *incarnation) outlastDamage(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// safeToRestart reports whether the disk is rid of the damage too. The log may have another link to a table that the engine has
+// dropped, and the engine's manifest may still name it.
+func (inc *incarnation) safeToRestart() bool {
+	err := cmp.Or(inc.storage.raft.FindSpoiled(), inc.storage.engine.Flush())
+	if err != nil {
+		inc.log.Warn("the damage cannot be mended yet", "error", err)
+	}
+	return err == nil && inc.storage.damage() == nil
 }
 
 func (inc *incarnation) diskSound(store wire.StoreID) bool {

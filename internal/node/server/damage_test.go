@@ -102,6 +102,9 @@ func (r *rotten) alter(node int, dir, suffix string, change func(content []byte)
 				}
 			}
 		}
+		if suffix == ".annex" {
+			require.NoError(r.t, file.Sync()) // Or a power cut would undo the change.
+		}
 		require.NoError(r.t, file.Close())
 	}
 	require.Positive(r.t, changed)

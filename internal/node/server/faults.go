@@ -31,6 +31,8 @@ type faults struct {
 	// extent is nil unless there is damage, and healed counts the times that it has ended.
 	extent atomic.Pointer[extent]
 	healed atomic.Int64
+	// mending has the damage that was found, until a restart would meet none of it.
+	mending atomic.Pointer[error]
 	// readsHung and readsStuck are what heedHangs has made of reads.
 	reads                 *diskhealth.Reads
 	readsHung, readsStuck atomic.Bool
@@ -46,6 +48,9 @@ func (inc *incarnation) diskFault() string {
 	}
 	if inc.faults.readsHung.Load() {
 		return hungReadFault
+	}
+	if damage := inc.faults.mending.Load(); damage != nil {
+		return inc.describeDamage(*damage)
 	}
 	return ""
 }

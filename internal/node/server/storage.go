@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
@@ -56,6 +57,13 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 	raft, err := raftlog.Open(raftlog.Options{
 		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, SideFileBytes: command.TableBytes,
 		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, ShelfBytes: limits.ShelfBytes, CacheBytes: limits.LogCacheBytes,
+		Applied: func(group raftlog.GroupID) uint64 {
+			m, err := replica.Load(engine.Local, group.Range)
+			if err != nil {
+				return 0
+			}
+			return m.Progress.Index
+		},
 	})
 	if err != nil {
 		return storage{}, errors.Join(err, engine.Close())

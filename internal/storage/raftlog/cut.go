@@ -48,13 +48,13 @@ func (l *Log) NeedsCut() bool {
 		l.keepBytes, l.mostBytes = min(l.keepBytes, usage.AvailBytes/freeShare), min(l.mostBytes, usage.AvailBytes/freeShare)
 	}
 	segments, _ := l.planCut()
-	return uint64(segments) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
+	return len(l.spoiled) > 0 || uint64(segments) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
 }
 
-// surplus counts the oldest segments without which the log still holds so many bytes.
+// surplus counts the oldest segments without which the log still holds so many bytes, or that must go for it to hold no spoiled side file.
 func (l *Log) surplus(keep uint64) int {
 	n := 0
-	for n+1 < len(l.segments) && l.bytesFrom(l.segments[n+1].address) >= keep {
+	for n+1 < len(l.segments) && (l.bytesFrom(l.segments[n+1].address) >= keep || l.spoiledFrom(l.segments[n].address)) {
 		n++
 	}
 	return n
@@ -104,14 +104,21 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeSideFiles(segments[n].address))
 }
 
-// endSegmentIfDue begins a new segment if a disk that is short of space has side files in the log's only one. They go
-// only with their segment, and the writes that would fill it may be refused for the very room that they take.
-// The channel closes when the log is ready to be cut.
+// segmentIsDue reports whether the last segment should end early, since side files go only with their segment. It has a spoiled one,
+// or else it is the only segment of a disk that is short of space, where the writes that would fill it may be refused for the room that they take.
+func (l *Log) segmentIsDue() bool {
+	if l.spoiledFrom(l.active().address) {
+		return l.keepBytes > 0 || l.mayEndSegment
+	}
+	return l.mayEndSegment && len(l.segments) == 1 && len(l.contents.sideFiles) > 0 && time.Since(l.lastSideFile) >= sideFileRest
+}
+
+// endSegmentIfDue begins a new segment if the last is due. The channel closes when the log is ready to be cut.
 func (l *Log) endSegmentIfDue() <-chan struct{} {
 	done := make(chan struct{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed || !l.mayEndSegment || len(l.segments) > 1 || len(l.contents.sideFiles) == 0 || time.Since(l.lastSideFile) < sideFileRest {
+	if l.closed || !l.segmentIsDue() {
 		close(done)
 		return done
 	}

@@ -38,7 +38,9 @@ type Options struct {
 	CacheBytes int64
 	// SideFileBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
 	SideFileBytes func(data []byte) int
-	Logger        *slog.Logger
+	// Applied, if set, tells Open how far a group's entries are durably applied. It can do without the side files of those.
+	Applied func(GroupID) uint64
+	Logger  *slog.Logger
 	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
 	// afterwards, so the node must stop. The default panics.
 	Fatal func(error)
@@ -109,6 +111,8 @@ type Log struct {
 	// mayEndSegment is whether the disk is short of space, yet has enough to begin a segment early.
 	mayEndSegment bool
 	lastSideFile  time.Time // when the newest was begun
+	// spoiled has what is wrong with side files, by the addresses of their entries.
+	spoiled map[uint64]error
 }
 
 // A waiter is a callback due once the log is synced up to a position.
@@ -120,7 +124,7 @@ type waiter struct {
 }
 
 // Open recovers the log in opts.Dir, or creates one. It fails with code DAMAGED if anything known to
-// have been synced is missing or altered.
+// have been synced is missing or altered, but for a side file that is not still to apply.
 func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts:    opts.withDefaults(),
@@ -128,6 +132,7 @@ func Open(opts Options) (*Log, error) {
 		cutting: make(chan struct{}, 1),
 		closing: make(chan struct{}),
 		stopped: make(chan struct{}),
+		spoiled: map[uint64]error{},
 	}
 	l.keepBytes, l.mostBytes = uint64(l.opts.KeepBytes), mostGrowth*uint64(l.opts.KeepBytes)
 	l.disk = &disk{Options: l.opts, closing: l.closing}

@@ -1,6 +1,10 @@
 package raftlog
 
-import "github.com/tallowmere/waybill/internal/base/probe"
+import (
+	"slices"
+
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
 
 var (
 	probeCutPutOff      = probe.New("log_cut_put_off_for_follower")
@@ -24,7 +28,11 @@ type Want struct {
 // the log grows, up to 16 times KeepBytes and a quarter of the disk's free space. Beyond that they go to the shelf, as do those that follow one which has left the log.
 func (l *Log) Retain(wants []Want) {
 	l.mu.Lock()
-	l.wants = wants
+	// A follower that lacks a spoiled entry needs a copy anyway.
+	l.wants = slices.DeleteFunc(slices.Clone(wants), func(w Want) bool {
+		index, _ := l.lastSpoiled(w.Group)
+		return index > w.Above
+	})
 	l.mu.Unlock()
 	l.trimShelf()
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -169,15 +170,11 @@ func (a *sideFile) read(file vfs.File) ([]byte, error) {
 
 // checkSideFiles reads every side file that the frames name, and removes the others, which a crash left behind.
 func (l *Log) checkSideFiles() error {
+	if err := cmp.Or(l.FindSpoiled(), l.checkSpoiledAreApplied()); err != nil {
+		return err
+	}
 	named := map[string]bool{}
 	for _, a := range l.contents.sideFiles {
-		file, err := l.disk.openSideFile(a)
-		if err == nil {
-			_, err = a.read(file)
-		}
-		if err != nil {
-			return err
-		}
 		named[a.name] = true
 	}
 	names, err := l.disk.FS.List(l.disk.Dir)
@@ -196,6 +193,7 @@ func (l *Log) removeSideFiles(below uint64) (err error) {
 	maps.DeleteFunc(l.contents.sideFiles, func(address uint64, a *sideFile) bool {
 		if address < below {
 			names = append(names, a.name)
+			delete(l.spoiled, address)
 		}
 		return address < below
 	})
@@ -206,7 +204,7 @@ func (l *Log) removeSideFiles(below uint64) (err error) {
 	return err
 }
 
-// SideFile returns the path of an entry's side file, or "" unless it has one that is durable. The file never changes,
+// SideFile returns the path of an entry's side file, or "" unless it has one that is durable and not spoiled. The file never changes,
 // but Cut may remove it at any time.
 func (g *Group) SideFile(index uint64) string {
 	l := g.log
@@ -215,7 +213,8 @@ func (g *Group) SideFile(index uint64) string {
 	if index <= g.base.Index || index > g.last() {
 		return ""
 	}
-	if a := l.contents.sideFiles[g.refs[index-g.first].address]; a != nil && a.written == nil {
+	address := g.refs[index-g.first].address
+	if a := l.contents.sideFiles[address]; a != nil && a.written == nil && l.spoiled[address] == nil {
 		return l.disk.path(a.name)
 	}
 	return ""

@@ -103,3 +103,31 @@ func TestShortDiskGetsBackTheLastSegmentsSideFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestSpoiledSideFileIsCutThoughAFollowerWantsIt(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := open(t, withSideFiles(tiny(fs), 1))
+	last := entry(3, 1, 20)
+	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{entry(1, 1, 20), entry(2, 1, 20), last}})
+	path := l.Group(one).SideFile(2)
+	disk := crash(fs)
+	flip(t, disk, path, 3)
+
+	opts := withSideFiles(tiny(disk), 1)
+	opts.Applied = func(GroupID) uint64 { return 1 }
+	_, err := Open(opts)
+	require.ErrorContains(t, err, "has changed since it was written", "it is still to apply")
+
+	opts.Applied = func(GroupID) uint64 { return 2 }
+	l = open(t, opts)
+	require.Error(t, l.Spoiled())
+	require.Empty(t, l.Group(one).SideFile(2), "nothing may link to it")
+	l.Retain([]Want{{Group: one}})
+	require.True(t, l.NeedsCut())
+	require.NoError(t, l.Cut(map[GroupID]uint64{one: 2}))
+	require.NoError(t, l.Spoiled())
+	require.NoError(t, l.Damage())
+	left := all(t, open(t, tiny(crash(disk))).Group(one))
+	require.Len(t, left, 1)
+	require.Equal(t, last.Data, left[0].Data)
+}

@@ -1,0 +1,80 @@
+package raftlog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/statefile"
+)
+
+// A side file is spoiled if it was found damaged by a check, and not by one who needed it. The engine's table is the same
+// file, so each bad block of a recent import spoils one. The next cut goes past it, however short the log is.
+
+// FindSpoiled reads every durable side file again. It fails if it could not tell whether one is sound.
+func (l *Log) FindSpoiled() error {
+	l.mu.Lock()
+	durable := maps.Clone(l.contents.sideFiles)
+	maps.DeleteFunc(durable, func(_ uint64, a *sideFile) bool { return a.written != nil })
+	l.mu.Unlock()
+	for address, a := range durable {
+		file, err := l.disk.openSideFile(a)
+		if err == nil {
+			_, err = a.read(file)
+		}
+		if err == nil {
+			continue
+		}
+		if !api.HasCode(err, api.Code_DAMAGED) && !statefile.Unreadable(err) {
+			return err
+		}
+		l.mu.Lock()
+		if l.contents.sideFiles[address] == a { // Or else a cut has just removed it.
+			l.spoiled[address] = api.Errorf(api.Code_DAMAGED, "a side file of the log is bad: %v", err)
+		}
+		l.mu.Unlock()
+	}
+	return nil
+}
+
+// Spoiled says what is wrong with the oldest spoiled side file, or returns nil once they have all been cut.
+func (l *Log) Spoiled() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.spoiled) == 0 {
+		return nil
+	}
+	return l.spoiled[slices.Min(slices.Collect(maps.Keys(l.spoiled)))]
+}
+
+// spoiledFrom reports whether there is one at or after an address.
+func (l *Log) spoiledFrom(address uint64) bool {
+	for at := range l.spoiled {
+		if at >= address {
+			return true
+		}
+	}
+	return false
+}
+
+// lastSpoiled returns the index of the group's last entry that has one, or zero, and what is wrong with it.
+func (l *Log) lastSpoiled(id GroupID) (uint64, error) {
+	if g := l.contents.groups[id]; g != nil && len(l.spoiled) > 0 {
+		for i := g.last(); i > g.base.Index; i-- {
+			if err := l.spoiled[g.refs[i-g.first].address]; err != nil {
+				return i, err
+			}
+		}
+	}
+	return 0, nil
+}
+
+// checkSpoiledAreApplied keeps a store from starting with an entry that it could not apply.
+func (l *Log) checkSpoiledAreApplied() error {
+	for id := range l.contents.groups {
+		if index, err := l.lastSpoiled(id); err != nil && (l.opts.Applied == nil || index > l.opts.Applied(id)) {
+			return err
+		}
+	}
+	return nil
+}
