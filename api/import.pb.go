@@ -131,7 +131,9 @@ type PurgeSchedule struct {
 	Started uint64 `protobuf:"fixed64,5,opt,name=started,proto3" json:"started,omitempty"`
 	Last    *Job   `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	// It starts no purge until it is set again, because the cluster may have lost a change to it.
-	Suspended     bool `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Why a purge failed, until a later one succeeds.
+	Failure       *Error `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *PurgeSchedule) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *PurgeSchedule) GetFailure() *Error {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 type SetPurgeScheduleRequest struct {
@@ -1186,7 +1195,7 @@ var File_api_import_proto protoreflect.FileDescriptor
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xe8\x01\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x95\x02\n" +
 	"\rPurgeSchedule\x12/\n" +
 	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x1d\n" +
 	"\n" +
@@ -1195,7 +1204,8 @@ const file_api_import_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x06R\x05since\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\x06R\astarted\x12#\n" +
 	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\x12\x1c\n" +
-	"\tsuspended\x18\a \x01(\bR\tsuspended\"u\n" +
+	"\tsuspended\x18\a \x01(\bR\tsuspended\x12+\n" +
+	"\afailure\x18\b \x01(\v2\x11.waybill.v1.ErrorR\afailure\"u\n" +
 	"\x17SetPurgeScheduleRequest\x125\n" +
 	"\bschedule\x18\x01 \x01(\v2\x19.waybill.v1.PurgeScheduleR\bschedule\x12#\n" +
 	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"4\n" +
@@ -1319,35 +1329,36 @@ var file_api_import_proto_goTypes = []any{
 var file_api_import_proto_depIdxs = []int32{
 	17, // 0: waybill.v1.PurgeSchedule.keys:type_name -> waybill.v1.ImportSpec.Keys
 	19, // 1: waybill.v1.PurgeSchedule.last:type_name -> waybill.v1.Job
-	2,  // 2: waybill.v1.SetPurgeScheduleRequest.schedule:type_name -> waybill.v1.PurgeSchedule
-	2,  // 3: waybill.v1.ListPurgeSchedulesResponse.schedules:type_name -> waybill.v1.PurgeSchedule
-	14, // 4: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
-	11, // 5: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
-	15, // 6: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
-	16, // 7: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
-	10, // 8: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
-	0,  // 9: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
-	1,  // 10: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
-	17, // 11: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
-	18, // 12: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
-	9,  // 13: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
-	20, // 14: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
-	17, // 15: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
-	8,  // 16: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
-	13, // 17: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
-	9,  // 18: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
-	3,  // 19: waybill.v1.Imports.SetPurgeSchedule:input_type -> waybill.v1.SetPurgeScheduleRequest
-	5,  // 20: waybill.v1.Imports.ListPurgeSchedules:input_type -> waybill.v1.ListPurgeSchedulesRequest
-	19, // 21: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
-	19, // 22: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
-	7,  // 23: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
-	4,  // 24: waybill.v1.Imports.SetPurgeSchedule:output_type -> waybill.v1.SetPurgeScheduleResponse
-	6,  // 25: waybill.v1.Imports.ListPurgeSchedules:output_type -> waybill.v1.ListPurgeSchedulesResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 2: waybill.v1.PurgeSchedule.failure:type_name -> waybill.v1.Error
+	2,  // 3: waybill.v1.SetPurgeScheduleRequest.schedule:type_name -> waybill.v1.PurgeSchedule
+	2,  // 4: waybill.v1.ListPurgeSchedulesResponse.schedules:type_name -> waybill.v1.PurgeSchedule
+	14, // 5: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
+	11, // 6: waybill.v1.RunImportRequest.rows:type_name -> waybill.v1.ImportRows
+	15, // 7: waybill.v1.RunImportRequest.end:type_name -> waybill.v1.RunImportRequest.End
+	16, // 8: waybill.v1.ImportSpec.inputs:type_name -> waybill.v1.ImportSpec.Input
+	10, // 9: waybill.v1.ImportSpec.format:type_name -> waybill.v1.ImportFormat
+	0,  // 10: waybill.v1.ImportSpec.on_existing:type_name -> waybill.v1.ImportSpec.OnExisting
+	1,  // 11: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
+	17, // 12: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
+	18, // 13: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
+	9,  // 14: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
+	20, // 15: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
+	17, // 16: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
+	8,  // 17: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
+	13, // 18: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
+	9,  // 19: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
+	3,  // 20: waybill.v1.Imports.SetPurgeSchedule:input_type -> waybill.v1.SetPurgeScheduleRequest
+	5,  // 21: waybill.v1.Imports.ListPurgeSchedules:input_type -> waybill.v1.ListPurgeSchedulesRequest
+	19, // 22: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
+	19, // 23: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
+	7,  // 24: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
+	4,  // 25: waybill.v1.Imports.SetPurgeSchedule:output_type -> waybill.v1.SetPurgeScheduleResponse
+	6,  // 26: waybill.v1.Imports.ListPurgeSchedules:output_type -> waybill.v1.ListPurgeSchedulesResponse
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_import_proto_init() }

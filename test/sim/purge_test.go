@@ -116,3 +116,24 @@ func TestScheduledPurgesGoOnlyByTimeThatHasLasted(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestFailingPurgeScheduleIsAProblemUntilAPurgeSucceeds(t *testing.T) {
+	onPreparedStage(t, 3, func(s stage) { s.limits.SteadyTime = time.Second }, func(s stage) {
+		all := waybill.Prefix("r/")
+		require.NoError(t, s.put("r/old"))
+		inTheWay, err := s.db.ImportRows(s.within(patience), func(yield func(waybill.Row, error) bool) {
+			yield(waybill.Row{Key: []byte("r/new")}, nil)
+		}, waybill.ImportOptions{ReplaceSpan: &all, Hold: true})
+		require.NoError(t, err)
+		require.NoError(t, s.db.SetPurgeSchedule(s.within(patience), waybill.PurgeSchedule{Span: all, OlderThan: time.Second}))
+		time.Sleep(40 * time.Second)
+		s.requireProblem(`purges of the keys from "r/" to "r0" are failing`)
+		for range 2000 {
+			time.Sleep(25 * time.Millisecond)
+			require.NotEmpty(t, s.status().Problems, "also while the next purge runs")
+		}
+		require.NoError(t, s.db.AbortImport(s.within(patience), inTheWay.Job))
+		time.Sleep(90 * time.Second)
+		require.Empty(t, s.status().Problems)
+	})
+}

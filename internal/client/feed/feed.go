@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -46,6 +47,9 @@ type Options struct {
 	Resolving hlc.Timestamp
 	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
 	Ahead int
+	// Room, if set, is asked before each batch of versions. If it returns a function, the feed drops that batch and all
+	// that it has read ahead, calls the function, and reads them again.
+	Room func(Batch) (wait func() error)
 	// Pool, if set, is shared by all feeds of the same DB.
 	Pool *Pool
 }
@@ -254,13 +258,47 @@ func (f *reader) now(ctx context.Context) (now hlc.Timestamp, err error) {
 
 // readPeriod gives the rest of the period and then its end, where it leaves the feed.
 func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
-	var spacer cursor.Spacer
-	resolving, pages, size := f.at.Until, 0, 0
-	for p, err := range f.export(ctx, f.unread()) {
+	g := progress{rest: f.unread(), last: f.at, resolving: f.at.Until}
+	for {
+		wait, err := f.givePages(ctx, &g, yield)
 		if err != nil {
-			return f.explain(ctx, err)
+			return err
 		}
-		pages, size = pages+1, size+len(p.block)
+		if wait == nil {
+			break
+		}
+		if err := wait(); err != nil {
+			return err
+		}
+		if f.at.Key, f.at.At = g.last.Key, g.last.At; f.at.Key != nil {
+			g.rest = f.unread()
+		}
+	}
+	if err := f.check(ctx); err != nil {
+		return err
+	}
+	f.light = g.pages <= lightPages && g.size <= PageBytes && len(f.idle.stores) == 0
+	return f.resolve(yield)
+}
+
+// progress is how far a feed has come in a period.
+type progress struct {
+	// rest is the keys to export, and last the position after the last version that was given.
+	rest span.Set
+	last cursor.Position
+	// resolving is zero once it has been given.
+	resolving   hlc.Timestamp
+	spacer      cursor.Spacer
+	pages, size int
+}
+
+// givePages gives the rest of the period's versions, or stops at a batch that must wait for room.
+func (f *reader) givePages(ctx context.Context, g *progress, yield func(Batch) bool) (wait func() error, _ error) {
+	for p, err := range f.export(ctx, g.rest) {
+		if err != nil {
+			return nil, f.explain(ctx, err)
+		}
+		g.pages, g.size = g.pages+1, g.size+len(p.block)
 		// Nobody resumes a feed of the cluster's own tables, so it needs no proof.
 		if keys.Users.Covers(f.Span) {
 			f.logs.note(p.reached)
@@ -268,27 +306,29 @@ func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 		batch := Batch{Versions: p.versions}
 		if len(p.versions) > 0 {
 			if err := f.check(ctx); err != nil {
-				return err
+				return nil, err
 			}
-			batch.Resolving, resolving = resolving, 0
+			if f.Room != nil {
+				if wait := f.Room(batch); wait != nil {
+					return wait, nil
+				}
+			}
+			last := p.versions[len(p.versions)-1]
+			g.last.Key, g.last.At = bytes.Clone(last.Key), last.Timestamp // or it would keep the whole page
+			batch.Resolving, g.resolving = g.resolving, 0
 		}
 		for _, v := range p.versions {
-			spacer.Add(v)
+			g.spacer.Add(v)
 		}
-		if spacer.Due() || len(p.versions) > 0 && ctx.Value(eachPageKey{}) != nil {
-			last := p.versions[len(p.versions)-1]
-			within := cursor.Position{Since: f.at.Since, Until: f.at.Until, Key: last.Key, At: last.Timestamp}
-			batch.Cursor, spacer = f.scope.Encode(within, f.logs.proof), cursor.Spacer{}
+		if g.spacer.Due() || len(p.versions) > 0 && ctx.Value(eachPageKey{}) != nil {
+			within := cursor.Position{Since: f.at.Since, Until: f.at.Until, Key: g.last.Key, At: g.last.At}
+			batch.Cursor, g.spacer = f.scope.Encode(within, f.logs.proof), cursor.Spacer{}
 		}
 		if !yield(batch) {
-			return context.Canceled
+			return nil, context.Canceled
 		}
 	}
-	if err := f.check(ctx); err != nil {
-		return err
-	}
-	f.light = pages <= lightPages && size <= PageBytes && len(f.idle.stores) == 0
-	return f.resolve(yield)
+	return nil, nil
 }
 
 // resolve ends the period.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -79,7 +80,7 @@ func (s *Service) SetPurgeSchedule(ctx context.Context, req *api.SetPurgeSchedul
 			if age == 0 {
 				return nil
 			}
-			return &api.PurgeSchedule{Keys: of, OlderThan: int64(age), Every: int64(every), Since: tx.ReadTimestamp(), Last: old.GetLast()}
+			return &api.PurgeSchedule{Keys: of, OlderThan: int64(age), Every: int64(every), Since: tx.ReadTimestamp(), Last: old.GetLast(), Failure: old.GetFailure()}
 		})
 		return changes, err
 	})
@@ -104,8 +105,26 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 		if schedule.Last, err = s.cfg.Jobs.Get(ctx, schedule.Last.Id); err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
 			return nil, err
 		}
+		if state := schedule.Last.GetState(); state == api.Job_FAILED || state == api.Job_SUCCEEDED {
+			schedule.Failure = schedule.Last.Error
+		}
 	}
 	return &api.ListPurgeSchedulesResponse{Schedules: all.Schedules}, nil
+}
+
+// ScheduleProblems returns a sentence for each schedule under which rows have stopped expiring.
+func (s *Service) ScheduleProblems(ctx context.Context) (problems []string, _ error) {
+	list, err := s.ListPurgeSchedules(ctx, nil)
+	for _, schedule := range list.GetSchedules() {
+		switch of := describeKeys(schedule.Keys); {
+		case schedule.Suspended:
+			problems = append(problems, fmt.Sprintf("Scheduled purges of %s are suspended, since a change to their schedule may have been lost, as in a recovery. "+
+				"Run 'waybill purge schedule set' again, or 'waybill purge schedule remove'.", of))
+		case schedule.Failure != nil:
+			problems = append(problems, fmt.Sprintf("Scheduled purges of %s are failing: %s. See 'waybill purge schedule list'.", of, schedule.Failure.Message))
+		}
+	}
+	return problems, err
 }
 
 // RunSchedules starts purges as they fall due, until ctx ends. Every node runs it.
@@ -165,7 +184,7 @@ func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Ti
 		return editSchedule(tx, seen.Keys, func(stored *api.PurgeSchedule) *api.PurgeSchedule {
 			won = stored != nil && stored.Since == seen.Since && stored.Started == seen.Started
 			if won {
-				stored.Started, stored.Last = now, &api.Job{Id: id}
+				stored.Started, stored.Last, stored.Failure = now, &api.Job{Id: id}, seen.Failure
 			}
 			return stored
 		})

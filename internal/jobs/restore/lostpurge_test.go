@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ func TestPurgesWhoseEndsWereLostDeleteNothing(t *testing.T) {
 	suspended := func() bool {
 		list, err := c.db.PurgeSchedules(c.patience())
 		require.NoError(t, err)
+		problems, _ := c.health()
+		require.Equal(t, list[0].Suspended, strings.Contains(problems, "are suspended"), problems)
 		return list[0].Suspended
 	}
 	require.NoError(t, c.db.SetPurgeSchedule(c.patience(), schedule))

@@ -46,6 +46,8 @@ type Config struct {
 	Mismatches func(context.Context) ([]string, error)
 	// Backups returns how the backup at each URL is doing.
 	Backups func(context.Context) ([]*backup.Health, error)
+	// Purges returns a sentence for each schedule of purges that fails or is suspended.
+	Purges func(context.Context) ([]string, error)
 }
 
 // Service serves api.Admin.

@@ -27,6 +27,7 @@ type findings struct {
 	jobs       []*api.Job
 	backups    []*backup.Health
 	mismatches []string
+	purges     []string
 	tablesErr  error
 	now        hlc.Timestamp
 	settings   policy.Values
@@ -50,6 +51,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		}
 		if f.tablesErr == nil {
 			f.mismatches, f.tablesErr = s.cfg.Mismatches(ctx)
+		}
+		if f.tablesErr == nil {
+			f.purges, f.tablesErr = s.cfg.Purges(ctx)
 		}
 	})
 	f.rangesErr = s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
@@ -95,6 +99,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeCurrent(r)
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
+	r.Problems = append(r.Problems, f.purges...)
 	f.judgeJobs(r)
 	return r.StatusResponse
 }

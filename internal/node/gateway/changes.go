@@ -41,9 +41,11 @@ func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send fun
 }
 
 func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
+	out := &feedSender{ctx: ctx, deliver: send, room: account.Of(ctx).Hold(account.Answer)}
+	defer out.room.Release()
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow,
-		Resolving: req.Resolving, Cursor: req.Cursor, Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead,
+		Resolving: req.Resolving, Cursor: req.Cursor, Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead, Room: out.reserve,
 	}
 	pulse := newPulse()
 	for batch, err := range feed.Read(ctx, s.db, options) {
@@ -60,9 +62,7 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 		for _, v := range batch.Versions {
 			resp.Versions = append(resp.Versions, &api.Version{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import})
 		}
-		// A page that a value has overrun is held in all those forms too, and the next may be another.
-		held := feedBytes + 4*max(resp.SizeVT()-feed.PageBytes, 0)
-		if err := sendCharged(ctx, held, send, resp); err != nil {
+		if err := out.send(resp); err != nil {
 			return err
 		}
 	}

@@ -7,13 +7,16 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -87,4 +90,53 @@ func TestFeedIsChargedToItsAccountWhileItSends(t *testing.T) {
 	require.True(t, 0 < held && held < 4<<20, held)
 	require.Zero(t, budget.Usage())
 	require.Zero(t, book.Usage()[account.Client].Bytes)
+}
+
+// Another caller asks for room whenever the feed has it, so pages are dropped and read again.
+func TestFeedTakesTurnsForRoomAndGivesEachVersionOnce(t *testing.T) {
+	handler, db, names := startWithRows(t, 200, admission.NewController(admission.Cost{}))
+	first, err := db.Get(t.Context(), keys.User([]byte(names[0])), 0)
+	require.NoError(t, err)
+	for range 8 { // Some pages end among this key's versions.
+		_, err := db.Update(t.Context(), func(tx *kv.Tx) error { return tx.Put(keys.User([]byte(names[100])), make([]byte, 100<<10)) })
+		require.NoError(t, err)
+	}
+	read := func(own *account.Account, hook func()) []string {
+		w := hookedWriter{httptest.NewRecorder(), hook}
+		handler.ServeHTTP(w, httptest.NewRequestWithContext(account.With(t.Context(), own), http.MethodPost, "/v1/changes", strings.NewReader(fmt.Sprintf(`{"since":"%d"}`, first.Timestamp-1))))
+		return regexp.MustCompile(`"((key|timestamp)":"\d+|resolved|done)"`).FindAllString(w.Body.String(), -1)
+	}
+	const room = 8 << 20
+	book := account.NewBook(account.Limits{Bytes: room * 3 / 2}, nil)
+	connect := func() *account.Account {
+		end, _ := net.Pipe()
+		a := book.Open(end)
+		a.Raise(account.Client)
+		return a
+	}
+	require.True(t, connect().Hold(account.Answer).Try(room/2))
+	other := connect().Hold(account.Answer)
+	var waiting atomic.Bool
+	var turns atomic.Int32
+	got := read(connect(), func() {
+		used := book.Usage()[account.Client].Bytes
+		if used < room*3/4 || waiting.Swap(true) {
+			return
+		}
+		go func() {
+			if other.Wait(t.Context(), room/4) == nil {
+				turns.Add(1)
+				time.Sleep(20 * time.Millisecond)
+				other.Release()
+				waiting.Store(false)
+			}
+		}()
+	})
+	require.Equal(t, read(nil, func() {}), got)
+	require.Positive(t, turns.Load())
+
+	require.NoError(t, connect().Hold(account.Answer).Wait(t.Context(), room/2))
+	crowdedOut := connect()
+	time.AfterFunc(time.Second, func() { _ = crowdedOut.Close() })
+	require.Empty(t, read(crowdedOut, func() {}), "no page goes past a full room")
 }

@@ -72,7 +72,7 @@ func (inc *incarnation) startServices(n *Node) {
 		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
 		Mismatches: inc.startChecks().Problems,
-		Backups:    backups.Health, Vouched: inc.store.Vouched, Describe: inc.describe,
+		Backups:    backups.Health, Purges: imports.ScheduleProblems, Vouched: inc.store.Vouched, Describe: inc.describe,
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
 	inc.background(inc.awaitCatchUp)
