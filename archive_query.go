@@ -39,7 +39,7 @@ func (a *Archive) Get(ctx context.Context, asOf Timestamp, key []byte) (Row, err
 	if row == nil {
 		return Row{}, cmp.Or(err, error(api.Errorf(api.Code_NOT_FOUND, "key %q not found", key)))
 	}
-	row.Import = 0 // as in a live read
+	row.Import, row.Author = 0, nil // as in a live read
 	return *archivedRow(row), nil
 }
 
@@ -83,7 +83,7 @@ func archivedRow(e *rows.Entry) *Row {
 	if e == nil {
 		return nil
 	}
-	return &Row{Key: bytes.Clone(keys.Bare(e.Key)), Value: bytes.Clone(e.Value), Timestamp: Timestamp(e.Timestamp), Deleted: e.Deleted, Import: JobID(e.Import)}
+	return &Row{Key: bytes.Clone(keys.Bare(e.Key)), Value: bytes.Clone(e.Value), Timestamp: Timestamp(e.Timestamp), Deleted: e.Deleted, Import: JobID(e.Import), Author: string(e.Author)}
 }
 
 // Fingerprint returns what DB.Fingerprint returned for the span as of that time.

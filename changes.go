@@ -94,5 +94,5 @@ func events(batches iter.Seq2[feed.Batch, error]) iter.Seq2[Event, error] {
 }
 
 func versionRow(v rows.Entry) Row {
-	return Row{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: Timestamp(v.Timestamp), Deleted: v.Deleted, Import: JobID(v.Import)}
+	return Row{Key: keys.Bare(v.Key), Value: v.Value, Timestamp: Timestamp(v.Timestamp), Deleted: v.Deleted, Import: JobID(v.Import), Author: string(v.Author)}
 }

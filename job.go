@@ -59,6 +59,8 @@ type Job struct {
 	Kind        string
 	State       JobState
 	Description string
+	// Author is the name in the certificate that started the job or set its purge schedule, if there was one.
+	Author string
 	// Finished is zero while the job is running or held.
 	Created, Finished Timestamp
 	// Node runs the job now. It is zero if none does.
@@ -81,7 +83,7 @@ type Progress struct {
 func newJob(j *api.Job) Job {
 	p := j.Progress
 	job := Job{
-		ID: JobID(j.Id), Kind: j.Kind, State: JobState(j.State.Name()), Description: j.Description,
+		ID: JobID(j.Id), Kind: j.Kind, State: JobState(j.State.Name()), Description: j.Description, Author: j.Author,
 		Created: Timestamp(j.Created), Finished: Timestamp(j.Finished), Node: int(j.Node), Parked: j.Parked,
 		Progress: Progress{p.GetPhase(), p.GetDone(), p.GetTotal(), p.GetUnit()},
 	}

@@ -21,6 +21,8 @@ type Row struct {
 	Deleted bool
 	// Import is, in a history or a change feed, the import or restore that wrote the version. It is zero for a transaction.
 	Import JobID
+	// Author is, in a history or a change feed, the name in the certificate that wrote the version. It is empty if there was none.
+	Author string
 }
 
 // Fingerprint is a checksum of keys and values alone, so equal data has equal fingerprints in any
@@ -190,7 +192,7 @@ func userRow(row *wire.Row, err error) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	return Row{Key: keys.Bare(row.Key), Value: row.Value, Timestamp: Timestamp(row.Timestamp), Deleted: row.Deleted, Import: JobID(row.Import)}, nil
+	return Row{Key: keys.Bare(row.Key), Value: row.Value, Timestamp: Timestamp(row.Timestamp), Deleted: row.Deleted, Import: JobID(row.Import), Author: string(row.Author)}, nil
 }
 
 func userRows(rows iter.Seq2[*wire.Row, error]) iter.Seq2[Row, error] {

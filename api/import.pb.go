@@ -133,7 +133,9 @@ type PurgeSchedule struct {
 	// It starts no purge until it is set again, because the cluster may have lost a change to it.
 	Suspended bool `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Why a purge failed, until a later one succeeds.
-	Failure       *Error `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Error `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The name in the certificate that set it, which is the author of its deletions.
+	Author        string `protobuf:"bytes,9,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *PurgeSchedule) GetFailure() *Error {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *PurgeSchedule) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 type SetPurgeScheduleRequest struct {
@@ -1195,7 +1204,7 @@ var File_api_import_proto protoreflect.FileDescriptor
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/import.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x95\x02\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\xad\x02\n" +
 	"\rPurgeSchedule\x12/\n" +
 	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x1d\n" +
 	"\n" +
@@ -1205,7 +1214,8 @@ const file_api_import_proto_rawDesc = "" +
 	"\astarted\x18\x05 \x01(\x06R\astarted\x12#\n" +
 	"\x04last\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x04last\x12\x1c\n" +
 	"\tsuspended\x18\a \x01(\bR\tsuspended\x12+\n" +
-	"\afailure\x18\b \x01(\v2\x11.waybill.v1.ErrorR\afailure\"u\n" +
+	"\afailure\x18\b \x01(\v2\x11.waybill.v1.ErrorR\afailure\x12\x16\n" +
+	"\x06author\x18\t \x01(\tR\x06author\"u\n" +
 	"\x17SetPurgeScheduleRequest\x125\n" +
 	"\bschedule\x18\x01 \x01(\v2\x19.waybill.v1.PurgeScheduleR\bschedule\x12#\n" +
 	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"4\n" +

@@ -98,7 +98,9 @@ type Job struct {
 	Error *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
 	// The job kept ending the nodes that ran it, and is too far on to fail. It counts as running, but no node runs it
 	// until it is cancelled, which tries it again.
-	Parked        bool `protobuf:"varint,11,opt,name=parked,proto3" json:"parked,omitempty"`
+	Parked bool `protobuf:"varint,11,opt,name=parked,proto3" json:"parked,omitempty"`
+	// The name in the certificate that started the job or set its purge schedule, if there was one.
+	Author        string `protobuf:"bytes,12,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *Job) GetParked() bool {
 		return x.Parked
 	}
 	return false
+}
+
+func (x *Job) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 // Progress says how far a running job has come.
@@ -419,7 +428,7 @@ var File_api_job_proto protoreflect.FileDescriptor
 const file_api_job_proto_rawDesc = "" +
 	"\n" +
 	"\rapi/job.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\"\x97\x03\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\"\xaf\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12+\n" +
@@ -432,7 +441,8 @@ const file_api_job_proto_rawDesc = "" +
 	"\x06result\x18\t \x01(\fR\x06result\x12'\n" +
 	"\x05error\x18\n" +
 	" \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x16\n" +
-	"\x06parked\x18\v \x01(\bR\x06parked\"H\n" +
+	"\x06parked\x18\v \x01(\bR\x06parked\x12\x16\n" +
+	"\x06author\x18\f \x01(\tR\x06author\"H\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\r\n" +

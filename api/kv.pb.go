@@ -683,7 +683,9 @@ type Version struct {
 	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Deleted   bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The import or restore that wrote it, or zero.
-	Import        uint64 `protobuf:"fixed64,5,opt,name=import,proto3" json:"import,omitempty"`
+	Import uint64 `protobuf:"fixed64,5,opt,name=import,proto3" json:"import,omitempty"`
+	// The name in the certificate that wrote it, if there was one.
+	Author        string `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,13 @@ func (x *Version) GetImport() uint64 {
 		return x.Import
 	}
 	return 0
+}
+
+func (x *Version) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 // TxnRequest is a whole transaction.
@@ -1526,13 +1535,14 @@ const file_api_kv_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x06R\bresolved\x12\x1c\n" +
 	"\tresolving\x18\x03 \x01(\x06R\tresolving\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x81\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x99\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
-	"\x06import\x18\x05 \x01(\x06R\x06import\"\xc8\x04\n" +
+	"\x06import\x18\x05 \x01(\x06R\x06import\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\"\xc8\x04\n" +
 	"\n" +
 	"TxnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12@\n" +

@@ -114,7 +114,9 @@ func (*TryStorageResponse) Descriptor() ([]byte, []int) {
 
 type ExportSpansRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The link's format has room for the versions' authors.
+	Authors bool   `protobuf:"varint,30,opt,name=authors,proto3" json:"authors,omitempty"`
+	Url     string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// What the objects' names start with. No two requests share one.
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Start  uint64 `protobuf:"fixed64,3,opt,name=start,proto3" json:"start,omitempty"`
@@ -157,6 +159,13 @@ func (x *ExportSpansRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExportSpansRequest.ProtoReflect.Descriptor instead.
 func (*ExportSpansRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExportSpansRequest) GetAuthors() bool {
+	if x != nil {
+		return x.Authors
+	}
+	return false
 }
 
 func (x *ExportSpansRequest) GetUrl() string {
@@ -1391,8 +1400,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x11TryStorageRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\"\x14\n" +
-	"\x12TryStorageResponse\"\xdb\x01\n" +
-	"\x12ExportSpansRequest\x12\x10\n" +
+	"\x12TryStorageResponse\"\xf5\x01\n" +
+	"\x12ExportSpansRequest\x12\x18\n" +
+	"\aauthors\x18\x1e \x01(\bR\aauthors\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x06R\x05start\x12\x10\n" +

@@ -62,6 +62,7 @@ func (m *ExportSpansRequest) CloneVT() *ExportSpansRequest {
 		return (*ExportSpansRequest)(nil)
 	}
 	r := new(ExportSpansRequest)
+	r.Authors = m.Authors
 	r.Url = m.Url
 	r.Prefix = m.Prefix
 	r.Start = m.Start
@@ -716,6 +717,18 @@ func (m *ExportSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Authors {
+		i--
+		if m.Authors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Fingerprint {
 		i--
@@ -2183,6 +2196,9 @@ func (m *ExportSpansRequest) SizeVT() (n int) {
 	if m.Fingerprint {
 		n += 2
 	}
+	if m.Authors {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3095,6 +3111,26 @@ func (m *ExportSpansRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fingerprint = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6670,6 +6706,26 @@ func (m *ExportSpansRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fingerprint = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

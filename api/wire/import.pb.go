@@ -328,6 +328,7 @@ type IngestPartitionRequest struct {
 	Sources []*IngestPartitionRequest_Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The import's rules. Its inputs are left out.
 	Rules         *api.ImportSpec `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
+	Author        string          `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *IngestPartitionRequest) GetRules() *api.ImportSpec {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *IngestPartitionRequest) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 // IngestPartitionResponse has one of its fields.
@@ -730,12 +738,13 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x11ReadRunSetRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x17\n" +
 	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12&\n" +
-	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\x98\x02\n" +
+	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\xb0\x02\n" +
 	"\x16IngestPartitionRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12E\n" +
 	"\asources\x18\x03 \x03(\v2+.waybill.wire.IngestPartitionRequest.SourceR\asources\x12,\n" +
-	"\x05rules\x18\x04 \x01(\v2\x16.waybill.v1.ImportSpecR\x05rules\x1aO\n" +
+	"\x05rules\x18\x04 \x01(\v2\x16.waybill.v1.ImportSpecR\x05rules\x12\x16\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x1aO\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x17\n" +
 	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12\x16\n" +

@@ -1067,7 +1067,9 @@ type Row struct {
 	// The key was deleted at timestamp or, if that is zero, never written.
 	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// History: the import that wrote the version, if one did.
-	Import        uint64 `protobuf:"fixed64,10,opt,name=import,proto3" json:"import,omitempty"`
+	Import uint64 `protobuf:"fixed64,10,opt,name=import,proto3" json:"import,omitempty"`
+	// History: the name in the certificate that wrote it, if there was one.
+	Author        []byte `protobuf:"bytes,11,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1137,13 @@ func (x *Row) GetImport() uint64 {
 		return x.Import
 	}
 	return 0
+}
+
+func (x *Row) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 // Get reads one key. Response.rows leaves the key out.
@@ -1811,7 +1820,9 @@ type Txn struct {
 	// Set if the transaction has locks, or would run again with them after a conflict.
 	Claim *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
 	// If not zero, how many bytes of the values of gets the sender has memory for.
-	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
+	Room uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
+	// The name in the caller's certificate. The node that authenticated the caller sets it, over anything that a client sent.
+	Author        []byte `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1911,13 @@ func (x *Txn) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Txn) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 // Condition requires a key to hold a value, or to be absent.
@@ -2586,7 +2604,9 @@ type Export struct {
 	// The holder introduces nothing by itself. Clients may send such an export.
 	ChangesOnly bool `protobuf:"varint,20,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// The page is for a link that the range must have witnessed.
-	Witnessed     bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The versions come with their authors. A reader of protocol 4 could not parse those.
+	Authors       bool `protobuf:"varint,21,opt,name=authors,proto3" json:"authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2673,6 +2693,13 @@ func (x *Export) GetChangesOnly() bool {
 func (x *Export) GetWitnessed() bool {
 	if x != nil {
 		return x.Witnessed
+	}
+	return false
+}
+
+func (x *Export) GetAuthors() bool {
+	if x != nil {
+		return x.Authors
 	}
 	return false
 }
@@ -2784,6 +2811,8 @@ type ImportStep struct {
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// For DELETE: the sender serves no clients, so a range that is not being written may take many deletions at once.
 	Calm bool `protobuf:"varint,21,opt,name=calm,proto3" json:"calm,omitempty"`
+	// For DELETE: the deletions' author.
+	Author []byte `protobuf:"bytes,25,opt,name=author,proto3" json:"author,omitempty"`
 	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
 	// For a BEGIN under REPLACE_SPAN, not zero if the rows come from another cluster.
 	Timestamp uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -2867,6 +2896,13 @@ func (x *ImportStep) GetCalm() bool {
 		return x.Calm
 	}
 	return false
+}
+
+func (x *ImportStep) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 func (x *ImportStep) GetTimestamp() uint64 {
@@ -3456,14 +3492,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x1d\n" +
 	"\n" +
-	"wants_room\x182 \x01(\rR\twantsRoom\"}\n" +
+	"wants_room\x182 \x01(\rR\twantsRoom\"\x95\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\n" +
-	" \x01(\x06R\x06import\"\xcd\x02\n" +
+	" \x01(\x06R\x06import\x12\x16\n" +
+	"\x06author\x18\v \x01(\fR\x06author\"\xcd\x02\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
@@ -3513,7 +3550,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05TxnID\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xae\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc6\x02\n" +
 	"\x03Txn\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12(\n" +
 	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x127\n" +
@@ -3525,7 +3562,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
-	"\x04room\x18\x0f \x01(\rR\x04room\"w\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\x12\x16\n" +
+	"\x06author\x18\x0e \x01(\fR\x06author\"w\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -3582,7 +3620,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
 	"\n" +
-	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\"\xe3\x01\n" +
+	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\"\xfd\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -3592,14 +3630,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
 	"maxScanned\x12!\n" +
 	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12\x1c\n" +
-	"\twitnessed\x18\x0f \x01(\bR\twitnessed\"\xa7\x01\n" +
+	"\twitnessed\x18\x0f \x01(\bR\twitnessed\x12\x18\n" +
+	"\aauthors\x18\x15 \x01(\bR\aauthors\"\xa7\x01\n" +
 	"\aWitness\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xfc\x04\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x94\x05\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3608,7 +3647,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12'\n" +
 	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x12\n" +
-	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x1c\n" +
+	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x16\n" +
+	"\x06author\x18\x19 \x01(\fR\x06author\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +

@@ -20,7 +20,7 @@ export interface ChangesOptions extends CallOptions {
  * A cursor is where to go on after the change. At least every 100,000th version has one, and so has each resolved time unless
  * its node is yet to be upgraded.
  */
-export type Change = ({ row: Row; deleted: boolean; import?: string } | { resolved: Timestamp }) & { cursor?: string };
+export type Change = ({ row: Row; deleted: boolean; import?: string; author?: string } | { resolved: Timestamp }) & { cursor?: string };
 
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
 export async function* changes(transport: Transport, bounds: Bounds, options: ChangesOptions): AsyncGenerator<Change> {
@@ -102,7 +102,8 @@ async function* withCursors(lines: AsyncIterable<Line>): AsyncGenerator<Line> {
 function changeOf(line: Json): Change {
   const cursor = line.cursor ? { cursor: line.cursor as string } : {};
   if (line.resolved) return { resolved: line.resolved as Timestamp, ...cursor };
-  return { row: rowOf({ value_base64: "", ...line }), deleted: line.deleted === true, import: line.import as string | undefined, ...cursor };
+  const author = typeof line.author === "string" ? { author: line.author } : {};
+  return { row: rowOf({ value_base64: "", ...line }), deleted: line.deleted === true, import: line.import as string | undefined, ...author, ...cursor };
 }
 
 function compare(a: Row, b: Pick<Row, "keyBytes" | "timestamp">): number {

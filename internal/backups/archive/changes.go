@@ -69,7 +69,7 @@ type keyRun struct {
 }
 
 func (r *keyRun) add(e rows.Entry) {
-	e.Key, e.Value = bytes.Clone(e.Key), bytes.Clone(e.Value)
+	e = e.Clone()
 	r.held, r.bytes = append(r.held, e), r.bytes+len(e.Key)+len(e.Value)+versionBytes
 }
 

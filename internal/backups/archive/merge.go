@@ -33,7 +33,7 @@ func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[r
 					return true
 				}
 				decided = append(decided[:0], e.Key...)
-				return e.Deleted || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared}, nil)
+				return e.Deleted || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Author: e.Author}, nil)
 			})
 		})
 		if err != nil {
@@ -82,7 +82,7 @@ func ReadAll(ctx context.Context, src pack.Source, plan *chainpb.Plan) error {
 func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		err := merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
-			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted, Import: e.Import, Attributes: e.Attributes}, nil)
+			return appeared > plan.AsOf || yield(rows.Entry{Key: e.Key, Value: e.Value, Timestamp: appeared, Deleted: e.Deleted, Import: e.Import, Attributes: e.Attributes, Author: e.Author}, nil)
 		})
 		if err != nil {
 			yield(rows.Entry{}, err)

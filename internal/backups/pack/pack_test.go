@@ -22,7 +22,7 @@ func drain(r *Reader) (entries []rows.Entry, err error) {
 	defer r.Close()
 	for r.Next() {
 		e := r.Entry
-		e.Key, e.Value = slices.Clone(e.Key), slices.Clone(e.Value)
+		e = e.Clone()
 		entries = append(entries, e)
 	}
 	return entries, r.Err()
@@ -34,7 +34,7 @@ func TestAnySpansOfWhatWasWrittenReadBack(t *testing.T) {
 	})
 	version := rapid.Custom(func(t *rapid.T) rows.Entry {
 		return rows.Entry{Key: key.Draw(t, "key"), Timestamp: rapid.Uint64Range(1, 9).Draw(t, "at"), Value: make([]byte, rapid.IntRange(0, 90).Draw(t, "size")),
-			Attributes: rapid.Uint64().Draw(t, "author") &^ rows.FlagBits}
+			Author: rapid.SampledFrom([][]byte{nil, []byte("billing")}).Draw(t, "author")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		store, entries := blobtest.NewMemory().Store(), rapid.SliceOfN(version, 0, 200).Draw(t, "entries")

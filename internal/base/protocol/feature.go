@@ -45,3 +45,6 @@ const SharedCounters Feature = V5
 
 // Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
 const Sieves Feature = V5
+
+// Authors has versions, log entries and blocks of rows name who wrote them.
+const Authors Feature = V5

@@ -2,7 +2,8 @@
 //
 // A block is a sequence of entries. Each is four unsigned varints (the key's length; the value's
 // length times two, plus one for a deletion; the timestamp; the import), then the key and the value.
-// An entry that has attributes starts with the bytes 0x80 and 0, as no varint does, and a varint of those.
+// An entry that has attributes starts with the bytes 0x80 and 0, as no varint does, and a varint of those: flags in
+// the low byte, and above that the length of the author's name, which follows at once.
 package rows
 
 import (
@@ -23,9 +24,20 @@ type Entry struct {
 	Deleted bool
 	// Committed is when that job committed, if the stored version says so itself. A block does not hold it.
 	Committed hlc.Timestamp
-	// Attributes has flags in its low byte, and above that a number for the version's author. Zero takes no room.
+	// Attributes are flags, within FlagBits. Zero takes no room.
 	Attributes uint64
+	// Author is the name in the certificate that wrote the version, if there was one.
+	Author []byte
 }
+
+// Clone returns an entry that shares no memory with e.
+func (e Entry) Clone() Entry {
+	e.Key, e.Value, e.Author = bytes.Clone(e.Key), bytes.Clone(e.Value), bytes.Clone(e.Author)
+	return e
+}
+
+// MaxAuthorBytes bounds an author's name.
+const MaxAuthorBytes = 255
 
 // FlagBits are the attributes that may change what a version means, so a reader must refuse one that it does not know.
 const FlagBits = 0xff
@@ -38,6 +50,12 @@ const DeletesFlag = 1
 
 // Deletion returns the row with which an import deletes a key.
 func Deletion(key []byte) Entry { return Entry{Key: key, Deleted: true, Attributes: DeletesFlag} }
+
+// By returns e with an author.
+func (e Entry) By(author []byte) Entry {
+	e.Author = author
+	return e
+}
 
 // Deletes reports whether e is such a row.
 func (e Entry) Deletes() bool { return e.Attributes&DeletesFlag != 0 }
@@ -71,8 +89,8 @@ func Append(block []byte, e Entry) []byte {
 	if e.Deleted {
 		size |= 1
 	}
-	if e.Attributes != 0 {
-		block = binary.AppendUvarint(append(block, attributesMark...), e.Attributes)
+	if attributes := e.Attributes | uint64(len(e.Author))<<8; attributes != 0 {
+		block = append(binary.AppendUvarint(append(block, attributesMark...), attributes), e.Author...)
 	}
 	block = binary.AppendUvarint(block, uint64(len(e.Key)))
 	block = binary.AppendUvarint(block, size)
@@ -103,11 +121,17 @@ func Cut(block []byte) (first Entry, rest []byte, err error) {
 // Cut is the function [Cut] into e, which spares a loop the copying of each entry. After an error e is as it was.
 func (e *Entry) Cut(block []byte) (rest []byte, err error) {
 	var attributes, keyEnd, size uint64
+	var author []byte
+	if len(block) > 1 && block[0] == attributesMark[0] && block[1] == attributesMark[1] {
+		if attributes, author, block = cutAttributes(block[len(attributesMark):]); block == nil {
+			return nil, errMalformed
+		}
+	}
 	if len(block) > 2 && block[0] < 0x80 && block[1]&block[2] < 0x80 {
 		// Most rows have a key under 128 bytes and a value under 8 KiB. Which have one under 64 bytes cannot be predicted.
 		long := block[1] >> 7
 		keyEnd, size, block = uint64(block[0]), uint64(block[1]&0x7f)|uint64(block[2]*long)<<7, block[2+long:]
-	} else if attributes, keyEnd, size, block = cutLengths(block); block == nil {
+	} else if keyEnd, size, block = cutLengths(block); block == nil {
 		return nil, errMalformed
 	}
 	timestamp, n := uint64(0), 1
@@ -129,25 +153,34 @@ func (e *Entry) Cut(block []byte) (rest []byte, err error) {
 	}
 	end := keyEnd + size>>1
 	e.Key, e.Value, e.Deleted = block[:keyEnd:keyEnd], block[keyEnd:end:end], size&1 != 0
-	e.Timestamp, e.Import, e.Committed, e.Attributes = timestamp, job, 0, attributes
+	e.Timestamp, e.Import, e.Committed, e.Attributes, e.Author = timestamp, job, 0, attributes, author
 	return block[end:], nil
 }
 
-// cutLengths reads what precedes an entry's timestamp. The rest is nil if that is malformed.
-func cutLengths(block []byte) (attributes, keyEnd, size uint64, rest []byte) {
-	var fields [3]uint64
-	first := 1
-	if after, marked := bytes.CutPrefix(block, []byte(attributesMark)); marked {
-		first, block = 0, after
+// cutAttributes reads what follows their mark. The rest is nil if that is malformed.
+func cutAttributes(block []byte) (flags uint64, author, rest []byte) {
+	attributes, n := binary.Uvarint(block)
+	if n <= 0 || attributes>>8 > min(MaxAuthorBytes, uint64(len(block)-n)) {
+		return 0, nil, nil
 	}
-	for i := first; i < len(fields); i++ {
-		value, n := binary.Uvarint(block)
-		if n <= 0 {
-			return 0, 0, 0, nil
-		}
-		fields[i], block = value, block[n:]
+	end := n + int(attributes>>8)
+	if end > n {
+		author = block[n:end:end]
 	}
-	return fields[0], fields[1], fields[2], block
+	return attributes & FlagBits, author, block[end:]
+}
+
+// cutLengths reads those of an entry's key and value. The rest is nil if they are malformed.
+func cutLengths(block []byte) (keyEnd, size uint64, rest []byte) {
+	keyEnd, n := binary.Uvarint(block)
+	if n <= 0 {
+		return 0, 0, nil
+	}
+	size, m := binary.Uvarint(block[n:])
+	if m <= 0 {
+		return 0, 0, nil
+	}
+	return keyEnd, size, block[n+m:]
 }
 
 // longUvarint is binary.Uvarint, but quick for the nine bytes that timestamps and imports' IDs take.

@@ -47,7 +47,7 @@ func Change(v *api.Version) Object {
 	} else {
 		o = o.Bytes("value", v.Value)
 	}
-	return o.Time("timestamp", v.Timestamp).Import(v.Import)
+	return o.Time("timestamp", v.Timestamp).Import(v.Import).Author(v.Author)
 }
 
 // Resolved is the line that says that a change feed has given every version up to a time.
@@ -64,4 +64,12 @@ func (o Object) Import(job uint64) Object {
 		return o
 	}
 	return o.With("import", strconv.FormatUint(job, 10))
+}
+
+// Author adds the name in the certificate that wrote something, if there was one.
+func (o Object) Author(name string) Object {
+	if name == "" {
+		return o
+	}
+	return o.With("author", name)
 }

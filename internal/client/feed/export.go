@@ -177,7 +177,7 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 }
 
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
-	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, MaxBytes: PageBytes}})
+	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes}})
 }
 
 // cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.

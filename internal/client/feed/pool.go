@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -114,7 +113,7 @@ func (f *reader) followInPool(ctx context.Context, yield func(Batch) bool) error
 		}
 		// Other consumers get the same versions, and each may change its own.
 		for i, v := range t.versions {
-			t.versions[i].Key, t.versions[i].Value = bytes.Clone(v.Key), bytes.Clone(v.Value)
+			t.versions[i] = v.Clone()
 		}
 		if len(t.versions) > 0 && !yield(Batch{Versions: t.versions, Resolving: t.until}) {
 			return context.Canceled

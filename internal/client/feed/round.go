@@ -168,7 +168,7 @@ func (p *piece) keep(next page, wanted span.Set, held *atomic.Int64) bool {
 		if total := held.Add(int64(len(v.Key) + len(v.Value) + entryBytes)); total > roundBytes {
 			return false
 		}
-		v.Key, v.Value = bytes.Clone(v.Key), bytes.Clone(v.Value) // or it would keep the whole page
+		v = v.Clone() // or it would keep the whole page
 		p.versions = append(p.versions, v)
 	}
 	return err == nil

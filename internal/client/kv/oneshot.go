@@ -19,11 +19,12 @@ var errEmpty = api.Errorf(api.Code_INVALID, "the transaction is empty: it needs 
 
 // Exec commits a one-shot transaction on users' keys, in one round trip.
 func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	return db.ExecWithin(ctx, req, 0)
+	return db.ExecWithin(ctx, req, 0, "")
 }
 
 // ExecWithin is Exec, but does nothing and fails with [wire.WantsRoom] if its gets return more than room, unless that is zero.
-func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) (*api.TxnResponse, error) {
+// Only a node can name an author.
+func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32, author string) (*api.TxnResponse, error) {
 	if req == nil {
 		return nil, errEmpty
 	}
@@ -33,12 +34,12 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 	}
 	owner := req.LockOwner
 	for tries := 1; ; tries++ {
-		txn.Room, txn.LockOwner, txn.Claim = 0, 0, nil // They are no part of the content that an ID names.
+		txn.Room, txn.LockOwner, txn.Claim, txn.Author = 0, 0, nil, nil // They are no part of the content that an ID names.
 		c, err := db.identify(req.Id, txn)
 		if err != nil {
 			return nil, err
 		}
-		if len(txn.Gets) > 0 {
+		if txn.Author = []byte(author); len(txn.Gets) > 0 {
 			txn.Room = room
 		}
 		if c.Since = req.LockOwner.GetSince(); owner != nil {

@@ -35,7 +35,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 	}
 	for _, s := range req.Spans {
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
-			Start: req.Start, End: req.End, Witnessed: true, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
+			Start: req.Start, End: req.End, Witnessed: true, Authors: req.Authors, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
 		out := &spill{w: w, room: room, imports: resp.Imports, state: state}
 		if err := c.copy(ctx, from, out); err != nil {

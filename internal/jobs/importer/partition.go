@@ -120,6 +120,7 @@ func each[T any](receive func() (T, error), take func(T) error) error {
 
 func (p *partition) ingest(ctx context.Context, result *api.ImportResult) error {
 	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
+	w.Author = []byte(p.Author)
 	err := p.distinct(result, func(row *extsort.Row) error {
 		if deletes(row.Order) {
 			result.Deleted++

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 const (
@@ -80,7 +81,10 @@ func (s *Service) SetPurgeSchedule(ctx context.Context, req *api.SetPurgeSchedul
 			if age == 0 {
 				return nil
 			}
-			return &api.PurgeSchedule{Keys: of, OlderThan: int64(age), Every: int64(every), Since: tx.ReadTimestamp(), Last: old.GetLast(), Failure: old.GetFailure()}
+			return &api.PurgeSchedule{
+				Keys: of, OlderThan: int64(age), Every: int64(every), Since: tx.ReadTimestamp(), Last: old.GetLast(), Failure: old.GetFailure(),
+				Author: auth.CallerOf(ctx).Name,
+			}
 		})
 		return changes, err
 	})
@@ -194,7 +198,7 @@ func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Ti
 	spec := &api.ImportSpec{Purge: &api.ImportSpec_Purge{Keys: seen.Keys, Before: hlc.Add(steady, -age)}}
 	packed, err := spec.MarshalVT()
 	if err == nil {
-		_, err = s.cfg.Jobs.Submit(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "scheduled " + describe(spec), Spec: packed})
+		_, err = s.cfg.Jobs.Submit(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "scheduled " + describe(spec), Spec: packed, Author: seen.Author})
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func (t *task) purge(ctx context.Context) (*api.ImportResult, error) {
 		}
 	}
 	for _, gap := range p.done.Gaps(s) {
-		if err := t.cfg.Protocol.StageDeletions(ctx, t.job.ID(), gap, func(piece span.Span, deletions uint64) {
+		if err := t.cfg.Protocol.StageDeletions(ctx, t.job.ID(), t.job.Author(), gap, func(piece span.Span, deletions uint64) {
 			p.finish(piece, &api.ImportResult{Deleted: deletions})
 			p.saver.IfDue(func() error { return t.save(ctx, p.checkpoint()) })
 		}); err != nil {
@@ -59,7 +59,7 @@ func (t *task) replace(ctx context.Context, have *inventory) error {
 	result := t.saved.SoFar.CloneVT()
 	if !t.spec.DryRun {
 		result.Deleted = 0 // The ranges count the input's deletions too.
-		if err := t.cfg.Protocol.StageDeletions(ctx, t.job.ID(), s, func(_ span.Span, deletions uint64) {
+		if err := t.cfg.Protocol.StageDeletions(ctx, t.job.ID(), t.job.Author(), s, func(_ span.Span, deletions uint64) {
 			result.Deleted += deletions
 			t.job.Report("finding rows to delete", result.Deleted, 0, "rows")
 		}); err != nil {

@@ -34,7 +34,7 @@ func (t *task) ingestPartitions(ctx context.Context, have *inventory) error {
 	var tasks []dispatch.Task
 	for _, partition := range partitions {
 		for _, gap := range p.done.Gaps(partition) {
-			req := &wire.IngestPartitionRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules}
+			req := &wire.IngestPartitionRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules, Author: t.job.Author()}
 			tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 				return p.ingest(ctx, conn, req)
 			}})

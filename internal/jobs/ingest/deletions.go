@@ -14,11 +14,11 @@ import (
 
 // StageDeletions has the ranges of s add the deletions of a purge, or of a replacement whose Writers have all closed.
 // No row leaves its node. staged is told of each piece that is done, one at a time, and of the import's deletions there.
-func (p *Protocol) StageDeletions(ctx context.Context, id uint64, s span.Span, staged func(piece span.Span, deletions uint64)) error {
+func (p *Protocol) StageDeletions(ctx context.Context, id uint64, author string, s span.Span, staged func(piece span.Span, deletions uint64)) error {
 	stores := max(len(p.router.Stores()), 1)
 	// In key order, what is done stays a few spans, which a checkpoint can list.
 	return p.router.Each(ctx, s, min(rangesPerStore*stores, rangesAtOnce), func(span.Span) *wire.Request {
-		return &wire.Request{ImportStep: &wire.ImportStep{Import: id, Step: wire.ImportStep_DELETE, Calm: !p.Throttle.Busy()}}
+		return &wire.Request{ImportStep: &wire.ImportStep{Import: id, Step: wire.ImportStep_DELETE, Calm: !p.Throttle.Busy(), Author: []byte(author)}}
 	}, func(piece span.Span, resp *wire.Response) error {
 		staged(piece, resp.Counted)
 		pay := p.Throttle.Pay

@@ -24,7 +24,9 @@ func TestPurgeOfAWrittenRangeIsPacedThoughItsOwnNodeIsIdle(t *testing.T) {
 		payments++
 		return 1 << 30
 	})
-	stage := func() { require.NoError(t, protocol.StageDeletions(ctx, id, keys.Users, func(span.Span, uint64) {})) }
+	stage := func() {
+		require.NoError(t, protocol.StageDeletions(ctx, id, "", keys.Users, func(span.Span, uint64) {}))
+	}
 	require.NoError(t, protocol.BeginSince(ctx, id, keys.Users, wire.ImportStep_PURGE, 1))
 	stage()
 	require.Zero(t, payments)

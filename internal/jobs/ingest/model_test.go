@@ -202,7 +202,7 @@ func (w *world) sweep(t *rapid.T, imp *modelImport) bool {
 		return true
 	}
 	var count uint64
-	if w.failed(t, imp, w.protocol.StageDeletions(w.ctx, imp.id, imp.span, func(_ span.Span, more uint64) { count += more })) {
+	if w.failed(t, imp, w.protocol.StageDeletions(w.ctx, imp.id, "", imp.span, func(_ span.Span, more uint64) { count += more })) {
 		return false
 	}
 	for _, key := range imp.deletes {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -48,11 +49,16 @@ func (e *ExistsError) Error() string { return e.Unwrap().Error() }
 // Writer packs rows into blocks, one range's at a time, and ingests them in the background.
 // One goroutine uses it. An import may have many Writers, for different keys.
 type Writer struct {
+	// Author is that of the rows that are added next.
+	Author []byte
+
 	p        *Protocol
 	ctx      context.Context
 	group    *errgroup.Group
 	id       uint64
 	progress func(rows uint64)
+	// keepsAuthors is not set during an upgrade, when some nodes could not read them.
+	keepsAuthors bool
 
 	block    []byte
 	added    uint64
@@ -78,7 +84,7 @@ type answer struct {
 func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows uint64)) *Writer {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangesAtOnce)
-	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
+	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress, keepsAuthors: p.router.Has(protocol.Authors)}
 	if last := p.lastAnswer.Load(); last != nil && last.id == id {
 		w.answered = make(chan struct{})
 		close(w.answered)
@@ -100,6 +106,9 @@ func (w *Writer) Delete(key []byte) error { return w.add(rows.Deletion(key)) }
 
 func (w *Writer) add(row rows.Entry) error {
 	key := row.Key
+	if w.keepsAuthors {
+		row.Author = w.Author
+	}
 	if bytes.Compare(key, w.last) <= 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
 	}
@@ -108,7 +117,7 @@ func (w *Writer) add(row rows.Entry) error {
 			return err
 		}
 	}
-	w.reserve(len(key) + len(row.Value))
+	w.reserve(len(key) + len(row.Value) + len(row.Author))
 	w.block = rows.Append(w.block, row)
 	w.added++
 	w.last = append(w.last[:0], key...)

@@ -66,6 +66,8 @@ type Request struct {
 	Description string
 	// Spec is for the runner. It must hold no secret.
 	Spec []byte
+	// Author is the caller, by default.
+	Author string
 }
 
 // Handle is a runner's access to its job, for as long as this node owns it.
@@ -86,6 +88,9 @@ type Handle struct {
 
 // ID returns the job's ID.
 func (h *Handle) ID() uint64 { return h.id }
+
+// Author returns the name of whoever started the job, if any.
+func (h *Handle) Author() string { return h.record.Load().Job.Author }
 
 // Spec returns what the job was submitted with.
 func (h *Handle) Spec() []byte { return h.record.Load().Spec }

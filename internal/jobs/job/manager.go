@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 const (
@@ -109,6 +110,7 @@ func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 	if req.ID == 0 || m.runners[req.Kind] == nil {
 		return nil, api.Errorf(api.Code_INVALID, "a job needs an ID other than zero and a known kind, not %d and %q", req.ID, req.Kind)
 	}
+	req.Author = cmp.Or(req.Author, auth.CallerOf(ctx).Name)
 	return m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) error { return s.submit(req, by) })
 }
 

@@ -35,7 +35,7 @@ func (s *state) submit(req Request, by owner) error {
 	}
 	s.record = &wire.JobRecord{
 		Version: formatVersion, Spec: req.Spec,
-		Job: &api.Job{Id: req.ID, Kind: req.Kind, Description: printable(req.Description), Created: s.now},
+		Job: &api.Job{Id: req.ID, Kind: req.Kind, Description: printable(req.Description), Created: s.now, Author: req.Author},
 	}
 	s.claim = &wire.JobRoster_Claim{Job: req.ID, Kind: req.Kind}
 	s.take(by)

@@ -38,7 +38,7 @@ func (r *run) stageDeletions(ctx context.Context) error {
 		return nil
 	}
 	var total uint64
-	if err := r.Protocol.StageDeletions(ctx, r.handle.ID(), r.target(), func(_ span.Span, deletions uint64) {
+	if err := r.Protocol.StageDeletions(ctx, r.handle.ID(), r.handle.Author(), r.target(), func(_ span.Span, deletions uint64) {
 		total += deletions
 		r.handle.Report("finding rows to delete", total, 0, "rows")
 	}); err != nil {

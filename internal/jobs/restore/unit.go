@@ -28,16 +28,19 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 	}
 	src := archive.OnNode(store, s.cfg.Spool)
 	if req.Import == 0 {
-		return copyRows(ctx, src, req, func(_, _ []byte) error { return nil })
+		return copyRows(ctx, src, req, func(_, _, _ []byte) error { return nil })
 	}
 	w := s.cfg.Protocol.NewWriter(ctx, req.Import, nil)
-	sum, err := copyRows(ctx, src, req, w.Add)
+	sum, err := copyRows(ctx, src, req, func(key, value, author []byte) error {
+		w.Author = author
+		return w.Add(key, value)
+	})
 	_, closeErr := w.Close()
 	return sum, cmp.Or(err, closeErr)
 }
 
 // copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
-func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value []byte) error) (*wire.RestoreSum, error) {
+func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value, author []byte) error) (*wire.RestoreSum, error) {
 	var sum, original fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
 	prefixEnd, replaced := len(key), lastReplacement(req.Plan)
@@ -49,7 +52,7 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 			if e.Timestamp < replaced {
 				continue
 			}
-			if err := add(e.Key, e.Value); err != nil {
+			if err := add(e.Key, e.Value, e.Author); err != nil {
 				return nil, err
 			}
 			continue
@@ -61,7 +64,7 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 		if sum.Add(keys.Bare(key), e.Value); req.SumOriginal {
 			original.Add(keys.Bare(e.Key), e.Value)
 		}
-		if err := add(key, e.Value); err != nil {
+		if err := add(key, e.Value, e.Author); err != nil {
 			return nil, err
 		}
 	}

@@ -10,9 +10,6 @@ import (
 	"crypto/x509"
 	"slices"
 
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
-
 	"github.com/tallowmere/waybill/api"
 )
 
@@ -44,28 +41,11 @@ func roleIn(cert *x509.Certificate) Role {
 	return Nobody
 }
 
-// RoleOn returns the role of a server's caller. Without TLS nobody is told apart, and all may do anything.
-func RoleOn(conn *tls.ConnectionState) Role {
-	switch {
-	case conn == nil:
-		return Node
-	case len(conn.VerifiedChains) == 0:
-		return Nobody
-	}
-	return roleIn(conn.VerifiedChains[0][0])
-}
+// RoleOn returns the role of a server's caller.
+func RoleOn(conn *tls.ConnectionState) Role { return CallerOn(conn).Role }
 
 // RoleOf is RoleOn for the context of a gRPC call or a stream.
-func RoleOf(ctx context.Context) Role {
-	caller, ok := peer.FromContext(ctx)
-	if !ok {
-		return Nobody
-	}
-	if info, secure := caller.AuthInfo.(credentials.TLSInfo); secure {
-		return RoleOn(&info.State)
-	}
-	return RoleOn(nil)
-}
+func RoleOf(ctx context.Context) Role { return CallerOf(ctx).Role }
 
 // Require returns an error unless r includes the needed role.
 func (r Role) Require(needed Role) error {

@@ -196,8 +196,8 @@ func (k Kind) role() auth.Role {
 	return auth.Node
 }
 
-// Role returns that of the caller who opened the stream.
-func (s *Stream) Role() auth.Role { return auth.RoleOf(s.ctx) }
+// Caller returns who opened the stream.
+func (s *Stream) Caller() auth.Caller { return auth.CallerOf(s.ctx) }
 
 // Account returns that of a server's stream.
 func (s *Stream) Account() *account.Account { return s.account }

@@ -157,5 +157,5 @@ func checkImportStep(step *wire.ImportStep) error {
 		}
 		last = row.Key
 	}
-	return checkTimes(step.Timestamp)
+	return cmp.Or(checkTimes(step.Timestamp), checkAuthor(step.Author))
 }

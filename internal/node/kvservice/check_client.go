@@ -12,13 +12,16 @@ import (
 
 var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read and write users' keys")
 
-// check refuses what the stream's router may not ask for.
+// check refuses what the stream's router may not ask for. It makes a client the author of its commit, whatever that says (W1).
 func (st *stream) check(req *wire.Request) error {
+	if txn := req.Commit.GetTxn(); txn != nil && st.fromClient {
+		txn.Author = st.author
+	}
 	return cmp.Or(st.checkRole(req), st.checkSize(req))
 }
 
 func (st *stream) checkRole(req *wire.Request) error {
-	switch role := st.conn.Role(); {
+	switch role := st.caller.Role; {
 	case role < auth.Write:
 		return checkForReader(req)
 	case !st.fromClient:

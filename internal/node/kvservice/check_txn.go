@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
 const maxDigestBytes = 64
@@ -65,7 +66,7 @@ func checkTxn(txn *wire.Txn) error {
 	if len(txn.Reads) > 0 && txn.ReadTimestamp == 0 {
 		return invalid("a transaction with reads must say when they were made")
 	}
-	err := checkTimes(txn.ReadTimestamp)
+	err := cmp.Or(checkTimes(txn.ReadTimestamp), checkAuthor(txn.Author))
 	for _, read := range txn.Reads {
 		err = cmp.Or(err, checkRead(read.Start, read.End))
 	}
@@ -121,4 +122,11 @@ func checkTxnSize(txn *wire.Txn) error {
 		return invalid("the transaction has %d bytes, over the limit of %d", size, api.MaxTxnBytes)
 	}
 	return api.CheckTxnRows(txn.Rows())
+}
+
+func checkAuthor(name []byte) error {
+	if len(name) > rows.MaxAuthorBytes {
+		return invalid("an author's name has at most %d bytes", rows.MaxAuthorBytes)
+	}
+	return nil
 }

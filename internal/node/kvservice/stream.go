@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -28,6 +29,8 @@ type stream struct {
 	server     *Server
 	conn       *rpc.Stream
 	fromClient bool
+	caller     auth.Caller
+	author     []byte    // the caller's name
 	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
 	pinged     atomic.Bool
@@ -65,6 +68,8 @@ type stream struct {
 func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
 	st := &stream{server: s, conn: conn, fromClient: fromClient, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
+	st.caller = conn.Caller()
+	st.author = []byte(st.caller.Name)
 	defer s.admission.AddSender()()
 	conn.Join(s.reactor)
 	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Requests, st.flush))

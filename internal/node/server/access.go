@@ -145,6 +145,6 @@ func guard(needed auth.Role, handle http.HandlerFunc) http.Handler {
 			refuse(w, http.StatusForbidden, err)
 			return
 		}
-		handle(w, r)
+		handle(w, r.WithContext(auth.WithCaller(r.Context(), r.TLS)))
 	})
 }

@@ -92,7 +92,7 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 			case e.Cursor != "":
 				return apijson.Cursor(string(e.Cursor))
 			}
-			return apijson.Change(&api.Version{Key: e.Key, Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted, Import: uint64(e.Import)})
+			return apijson.Change(&api.Version{Key: e.Key, Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted, Import: uint64(e.Import), Author: e.Author})
 		},
 		line: func(e waybill.Event) string {
 			switch {
@@ -101,9 +101,9 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 			case e.Cursor != "":
 				return showCursor(e.Cursor)
 			case e.Deleted:
-				return showTime(e.Timestamp) + "\tdelete\t" + showBytes(e.Key) + showImport(e.Import)
+				return showTime(e.Timestamp) + "\tdelete\t" + showBytes(e.Key) + showSource(e.Row)
 			}
-			return showTime(e.Timestamp) + "\tput\t" + showBytes(e.Key) + "\t" + showBytes(e.Value) + showImport(e.Import)
+			return showTime(e.Timestamp) + "\tput\t" + showBytes(e.Key) + "\t" + showBytes(e.Value) + showSource(e.Row)
 		},
 		flushAfter: func(e waybill.Event) bool { return e.Cursor != "" },
 	}.print(a, cursorsApart(events))
@@ -134,4 +134,7 @@ func addWithCursorFlag(cmd *cobra.Command) *bool {
 }
 
 // showImport ends the line of a version that an import or a restore wrote.
-func showImport(job waybill.JobID) string { return either(job == 0, "", "\timport "+job.String()) }
+// showSource returns the fields that say which import and which certificate wrote a version.
+func showSource(v waybill.Row) string {
+	return either(v.Import == 0, "", "\timport "+v.Import.String()) + either(v.Author == "", "", "\tby "+showBytes([]byte(v.Author)))
+}

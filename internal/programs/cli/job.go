@@ -111,7 +111,7 @@ func (a *app) cancelJob(ctx context.Context, db *waybill.DB, id waybill.JobID) e
 
 func jobObject(j waybill.Job) apijson.Object {
 	o := apijson.Object{}.With("job", j.ID).With("kind", j.Kind).With("state", j.State).
-		With("description", j.Description).With("created", j.Created)
+		With("description", j.Description).Author(j.Author).With("created", j.Created)
 	if j.Finished != 0 {
 		o = o.With("finished", j.Finished)
 	}
@@ -132,6 +132,9 @@ func jobObject(j waybill.Job) apijson.Object {
 
 func (a *app) printJob(j waybill.Job) error {
 	text := fmt.Sprintf("job       %s\nkind      %s\nstate     %s\nabout     %s\ncreated   %s", j.ID, j.Kind, j.State, j.Description, showTime(j.Created))
+	if j.Author != "" {
+		text += "\nauthor    " + showBytes([]byte(j.Author))
+	}
 	if j.Finished != 0 {
 		text += "\nfinished  " + showTime(j.Finished)
 	}

@@ -160,15 +160,15 @@ func (a *app) printRow(row waybill.Row) error {
 // printHistory prints a key's versions.
 func (a *app) printHistory(versions iter.Seq2[waybill.Row, error]) error {
 	return listing[waybill.Row]{
-		columns: []string{"time", "timestamp", "value", "deleted", "import"},
+		columns: []string{"time", "timestamp", "value", "deleted", "import", "author"},
 		object: func(row waybill.Row) apijson.Object {
-			return apijson.Version(uint64(row.Timestamp), row.Value, row.Deleted).Import(uint64(row.Import))
+			return apijson.Version(uint64(row.Timestamp), row.Value, row.Deleted).Import(uint64(row.Import)).Author(row.Author)
 		},
 		line: func(row waybill.Row) string {
 			if row.Deleted {
-				return showTime(row.Timestamp) + "\tdelete" + showImport(row.Import)
+				return showTime(row.Timestamp) + "\tdelete" + showSource(row)
 			}
-			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value) + showImport(row.Import)
+			return showTime(row.Timestamp) + "\tput\t" + showBytes(row.Value) + showSource(row)
 		},
 	}.print(a, versions)
 }

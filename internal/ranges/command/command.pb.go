@@ -712,6 +712,8 @@ type Command struct {
 	CollectDownTo uint64 `protobuf:"fixed64,41,opt,name=collect_down_to,json=collectDownTo,proto3" json:"collect_down_to,omitempty"`
 	// When the transaction whose outcome the command stores was born.
 	Born uint64 `protobuf:"fixed64,20,opt,name=born,proto3" json:"born,omitempty"`
+	// The author of the writes.
+	Author []byte `protobuf:"bytes,15,opt,name=author,proto3" json:"author,omitempty"`
 	// An ingest's new rows, as a file of the engine's. This field must come last, for the log to keep it apart.
 	Table         []byte `protobuf:"bytes,100,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -872,6 +874,13 @@ func (x *Command) GetBorn() uint64 {
 		return x.Born
 	}
 	return 0
+}
+
+func (x *Command) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 func (x *Command) GetTable() []byte {
@@ -1417,6 +1426,7 @@ type Part struct {
 	// The writes that add to a shared counter, in key order, each with its delta in decimal digits. Their sums are worked out
 	// when the part is resolved.
 	Adds          []*Version `protobuf:"bytes,8,rep,name=adds,proto3" json:"adds,omitempty"`
+	Author        []byte     `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1517,13 @@ func (x *Part) GetAdds() []*Version {
 	return nil
 }
 
+func (x *Part) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
 var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
@@ -1574,7 +1591,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x18\n" +
 	"\awritten\x18\b \x01(\x06R\awritten\x12\x12\n" +
-	"\x04born\x18\t \x01(\x06R\x04born\"\xcd\x05\n" +
+	"\x04born\x18\t \x01(\x06R\x04born\"\xe5\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x14\n" +
@@ -1595,7 +1612,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\acollect\x18\x0e \x01(\v2\x12.waybill.wire.SpanR\acollect\x12#\n" +
 	"\rcollect_below\x18( \x01(\x06R\fcollectBelow\x12&\n" +
 	"\x0fcollect_down_to\x18) \x01(\x06R\rcollectDownTo\x12\x12\n" +
-	"\x04born\x18\x14 \x01(\x06R\x04born\x12\x14\n" +
+	"\x04born\x18\x14 \x01(\x06R\x04born\x12\x16\n" +
+	"\x06author\x18\x0f \x01(\fR\x06author\x12\x14\n" +
 	"\x05table\x18d \x01(\fR\x05table\"K\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1632,7 +1650,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\fR\x05parts\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12+\n" +
-	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\xb9\x02\n" +
+	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\xd1\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x02id\x18\x02 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -1641,7 +1659,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x05reads\x18\x05 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x120\n" +
 	"\x06writes\x18\x06 \x03(\v2\x18.waybill.command.VersionR\x06writes\x12+\n" +
 	"\aresults\x18\a \x03(\v2\x11.waybill.wire.RowR\aresults\x12,\n" +
-	"\x04adds\x18\b \x03(\v2\x18.waybill.command.VersionR\x04addsB7Z5github.com/tallowmere/waybill/internal/ranges/commandb\x06proto3"
+	"\x04adds\x18\b \x03(\v2\x18.waybill.command.VersionR\x04adds\x12\x16\n" +
+	"\x06author\x18\x0e \x01(\fR\x06authorB7Z5github.com/tallowmere/waybill/internal/ranges/commandb\x06proto3"
 
 var (
 	file_internal_ranges_command_command_proto_rawDescOnce sync.Once

@@ -66,7 +66,7 @@ func (h *reader) export(c *Call) Wait {
 		exportIdle.Hit()
 	} else {
 		page, err = h.env.Engine.Export(piece, mvcc.ExportOptions{
-			Start: export.Start, End: export.End, Below: export.Below, Introduce: introduce,
+			Start: export.Start, End: export.End, Below: export.Below, Introduce: introduce, Authors: export.Authors,
 			Outcomes: r.state.Committed, StoredAbove: r.state.StoredAbove(export.Start), OnlyWrites: onlyWrites,
 			MaxBytes:   cmp.Or(int(export.MaxBytes), h.env.PageBytes),
 			MaxScanned: cmp.Or(int(export.MaxScanned), h.env.PageScanned),

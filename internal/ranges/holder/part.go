@@ -148,7 +148,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
-			Reads: plan.Guarded(), Writes: plan.Writes, Adds: plan.Adds, Results: results,
+			Reads: plan.Guarded(), Writes: plan.Writes, Adds: plan.Adds, Results: results, Author: h.author(req.Txn.Author),
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
@@ -245,7 +245,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		if len(in.Part.Adds) > 0 && !h.sum(in, counters) {
 			return verdict{}
 		}
-		cmd.Timestamp, cmd.Writes = req.Timestamp, in.Writes
+		cmd.Timestamp, cmd.Writes, cmd.Author = req.Timestamp, in.Writes, in.Part.Author
 		h.txns.EndTurn(in.Came, h.env.Mono())
 	} else if req.Timestamp != 0 {
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a

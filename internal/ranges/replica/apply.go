@@ -125,11 +125,7 @@ func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {
 
 func write(batch *mvcc.Batch, c *command.Command, apply func(*command.Record, txn.Engine)) {
 	for _, w := range c.Writes {
-		if w.Deleted {
-			batch.Delete(w.Key, c.Timestamp)
-		} else {
-			batch.Put(w.Key, c.Timestamp, w.Value)
-		}
+		batch.Write(w.Key, c.Timestamp, w.Value, w.Deleted, c.Author)
 	}
 	for _, record := range c.Records {
 		apply(record, batch)

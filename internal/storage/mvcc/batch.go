@@ -44,12 +44,21 @@ func (b *Batch) recycle() {
 
 // Put writes a version of key.
 func (b *Batch) Put(key []byte, ts hlc.Timestamp, value []byte) {
-	b.addVersion(key, ts, append(b.head[:0], 0), value)
+	b.Write(key, ts, value, false, nil)
 }
 
 // Delete writes a version that deletes key.
 func (b *Batch) Delete(key []byte, ts hlc.Timestamp) {
-	b.addVersion(key, ts, append(b.head[:0], deletedFlag), nil)
+	b.Write(key, ts, nil, true, nil)
+}
+
+// Write is Put or Delete for a version that may have an author.
+func (b *Batch) Write(key []byte, ts hlc.Timestamp, value []byte, deleted bool, author []byte) {
+	var flags byte
+	if deleted {
+		flags, value = deletedFlag, nil
+	}
+	b.addVersion(key, ts, appendAuthor(append(b.head[:0], flags), 0, author), value)
 }
 
 // addVersion writes a version whose stored value starts with head.

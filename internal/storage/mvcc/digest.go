@@ -57,7 +57,7 @@ func (v *View) Digest(page *wire.DigestPage, outcomes Outcomes, maxBytes int) (*
 			} else {
 				head = append(binary.AppendUvarint(head, uint64(len(c.Value))+1), c.Value...)
 			}
-			_, _ = hash.Write(head)
+			_, _ = hash.Write(append(head, c.Author...))
 			out.Versions++
 		}
 		if breaks.Did(1); decides {

@@ -26,12 +26,13 @@ const (
 	committedFlag
 	// deletesFlag tells an import's deletion from a dormant row, which is tagged and deleted too.
 	deletesFlag
+	authorFlag
 
 	importsDeletion = taggedFlag | deletedFlag | deletesFlag
 )
 
 func validFlags(flags byte) bool {
-	switch flags {
+	switch flags &^= authorFlag; flags {
 	case taggedFlag | committedFlag, importsDeletion, importsDeletion | originFlag, importsDeletion | committedFlag:
 		return true
 	}
@@ -63,7 +64,17 @@ func appendTag(dst []byte, row rows.Entry, importID uint64) []byte {
 		dst[flags] |= originFlag
 		dst = binary.AppendUvarint(dst, row.Origin())
 	}
-	return dst
+	return appendAuthor(dst, flags, row.Author)
+}
+
+// appendAuthor ends what comes before a version's value, and starts with its flags at the given index. A name
+// recurs within a table's block, so compression leaves about three bytes of it.
+func appendAuthor(head []byte, flags int, author []byte) []byte {
+	if len(author) == 0 {
+		return head
+	}
+	head[flags] |= authorFlag
+	return append(append(head, byte(len(author))), author...)
 }
 
 // originOf returns the origin in a stored value that decodeVersion has accepted, or zero.
@@ -80,7 +91,7 @@ func decodeVersion(v *rows.Entry, stored entry.Entry) error {
 	if len(storedKey) == 0 || storedKey[0] != versionSpace || stored.Timestamp() == 0 {
 		return errMalformed(storedKey)
 	}
-	v.Key, v.Timestamp, v.Import, v.Committed, v.Attributes = storedKey[1:], stored.Timestamp(), 0, 0, 0
+	v.Key, v.Timestamp, v.Import, v.Committed, v.Attributes, v.Author = storedKey[1:], stored.Timestamp(), 0, 0, 0, nil
 	if len(storedValue) == 0 || !validFlags(storedValue[0]) {
 		return errMalformed(storedKey)
 	}
@@ -106,6 +117,13 @@ func decodeVersion(v *rows.Entry, stored entry.Entry) error {
 			return errMalformed(storedKey)
 		}
 		v.Value = v.Value[n:]
+	}
+	if storedValue[0]&authorFlag != 0 {
+		if len(v.Value) == 0 || len(v.Value) <= int(v.Value[0]) {
+			return errMalformed(storedKey)
+		}
+		end := 1 + int(v.Value[0])
+		v.Author, v.Value = v.Value[1:end:end], v.Value[end:]
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ type ExportOptions struct {
 	Below hlc.Timestamp
 	// Introduce adds the rows that are live at Start (B6).
 	Introduce bool
+	// Authors keeps the versions' authors.
+	Authors bool
 	// A page ends with the version at which it reaches MaxBytes, or MaxScanned stored entries
 	// visited, if not earlier. Zero means 1 MiB and 100,000.
 	MaxBytes, MaxScanned int
@@ -165,9 +167,11 @@ func (x *exporter) exportHeld() (finished bool) {
 }
 
 func (x *exporter) add(v rows.Entry) {
-	v.Attributes &^= rows.DeletesFlag
+	if v.Attributes &^= rows.DeletesFlag; !x.Authors {
+		v.Author = nil
+	}
 	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
 		x.page.Block = rows.Spare()
 	}
-	x.page.Block = rows.Append(rows.Reserve(x.page.Block, len(v.Key)+len(v.Value)), v)
+	x.page.Block = rows.Append(rows.Reserve(x.page.Block, len(v.Key)+len(v.Value)+len(v.Author)), v)
 }

@@ -96,7 +96,7 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 // contest describes the held key, whose hidden row the cursor is at.
 func (c *cursor) contest(outcomes Outcomes) Contest {
 	contest := Contest{Row: c.Entry}
-	contest.Row.Key, contest.Row.Value = bytes.Clone(c.Key), cloneValue(c.Value)
+	contest.Row.Key, contest.Row.Value, contest.Row.Author = bytes.Clone(c.Key), cloneValue(c.Value), bytes.Clone(c.Author)
 	contest.Origin = originOf(c.stored.Value())
 	c.seek(c.held, latest)
 	if contest.Written = c.findVisible(latest, outcomes); contest.Written != 0 {

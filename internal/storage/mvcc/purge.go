@@ -10,6 +10,8 @@ import (
 
 // PurgeOptions says which rows an open import is to delete, and how many of them to find.
 type PurgeOptions struct {
+	// Author is that of the deletions.
+	Author []byte
 	// Import has all its rows at the position Opened.
 	Import uint64
 	Opened hlc.Timestamp
@@ -50,7 +52,7 @@ func (e *Engine) PlanPurge(s span.Span, o PurgeOptions) (PurgePage, error) {
 		case written > o.UpTo:
 			page.Later, laterBytes = append(page.Later, bytes.Clone(c.held)), laterBytes+len(c.held)
 		case live:
-			page.Block = rows.Append(page.Block, rows.Deletion(c.held))
+			page.Block = rows.Append(page.Block, rows.Deletion(c.held).By(o.Author))
 			page.Deletions++
 		}
 		c.leaveHeld()

@@ -138,8 +138,8 @@ func (e *Engine) History(key []byte, oldest, at, below hlc.Timestamp, maxBytes i
 			resumeBelow = c.Timestamp + 1
 			break
 		}
-		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted, Import: c.Import})
-		room -= rowBytes(key, c.Value)
+		versions = append(versions, &wire.Row{Key: key, Value: cloneValue(c.Value), Timestamp: ts, Deleted: c.Deleted, Import: c.Import, Author: bytes.Clone(c.Author)})
+		room -= rowBytes(key, c.Value) + len(c.Author)
 	}
 	if err := c.close(); err != nil {
 		return nil, 0, err

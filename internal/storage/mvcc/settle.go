@@ -21,7 +21,7 @@ func settleRow(c *cursor, b *Batch, settling Outcomes) bool {
 		if c.Deletes() {
 			head[0] |= importsDeletion
 		}
-		b.addVersion(c.Key, c.Timestamp, binary.BigEndian.AppendUint64(head, committed), c.Value)
+		b.addVersion(c.Key, c.Timestamp, appendAuthor(binary.BigEndian.AppendUint64(head, committed), 0, c.Author), c.Value)
 	}
 	return true
 }

@@ -92,7 +92,7 @@ func (st *Staged) add(stored entry.Entry) error {
 	if stored.Key()[0] == recordSpace && (st.last == nil || recordKind(st.last.Key()) != recordKind(stored.Key())) {
 		st.kinds = append(st.kinds, recordBounds(recordKind(stored.Key()), st.span))
 	}
-	if stored.Timestamp() != 0 && stored.Value()[0] == deletedFlag {
+	if stored.Timestamp() != 0 && stored.Value()[0]&^authorFlag == deletedFlag {
 		if st.deletions++; st.deletions%deletionsPerSample == 0 && len(st.deleted) < maxSamples {
 			st.deleted = append(st.deleted, bytes.Clone(key))
 		}

@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"strings"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/tallowmere/waybill/internal/base/rows"
+)
+
+// Caller is what a certificate says of its holder.
+type Caller struct {
+	// Name is the author of what the caller writes. It is empty without a certificate.
+	Name string
+	Role Role
+}
+
+// CallerOn returns a server's caller. Without TLS nobody is told apart, and all may do anything.
+func CallerOn(conn *tls.ConnectionState) Caller {
+	switch {
+	case conn == nil:
+		return Caller{Role: Node}
+	case len(conn.VerifiedChains) == 0:
+		return Caller{}
+	}
+	cert := conn.VerifiedChains[0][0]
+	role := roleIn(cert)
+	name := cmp.Or(cert.Subject.CommonName, role.String())
+	return Caller{Name: strings.ToValidUTF8(name[:min(len(name), rows.MaxAuthorBytes)], ""), Role: role}
+}
+
+// CallerOf is CallerOn for the context of a gRPC call or a stream, or one from WithCaller.
+func CallerOf(ctx context.Context) Caller {
+	remote, ok := peer.FromContext(ctx)
+	if !ok {
+		return Caller{}
+	}
+	if info, secure := remote.AuthInfo.(credentials.TLSInfo); secure {
+		return CallerOn(&info.State)
+	}
+	return CallerOn(nil)
+}
+
+// WithCaller returns a context for an HTTP request that came on conn.
+func WithCaller(ctx context.Context, conn *tls.ConnectionState) context.Context {
+	remote := &peer.Peer{}
+	if conn != nil {
+		remote.AuthInfo = credentials.TLSInfo{State: *conn}
+	}
+	return peer.NewContext(ctx, remote)
+}
