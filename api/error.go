@@ -93,10 +93,14 @@ var grpcCodes = map[Code]codes.Code{
 	Code_REFUSED:           codes.FailedPrecondition,
 }
 
+// Portable returns the error as it is sent. Messages quote users' keys, and protobuf strings must be UTF-8.
+func (e *Error) Portable() *Error {
+	return &Error{Code: e.Code, Message: shorten(strings.ToValidUTF8(e.Message, "\uFFFD")), Windows: e.Windows}
+}
+
 // GRPCStatus lets a handler return the error as it is.
 func (e *Error) GRPCStatus() *status.Status {
-	// Messages quote users' keys, and protobuf strings must be UTF-8.
-	detail := &Error{Code: e.Code, Message: shorten(strings.ToValidUTF8(e.Message, "\uFFFD")), Windows: e.Windows}
+	detail := e.Portable()
 	plain := status.New(grpcCodes[e.Code], detail.Message)
 	detailed, err := plain.WithDetails(detail)
 	if err != nil {

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
-import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type Row, rowOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
+import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type Row, rowOf, rowsOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import { hasCode, invalid, WaybillError } from "./error.js";
 import { Contention, newOwner, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
@@ -57,6 +57,22 @@ export class Client {
     const { asOf, ...call } = options;
     checkTimes(asOf);
     return new Snapshot(this.transport, asOf).get(key, this.transport.deadline(call));
+  }
+
+  /** Reads up to 10,000 keys from one snapshot, and returns for each its row, or nothing if it is absent. */
+  async getMany(keys: Bytes[], options: ReadOptions = {}): Promise<(Row | undefined)[]> {
+    checkFields("the options", options, "asOf", "signal");
+    const { asOf, ...call } = options;
+    checkTimes(asOf);
+    return new Snapshot(this.transport, asOf).getMany(keys, this.transport.deadline(call));
+  }
+
+  /** Counts a span's rows on the nodes. */
+  async count(span: Span, options: ReadOptions = {}): Promise<number> {
+    checkFields("the options", options, "asOf", "signal");
+    const { asOf, ...call } = options;
+    checkTimes(asOf);
+    return (await this.transport.ask("/v1/count", { ...Bounds.of(span).json(), as_of: asOf }, this.transport.deadline(call))).rows as number;
   }
 
   /** Streams the rows of one snapshot. */
@@ -212,11 +228,10 @@ function writeJson(w: Write): Json {
 }
 
 function resultOf(json: Json): Result {
-  const rows = (name: string) => (json[name] ?? []) as Json[];
   return {
     id: json.id as string,
     timestamp: json.timestamp as Timestamp,
-    gets: rows("gets").map((row) => (row.absent ? undefined : rowOf(row))),
-    counters: rows("counters").map((row) => BigInt(rowOf(row).value)),
+    gets: rowsOf(json.gets),
+    counters: ((json.counters ?? []) as Json[]).map((row) => BigInt(rowOf(row).value)),
   };
 }

@@ -60,6 +60,11 @@ export function rowOf(json: Json): Row {
   return new Row(field("key"), field("value"), json.timestamp as Timestamp | undefined);
 }
 
+/** Reads a list in which some keys may be absent. */
+export function rowsOf(list: unknown): (Row | undefined)[] {
+  return ((list ?? []) as Json[]).map((row) => (row.absent ? undefined : rowOf(row)));
+}
+
 /** A span's two bounds. An empty one is unbounded. */
 export class Bounds {
   constructor(

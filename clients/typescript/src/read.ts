@@ -1,4 +1,5 @@
-import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
+import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, rowsOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
+import { invalid } from "./error.js";
 import { type CallOptions, type Deadline, NoAnswer, passes, type Transport } from "./transport.js";
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
@@ -12,6 +13,14 @@ export class Snapshot {
     const answer = await this.transport.ask("/v1/get", { ...entryJson(key), as_of: this.at }, deadline);
     this.at = answer.read_timestamp as Timestamp;
     return answer.error ? undefined : rowOf(answer);
+  }
+
+  async getMany(keys: Bytes[], deadline: Deadline): Promise<(Row | undefined)[]> {
+    if (!Array.isArray(keys)) throw invalid("the keys must be an array");
+    if (keys.length === 0) return [];
+    const answer = await this.transport.ask("/v1/get", { keys: keys.map((key) => entryJson(key)), as_of: this.at }, deadline);
+    this.at = answer.read_timestamp as Timestamp;
+    return rowsOf(answer.rows);
   }
 
   /** If its node fails, a scan goes on at another, after its last row and at the same timestamp. */

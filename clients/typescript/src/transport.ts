@@ -204,8 +204,8 @@ function parse(text: string, response: Response): Json {
     throw new Error(`status ${response.status} without the header ${clusterHeader}: ${error?.message ?? "not from a node"}`);
   }
   // During an upgrade, another node can serve it.
-  if (error?.code === "invalid" && /unknown field "(cursor|with_cursor|part)"/.test(error.message)) {
-    throw new WaybillError({ code: "unavailable", message: "the node knows no cursors or parts: it is yet to be upgraded" });
+  if (error?.code === "invalid" && /unknown field "(cursor|with_cursor|part|keys)"|there is no "\/v1\/count"/.test(error.message)) {
+    throw new WaybillError({ code: "unavailable", message: `the node is yet to be upgraded: ${error.message}` });
   }
   // An absent key is an answer, with the timestamp of the read.
   if (error?.code === "not_found" && "read_timestamp" in line) return line;

@@ -276,3 +276,12 @@ test("calls go on when a node hangs, and when it dies", async () => {
   assert.equal((await db.get("failover"))?.value, "2");
   await assert.rejects(new Client(cluster.endpoints.slice(0, 1), { timeoutMs: 2000 }).get("k"), { code: "unavailable" });
 });
+
+test("getMany and count read one snapshot", async () => {
+  const asOf = (await db.txn({ writes: ["many/a", "many/b"].map((key) => ({ put: { key, value: key } })) })).timestamp;
+  await db.delete("many/a");
+  const wanted = ["many/b", "account/0/absent", "many/a"];
+  assert.deepEqual((await db.getMany(wanted)).map((row) => row?.value), ["many/b", undefined, undefined]);
+  assert.deepEqual((await db.getMany(wanted, { asOf })).map((row) => row?.value), ["many/b", undefined, "many/a"]);
+  assert.deepEqual([await db.count({ prefix: "many/" }), await db.count({ prefix: "many/" }, { asOf })], [1, 2]);
+});

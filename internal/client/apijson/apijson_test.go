@@ -129,7 +129,7 @@ func TestReadTxnRefusesWhatItWouldHaveToGuess(t *testing.T) {
 }
 
 func TestEscapesThatAreText(t *testing.T) {
-	req, err := apijson.ReadGet(strings.NewReader(`{"key":"\ud83d\ude9a \\ud800 \ufffd"}`))
+	req, err := apijson.ReadGet(strings.NewReader(`{"key":"\ud83d\ude9a \\ud800 \ufffd"}`), func(int) error { return nil })
 	require.NoError(t, err)
 	require.Equal(t, "🚚 \\ud800 \uFFFD", string(req.Key))
 }

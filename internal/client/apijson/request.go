@@ -71,14 +71,35 @@ func (p *parser) span(f spanFields) *api.KeySpan {
 	return &api.KeySpan{From: prefix, To: keys.Bare(span.Prefix(keys.User(prefix)).End)}
 }
 
-// ReadGet reads {"key", "as_of"}.
-func ReadGet(r io.Reader) (*api.GetRequest, error) {
+// ReadGet reads {"key", "keys", "as_of"}. It asks admit for room before it decodes all the keys.
+func ReadGet(r io.Reader, admit func(rows int) error) (*api.GetRequest, error) {
+	size := func(get *api.GetRequest) (rows, bytes int) { return txnSize(&api.TxnRequest{Gets: get.Keys}) }
+	req, err := readAdmitted(r, []string{"keys"}, readGetPiece, size, admit)
+	if err == nil && req.Key == nil && len(req.Keys) == 0 {
+		return nil, invalid(`the field "key" is missing`)
+	}
+	return req, err
+}
+
+func readGetPiece(r io.Reader) (*api.GetRequest, error) {
 	var in struct {
 		keyFields
+		Keys []keyFields `json:"keys"`
+		AsOf *string     `json:"as_of"`
+	}
+	p := parser{decode(r, &in)}
+	req := &api.GetRequest{Key: p.bytes("key", in.Key, in.KeyBase64), Keys: p.keys(in.Keys), AsOf: p.time(in.AsOf)}
+	return req, p.err
+}
+
+// ReadCount reads {"prefix", "from", "to", "as_of"}.
+func ReadCount(r io.Reader) (*api.CountRequest, error) {
+	var in struct {
+		spanFields
 		AsOf *string `json:"as_of"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.GetRequest{Key: p.key(in.keyFields), AsOf: p.time(in.AsOf)}
+	req := &api.CountRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf)}
 	return req, p.err
 }
 

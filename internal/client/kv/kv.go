@@ -30,6 +30,8 @@ type DB struct {
 	// PageTimeout, unless zero, bounds each step of a read of a span, however long the whole takes.
 	// It must be set before the DB is used.
 	PageTimeout time.Duration
+	// Remote says that Update's functions run in other programs, so they never read early and are never replayed (X8).
+	Remote bool
 
 	router  *route.Router
 	hot     hotKeys

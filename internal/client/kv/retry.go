@@ -56,13 +56,16 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		next    *script
 		replays = maxReplays
 	)
+	if db.Remote {
+		replays = 0
+	}
 	if !readOnly {
 		since = db.router.Time()
 	}
 	if err := db.router.AdmitTransaction(ctx); err != nil {
 		return 0, err
 	}
-	for tries, early := 1, !readOnly; ; tries++ {
+	for tries, early := 1, !readOnly && !db.Remote; ; tries++ {
 		tx := db.Begin(ctx)
 		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)

@@ -104,3 +104,8 @@ func overLimit(size, limit int) error {
 }
 
 var errNoRequest = unreadable(io.EOF)
+
+// NoMoreRequests reports whether NextRequest has failed because the caller has ended its side of a stream.
+func NoMoreRequests(err error) bool {
+	return err == errNoRequest //nolint:errorlint // Errors of one code are alike to errors.Is.
+}

@@ -87,6 +87,11 @@ func (h *holding) takePages(ctx context.Context) error {
 	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes}, 0)
 }
 
+// takePage is takePages for a scan that reads none ahead.
+func (h *holding) takePage(ctx context.Context) error {
+	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
+}
+
 func (h *holding) takeRows(ctx context.Context, rows int) error {
 	if err := cmp.Or(api.CheckTxnRows(rows), h.budget.CheckRows(rows)); err != nil {
 		return err

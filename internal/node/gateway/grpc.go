@@ -1,7 +1,7 @@
-// Package gateway serves clients that do not route: the public KV service over gRPC, and the same
-// calls as JSON over HTTP. Any node answers for the whole cluster by acting as a client itself.
+// Package gateway serves clients that do not route: the public KV service over gRPC, the same
+// calls as JSON over HTTP, and the batched stream. Any node answers for the whole cluster by acting as a client itself.
 //
-// It keeps no state between calls. It reaches only users' keys, because it adds their tag itself.
+// It keeps no state between calls, but for the open transactions of a stream. It reaches only users' keys, because it adds their tag itself.
 package gateway
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
@@ -34,14 +35,15 @@ type service struct {
 
 func newService(db *kv.DB, budget *admission.Controller) *service {
 	own := kv.New(db.Router())
-	own.PageTimeout = defaultTimeout
+	own.PageTimeout, own.Remote = defaultTimeout, true
 	return &service{db: own, budget: budget}
 }
 
-// Register adds the KV service to a server.
-func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller) {
+// Register adds the KV and Batch services to a server.
+func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller, local Local) {
 	s := newService(db, budget)
 	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
+	api.RegisterBatchServer(server, batchService{service: s, local: local})
 }
 
 // bounded is admit for a call with one answer, which also gets a deadline if it has none.
@@ -76,12 +78,39 @@ func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetRespons
 
 // get takes any read of the present for the first of a transaction, since the caller does not say.
 func (h *holding) get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+	if len(req.Keys) > 0 {
+		return h.getMany(ctx, req)
+	}
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
 		row, at, err := h.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
 		if err != nil {
 			return nil, err
 		}
 		return &api.GetResponse{Row: kv.PublicRow(row), ReadTimestamp: at}, nil
+	})
+}
+
+func (h *holding) getMany(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+	if len(req.Key) > 0 {
+		return nil, api.Errorf(api.Code_INVALID, "give key or keys, not both")
+	}
+	return bounded(ctx, h.service, func(ctx context.Context) (*api.GetResponse, error) {
+		rows, at, err := h.db.ReadManyFor(ctx, req.Keys, req.AsOf, func(bytes int) error {
+			if bytes <= account.SmallAnswer {
+				return nil
+			}
+			return h.answerRoom(ctx).Wait(ctx, heldCopies*bytes)
+		})
+		return &api.GetResponse{Rows: rows, ReadTimestamp: at}, err
+	})
+}
+
+// Count has no default deadline but that of each page, since a span may be of any size.
+func (s *service) Count(ctx context.Context, req *api.CountRequest) (*api.CountResponse, error) {
+	resp := &api.CountResponse{}
+	return resp, s.admit(func() (err error) {
+		resp.Rows, err = s.db.Count(ctx, keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), req.AsOf, hlc.Max)
+		return err
 	})
 }
 

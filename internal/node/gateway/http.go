@@ -22,7 +22,8 @@ const maxBodyBytes = apijson.MaxRequestBytes
 func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
 	s := newService(db, budget)
 	mux := http.NewServeMux()
-	mux.Handle("/v1/get", s.post((*holding).httpGet, briefBytes))
+	mux.Handle("/v1/get", s.post((*holding).httpGet, maxBodyBytes))
+	mux.Handle("/v1/count", s.post((*holding).httpCount, briefBytes))
 	mux.Handle("/v1/scan", s.post((*holding).httpScan, briefBytes))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
 	mux.Handle("/v1/txn", s.post((*holding).httpTxn, maxBodyBytes))
@@ -32,7 +33,7 @@ func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
-			"there is no %.80q; use /v1/get, /v1/scan, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/count, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
 	return mux
 }
@@ -115,7 +116,7 @@ func httpStatus(err error) int {
 }
 
 func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
-	req, err := readBrief(h, r, apijson.ReadGet)
+	req, err := readRows(h, r, apijson.ReadGet)
 	if err != nil {
 		return err
 	}
@@ -123,12 +124,33 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	status, body := http.StatusOK, apijson.Found(resp.Row)
-	if resp.Row.Absent {
+	status, body := http.StatusOK, apijson.Object{}
+	switch {
+	case resp.Row == nil:
+		rows := make([]apijson.Object, len(resp.Rows))
+		for i, row := range resp.Rows {
+			rows[i] = apijson.Found(row)
+		}
+		body = body.With("rows", rows)
+	case resp.Row.Absent:
 		status, body = http.StatusNotFound, apijson.Error(kv.NotFound(keys.User(req.Key)))
+	default:
+		body = apijson.Found(resp.Row)
 	}
 	h.answer(w, r, status, body.Time("read_timestamp", resp.ReadTimestamp))
 	return nil
+}
+
+func (h *holding) httpCount(w http.ResponseWriter, r *http.Request) error {
+	req, err := readBrief(h, r, apijson.ReadCount)
+	if err != nil {
+		return err
+	}
+	resp, err := h.Count(r.Context(), req)
+	if err == nil {
+		reply(w, http.StatusOK, apijson.Object{}.With("rows", resp.Rows))
+	}
+	return err
 }
 
 // httpScan streams a row a line. The last line is {"done":true} or, since the status has been sent

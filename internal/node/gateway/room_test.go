@@ -26,7 +26,7 @@ func TestRefusalQuotesLittleOfTheRequest(t *testing.T) {
 func TestRequestsWithoutListsAreBrief(t *testing.T) {
 	h, key := startHTTP(t), strings.Repeat(`\u0001`, 4<<10)
 	h.post("/v1/scan", fmt.Sprintf(`{"from":"%s","to":"%[1]s"}`, key), http.StatusOK)
-	for _, path := range []string{"/v1/get", "/v1/scan", "/v1/changes", "/v1/txn/status"} {
+	for _, path := range []string{"/v1/count", "/v1/scan", "/v1/changes", "/v1/txn/status"} {
 		require.Contains(t, h.post(path, "{}"+strings.Repeat(" ", 64<<10), http.StatusBadRequest).Body.String(), "limit of 65536 bytes")
 	}
 }
@@ -36,12 +36,12 @@ func TestSmallBodyOfManyRowsIsNotDecodedUntilThereIsRoom(t *testing.T) {
 	budget := admission.NewController(admission.Cost{})
 	handler, _, _ := startWithRows(t, 1, budget)
 	full := admission.Cost{Rows: budget.Limit().Rows}
-	for _, path := range []string{"/v1/txn", "/v1/lock"} {
+	for path, list := range map[string]string{"/v1/txn": "reads", "/v1/lock": "reads", "/v1/get": "keys"} {
 		budget.Charge(admission.Finishing, full)
 		w, served := httptest.NewRecorder(), make(chan struct{})
 		go func() {
 			defer close(served)
-			handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"reads":[`+strings.Repeat("{},", 5000)+`1]}`)))
+			handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"`+list+`":[`+strings.Repeat("{},", 5000)+`1]}`)))
 		}()
 		require.Eventually(t, func() bool { return budget.Usage()[admission.Finishing].Waiting == 1 }, 20*time.Second, time.Millisecond, path)
 		budget.Release(admission.Finishing, full)

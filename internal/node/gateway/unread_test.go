@@ -30,7 +30,7 @@ func (c countedConn) Write(p []byte) (int, error) {
 func TestLargeGRPCRequestIsNotSentUntilThereIsRoom(t *testing.T) {
 	t.Parallel()
 	budget, server := admission.NewController(admission.Cost{}), rpc.NewServer(rpc.Options{})
-	gateway.Register(server, servertest.Start(t, 1).KV(0), budget)
+	gateway.Register(server, servertest.Start(t, 1).KV(0), budget, gateway.Local{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go server.Serve(listener) //nolint:errcheck // It ends with Stop.

@@ -21,6 +21,8 @@ import (
 var lesserMethods = map[string]auth.Role{
 	api.KV_Get_FullMethodName:             auth.Read,
 	api.KV_Scan_FullMethodName:            auth.Read,
+	api.KV_Count_FullMethodName:           auth.Read,
+	api.Batch_Stream_FullMethodName:       auth.Read,
 	api.KV_Changes_FullMethodName:         auth.Read,
 	wire.Feed_Idle_FullMethodName:         auth.Read,
 	api.KV_Now_FullMethodName:             auth.Read,
@@ -59,21 +61,25 @@ func accessTo(method string) rpc.Access {
 	switch {
 	case access.Role == auth.Node:
 		access.Standing = account.Peer
-	case inService(method, api.KV_ServiceDesc) || inService(method, wire.Feed_ServiceDesc) || method == wire.Routing_Now_FullMethodName:
+	case isGateway(method) || inService(method, wire.Feed_ServiceDesc) || method == wire.Routing_Now_FullMethodName:
 		access.Standing = account.Client
 	}
 	return access
+}
+
+func isGateway(method string) bool {
+	return inService(method, api.KV_ServiceDesc) || inService(method, api.Batch_ServiceDesc)
 }
 
 func inService(method string, service grpc.ServiceDesc) bool {
 	return strings.HasPrefix(method, "/"+service.ServiceName+"/")
 }
 
-// requestBytes returns the most that a method's request can need. The KV service admits its own by the
+// requestBytes returns the most that a method's request can need. The gateway admits its own by the
 // node's budget, and nodes are trusted.
 func requestBytes(method string) int {
 	switch needed := roleFor(method); {
-	case needed == auth.Node || inService(method, api.KV_ServiceDesc):
+	case needed == auth.Node || isGateway(method):
 		return 0
 	case method == api.Admin_SplitRanges_FullMethodName:
 		return 8 << 20

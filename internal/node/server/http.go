@@ -32,6 +32,7 @@ func (n *Node) httpRoutes() map[string]http.Handler {
 		"GET /metrics":             guard(auth.Read, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
 		"/v1/get":                  guard(auth.Read, n.serveAPI),
 		"/v1/scan":                 guard(auth.Read, n.serveAPI),
+		"/v1/count":                guard(auth.Read, n.serveAPI),
 		"/v1/changes":              guard(auth.Read, n.serveAPI),
 		"/v1/now":                  guard(auth.Read, n.serveAPI),
 		"/v1/":                     guard(auth.Write, n.serveAPI),

@@ -1,0 +1,297 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+const (
+	maxBatchCalls = 1024
+	// A value over peekBytes is not peeked, since it would be in memory before there is room for it.
+	peekBytes = 2 << 10
+)
+
+var (
+	errManyCalls = api.Errorf(api.Code_INVALID, "the message is over the limit of %d calls", maxBatchCalls)
+	errCallOrder = api.Errorf(api.Code_INVALID, "a call's id must be greater than that of every earlier call of its stream")
+	errNoAccount = api.Errorf(api.Code_OVERLOADED, "the node has no room for more from this connection; have fewer calls and transactions open")
+)
+
+// Local is the node's own store. Without one, every get goes through the router.
+type Local struct {
+	// Peek answers those current reads that need neither the disk nor a wait. A value lasts only while answer runs.
+	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
+	CountGets func(n int, took time.Duration)
+}
+
+type batchService struct {
+	api.UnimplementedBatchServer
+	*service
+	local Local
+}
+
+// batchStream is one caller's stream. One goroutine reads it and answers what it can from memory, one writes it, and
+// every other call or transaction has its own.
+type batchStream struct {
+	batchService
+	ctx     context.Context
+	role    auth.Role
+	node    uint32
+	out     *outbox
+	workers *workers
+	lastID  uint64
+
+	mu   sync.Mutex
+	open map[uint64]*transaction
+}
+
+func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answers]) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	router := s.db.Router()
+	b := &batchStream{
+		batchService: s, ctx: ctx, role: auth.RoleOf(ctx), node: wire.NodeOf(router.Node().Self),
+		out: newOutbox(ctx), workers: newWorkers(ctx), open: map[uint64]*transaction{},
+	}
+	// The reader may be stuck in the stream until this returns, so it is not waited for.
+	go func() { end(b.read()) }()
+	defer b.workers.stop()
+	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster()}, rpc.Writing[*api.Answers](stream)))
+	if err := context.Cause(ctx); !rpc.NoMoreRequests(err) {
+		return err
+	}
+	return nil
+}
+
+func (b *batchStream) read() error {
+	for {
+		if err := b.out.awaitRoom(); err != nil {
+			return err
+		}
+		m := &message{holding: holding{service: b.service}}
+		m.users.Store(1)
+		calls, err := m.receive(b.ctx)
+		if err == nil {
+			err = b.serve(calls, m)
+		}
+		if m.done(); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *batchStream) serve(calls []*api.Call, m *message) error {
+	var plain []*api.Call
+	for _, call := range calls {
+		// A step that came twice could otherwise be taken for one of the next run.
+		if call.Id <= b.lastID {
+			return errCallOrder
+		}
+		b.lastID = call.Id
+		switch err := b.permit(call); {
+		case err != nil:
+			b.refuse(call, err)
+		case call.Step != nil:
+			b.step(call, m)
+		case b.local.Peek != nil && peekable(call.Get):
+			plain = append(plain, call)
+		default:
+			b.start(call, m)
+		}
+	}
+	if len(plain) > 0 {
+		for _, call := range b.peek(plain) {
+			b.start(call, m)
+		}
+	}
+	return nil
+}
+
+// permit checks a call's shape, and its caller's right to make it.
+func (b *batchStream) permit(call *api.Call) error {
+	if given(call.Get != nil, call.Scan != nil, call.Count != nil, call.Txn != nil, call.Status != nil, call.Now != nil, call.Cursor != nil, call.Step != nil) != 1 {
+		return api.Errorf(api.Code_INVALID, "a call needs exactly one request that this node knows")
+	}
+	if step := call.Step; call.Txn != nil || call.Status != nil || step != nil && step.Transaction == 0 && !step.ReadOnly {
+		return b.role.Require(auth.Write)
+	}
+	return nil
+}
+
+func given(fields ...bool) (n int) {
+	for _, set := range fields {
+		if set {
+			n++
+		}
+	}
+	return n
+}
+
+func peekable(get *api.GetRequest) bool {
+	return get != nil && get.AsOf == 0 && len(get.Keys) == 0 && len(get.Key) > 0 && len(get.Key) <= api.MaxKeyBytes
+}
+
+// peek answers what gets it can from the store's memory, and returns the others. That costs less than to refuse them, so it takes no budget.
+func (b *batchStream) peek(calls []*api.Call) (left []*api.Call) {
+	type found struct {
+		answer api.Answer
+		row    api.KeyValue
+		rows   [1]*api.KeyValue
+	}
+	began, tagged, all := time.Now(), make([][]byte, len(calls)), make([]found, len(calls))
+	for i, call := range calls {
+		tagged[i] = keys.User(call.Get.Key)
+	}
+	answers := make([]*api.Answer, 0, len(calls))
+	b.local.Peek(tagged, func(i int, v rows.Entry, at hlc.Timestamp) {
+		if len(v.Value) > peekBytes {
+			return
+		}
+		f := &all[i]
+		if f.row.Key, f.row.Absent = calls[i].Get.Key, v.Deleted; !v.Deleted {
+			f.row.Value, f.row.Timestamp = append([]byte(nil), v.Value...), v.Timestamp
+		}
+		f.rows[0] = &f.row
+		f.answer.Id, f.answer.Timestamp, f.answer.Rows = calls[i].Id, at, f.rows[:]
+		answers = append(answers, &f.answer)
+	})
+	if len(answers) > 0 {
+		b.out.add(answers...)
+		b.local.CountGets(len(answers), time.Since(began))
+	}
+	for i, call := range calls {
+		if all[i].answer.Id == 0 {
+			left = append(left, call)
+		}
+	}
+	return left
+}
+
+// start runs a call that is no step of a transaction.
+func (b *batchStream) start(call *api.Call, m *message) {
+	open := account.Of(b.ctx).Hold(account.Call)
+	if fits := open.Try(account.CallBytes); !fits {
+		b.refuse(call, errNoAccount)
+		return
+	}
+	m.users.Add(1)
+	b.workers.run(func() {
+		defer open.Release()
+		ctx, cancel := context.WithTimeout(b.ctx, timeoutOf(call))
+		defer cancel()
+		h := holding{service: b.service}
+		answer, err := h.call(ctx, call)
+		m.done()
+		b.answer(call, &h, answer, err)
+	})
+}
+
+func timeoutOf(call *api.Call) time.Duration {
+	return cmp.Or(time.Duration(call.TimeoutMs)*time.Millisecond, defaultTimeout)
+}
+
+func (b *batchStream) refuse(call *api.Call, err error) {
+	b.out.add(&api.Answer{Id: call.Id, Error: api.AsError(err).Portable()})
+}
+
+// answer keeps the room of a large answer until that has been written.
+func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err error) {
+	defer h.releaseRoom()
+	if h.release(); err != nil {
+		b.refuse(call, err)
+		return
+	}
+	if answer.Id = call.Id; call.Hint {
+		answer.Hint = b.hint(firstKey(call))
+	}
+	written := b.out.add(answer)
+	if answer.SizeVT() > smallBytes {
+		select {
+		case <-written:
+		case <-b.ctx.Done():
+		}
+	}
+}
+
+// hint is nil if this node holds the key, or does not know who does.
+func (b *batchStream) hint(key []byte) *api.Hint {
+	if len(key) == 0 {
+		return nil
+	}
+	known := b.db.Router().Table().Hint(keys.User(key), false)
+	node := wire.NodeOf(known.Holder())
+	if node == 0 || node == b.node {
+		return nil
+	}
+	return &api.Hint{Span: publicSpan(known.Route().Range.Span()), Node: node}
+}
+
+// message is what the calls that came together hold of the budget. The last of them to end gives that back.
+type message struct {
+	holding
+	users atomic.Int32
+}
+
+func (m *message) done() {
+	if m.users.Add(-1) == 0 {
+		m.release()
+	}
+}
+
+// receive reads the next calls once there is room for their bytes, and decodes them once there is room for their rows.
+func (m *message) receive(ctx context.Context) ([]*api.Call, error) {
+	m.budget.AwaitCollector(admission.Cost{Calls: 1})
+	data, err := m.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if wire.Fields(data) > maxBatchCalls {
+		return nil, errManyCalls
+	}
+	if len(data) > smallBytes {
+		const otherFields = 3 // as for a KV call
+		if err := m.takeRows(ctx, rowsIn(data, 2)-otherFields); err != nil {
+			return nil, err
+		}
+	}
+	var calls api.Calls
+	if err := calls.UnmarshalVT(data); err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "the calls are not valid: %v", err)
+	}
+	return calls.Calls, nil
+}
+
+// rowsIn counts the fields of the messages that lie some levels down in an encoded one.
+func rowsIn(encoded []byte, depth int) (rows int) {
+	if depth == 0 {
+		return wire.Fields(encoded)
+	}
+	for len(encoded) > 0 {
+		_, kind, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			break
+		}
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			inner, _ := protowire.ConsumeBytes(encoded[tag:])
+			rows += rowsIn(inner, depth-1)
+		}
+		encoded = encoded[size:]
+	}
+	return rows
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
+)
+
+var errPageOptions = api.Errorf(api.Code_INVALID, "a scan on the stream takes no with_cursor, and in a transaction no as_of")
+
+// call answers a stream's call that is no step of a transaction. The answer counts only without an error.
+func (h *holding) call(ctx context.Context, call *api.Call) (*api.Answer, error) {
+	switch {
+	case call.Get != nil:
+		resp, err := h.get(ctx, call.Get)
+		answer := &api.Answer{Rows: resp.GetRows(), Timestamp: resp.GetReadTimestamp()}
+		if row := resp.GetRow(); row != nil {
+			answer.Rows = []*api.KeyValue{row}
+		}
+		return answer, err
+	case call.Scan != nil:
+		return bounded(ctx, h.service, func(ctx context.Context) (*api.Answer, error) { return h.page(ctx, call.Scan) })
+	case call.Count != nil:
+		resp, err := h.Count(ctx, call.Count)
+		return &api.Answer{Count: resp.GetRows()}, err
+	case call.Txn != nil:
+		resp, err := h.txn(ctx, call.Txn)
+		return &api.Answer{Txn: resp}, err
+	case call.Status != nil:
+		resp, err := h.TxnStatus(ctx, call.Status)
+		return &api.Answer{Status: resp}, err
+	case call.Now != nil:
+		resp, err := h.Now(ctx, call.Now)
+		return &api.Answer{Timestamp: resp.GetTimestamp()}, err
+	default:
+		return bounded(ctx, h.service, func(ctx context.Context) (*api.Answer, error) {
+			at, cursor, err := feed.CursorAt(ctx, h.db, taggedSpan(call.Cursor.Span), call.Cursor.AsOf, func(hlc.Timestamp) error { return nil })
+			return &api.Answer{Timestamp: at, Cursor: cursor}, err
+		})
+	}
+}
+
+// page reads one page. If that is large and finds no room, it is dropped, and read again once there is some.
+func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, error) {
+	if req.WithCursor {
+		return nil, errPageOptions
+	}
+	for {
+		if err := h.takePage(ctx); err != nil {
+			return nil, err
+		}
+		page, rest, err := h.db.OnePage(ctx, taggedSpan(req.Span), kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse})
+		if err != nil {
+			return nil, err
+		}
+		answer := &api.Answer{Timestamp: page.At, Rows: make([]*api.KeyValue, len(page.Rows))}
+		for i, row := range page.Rows {
+			answer.Rows[i] = kv.PublicRow(row)
+		}
+		if !rest.Empty() {
+			answer.Rest = publicSpan(rest)
+		}
+		size := answer.SizeVT()
+		if size <= account.SmallAnswer || h.room != nil || h.answerRoom(ctx).Try(heldCopies*size) {
+			return answer, nil
+		}
+		h.release()
+		if err := h.room.Wait(ctx, heldCopies*size); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func taggedSpan(s *api.KeySpan) span.Span { return keys.UserSpan(s.GetFrom(), s.GetTo()) }
+
+// publicSpan returns the users' keys of a span that has some.
+func publicSpan(s span.Span) *api.KeySpan {
+	s = s.Intersect(keys.Users)
+	return &api.KeySpan{From: keys.Bare(s.Start), To: keys.Bare(s.End)}
+}
+
+// firstKey returns the key whose holder had best get a call, if there is one.
+func firstKey(call *api.Call) []byte {
+	step := call.Step
+	switch {
+	case call.Get != nil:
+		return call.Get.Key
+	case call.Scan != nil:
+		return call.Scan.Span.GetFrom()
+	case len(step.GetKeys()) > 0:
+		return step.Keys[0]
+	case step.GetScan() != nil:
+		return step.Scan.Span.GetFrom()
+	}
+	return step.GetName()
+}

@@ -1,0 +1,264 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/network/account"
+)
+
+const (
+	// openBytes is what an open transaction takes before it has read or written, and rowBytes each row beyond its own size.
+	openBytes, rowBytes = 2 * account.CallBytes, 128
+	// A transaction reads keysAtOnce keys at a time, since their values are in memory before there is room for them.
+	keysAtOnce = 16
+	// A page of its scan takes no more rows once it has stepBytes.
+	stepBytes = 256 << 10
+)
+
+var (
+	errStepShape = api.Errorf(api.Code_INVALID, "a step has at most one of keys, scan, name and commit")
+	errNotOpen   = api.Errorf(api.Code_ABORTED, "the transaction is not open on this stream: its time is up, or it has ended")
+	errOutOfTurn = api.Errorf(api.Code_OUTCOME_UNKNOWN, "a step came while another was under way, so the transaction was given up")
+)
+
+// transaction is kv's Update or View with a function that takes its steps from a caller. So locks, their renewal, moving
+// snapshots and the policy of reruns are the Go client's own, and a thin client has none of them.
+type transaction struct {
+	*batchStream
+	id     uint64
+	ctx    context.Context
+	cancel context.CancelFunc
+	steps  chan step
+	// busy says that a step has yet to be answered. The stream's mu guards it.
+	busy bool
+
+	// current is the step to be answered, if it has a call.
+	current step
+	// held is what the run keeps in memory, on the connection's account. It may wait long for its caller, and so holds no budget.
+	held *account.Hold
+	kept int
+}
+
+type step struct {
+	call    *api.Call
+	message *message
+}
+
+// step hands a call to its transaction.
+func (b *batchStream) step(call *api.Call, m *message) {
+	if call.Step.Transaction == 0 {
+		b.begin(call, m)
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch t := b.open[call.Step.Transaction]; {
+	case call.Step.Abandon:
+		if t != nil {
+			t.cancel()
+		}
+	case t == nil:
+		b.refuse(call, errNotOpen)
+	case t.busy:
+		t.cancel()
+		b.refuse(call, errOutOfTurn)
+	default:
+		t.take(call, m)
+	}
+}
+
+func (t *transaction) take(call *api.Call, m *message) {
+	m.users.Add(1)
+	t.busy = true
+	t.steps <- step{call, m}
+}
+
+func (b *batchStream) begin(call *api.Call, m *message) {
+	t := &transaction{batchStream: b, id: call.Id, steps: make(chan step, 1), held: account.Of(b.ctx).Hold(account.Call)}
+	switch {
+	case call.Step.Abandon:
+		return
+	case !b.budget.HasRoom(admission.New, callCost):
+		b.refuse(call, errOverloaded)
+		return
+	case !t.held.Try(openBytes):
+		b.refuse(call, errNoAccount)
+		return
+	}
+	t.ctx, t.cancel = context.WithTimeout(b.ctx, timeoutOf(call))
+	t.take(call, m)
+	b.mu.Lock()
+	b.open[t.id] = t
+	b.mu.Unlock()
+	if call.Step.ReadOnly {
+		b.workers.run(func() { t.end(b.db.View(t.ctx, t.run)) })
+	} else {
+		b.workers.run(func() { t.end(b.db.Update(t.ctx, t.run)) })
+	}
+}
+
+// end answers the last step, if there is one to answer.
+func (t *transaction) end(at uint64, err error) {
+	t.cancel()
+	t.mu.Lock()
+	delete(t.open, t.id)
+	t.mu.Unlock()
+	t.held.Release()
+	select {
+	case t.current = <-t.steps:
+	default:
+	}
+	if t.current.call != nil {
+		t.reply(&holding{service: t.service}, &api.Answer{Timestamp: at}, err)
+	}
+}
+
+func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
+	current := t.current
+	t.current = step{}
+	current.message.done()
+	t.mu.Lock()
+	t.busy = false
+	t.mu.Unlock()
+	t.answer(current.call, h, answer, err)
+}
+
+// run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.
+func (t *transaction) run(tx *kv.Tx) error {
+	if t.kept = 0; t.current.call != nil {
+		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
+	}
+	for {
+		select {
+		case t.current = <-t.steps:
+		case <-t.ctx.Done():
+			return api.AsError(t.ctx.Err())
+		}
+		s, h := t.current.call.Step, &holding{service: t.service}
+		answer, err := t.apply(tx, s, h)
+		if err != nil || s.Commit {
+			h.release()
+			h.releaseRoom()
+			return err
+		}
+		answer.Timestamp = tx.ReadTimestamp()
+		t.reply(h, answer, nil)
+	}
+}
+
+func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Answer, err error) {
+	if given(len(s.Keys) > 0, s.Scan != nil, len(s.Name) > 0, s.Commit) > 1 {
+		return nil, errStepShape
+	}
+	// What a commit brings is covered by its message to the end.
+	if !s.Commit {
+		if t.kept += s.SizeVT() + rowBytes*(1+len(s.Writes)+len(s.Keys)); t.kept > account.CallBytes && !t.held.Try(openBytes+t.kept) {
+			return nil, errNoAccount
+		}
+	}
+	for _, w := range s.Writes {
+		if err := write(tx, w); err != nil {
+			return nil, err
+		}
+	}
+	answer = &api.Answer{}
+	switch {
+	case len(s.Keys) > 0:
+		if err = t.get(tx, s, h, answer); err == nil && s.ForUpdate {
+			answer.TxnId, err = tx.Name(keys.User(s.Keys[0]))
+		}
+	case s.Scan != nil:
+		err = t.scan(tx, s.Scan, h, answer)
+	case len(s.Name) > 0:
+		answer.TxnId, err = tx.Name(keys.User(s.Name))
+	}
+	if size := answer.SizeVT(); err == nil && size > account.SmallAnswer {
+		err = h.answerRoom(t.ctx).Wait(t.ctx, heldCopies*size)
+	}
+	return answer, err
+}
+
+func write(tx *kv.Tx, w *api.TxnRequest_Write) error {
+	switch key := keys.User(w.Key); w.Kind {
+	case api.TxnRequest_Write_PUT:
+		return tx.Put(key, w.Value)
+	case api.TxnRequest_Write_DELETE:
+		return tx.Delete(key)
+	case api.TxnRequest_Write_ADD:
+		return tx.Add(key, w.Delta)
+	}
+	return api.Errorf(api.Code_INVALID, "the write to key %.64q is of unknown kind %d", w.Key, w.Kind)
+}
+
+func (t *transaction) get(tx *kv.Tx, s *api.Step, h *holding, answer *api.Answer) error {
+	one, many := tx.Get, tx.GetMany
+	if s.ForUpdate {
+		one, many = tx.GetForUpdate, tx.GetManyForUpdate
+	}
+	if len(s.Keys) == 1 {
+		key := keys.User(s.Keys[0])
+		row, err := one(key)
+		if api.HasCode(err, api.Code_NOT_FOUND) {
+			row, err = &wire.Row{Key: key, Deleted: true}, nil
+		}
+		if err == nil {
+			answer.Rows = []*api.KeyValue{kv.PublicRow(row)}
+		}
+		return err
+	}
+	if err := cmp.Or(kv.CheckMany(len(s.Keys), 0), h.take(t.ctx, admission.Finishing, admission.Cost{Bytes: pagesBytes}, 0)); err != nil {
+		return err
+	}
+	size := 0
+	for bare := range slices.Chunk(s.Keys, keysAtOnce) {
+		tagged := make([][]byte, len(bare))
+		for i, key := range bare {
+			tagged[i] = keys.User(key)
+		}
+		rows, err := many(tagged)
+		for _, row := range rows {
+			answer.Rows, size = append(answer.Rows, kv.PublicRow(row)), size+len(row.Value)
+		}
+		if err := cmp.Or(err, kv.CheckMany(0, size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) scan(tx *kv.Tx, req *api.ScanRequest, h *holding, answer *api.Answer) error {
+	if req.AsOf != 0 || req.WithCursor {
+		return errPageOptions
+	}
+	if err := h.take(t.ctx, admission.Finishing, admission.Cost{Bytes: pagesBytes / 2}, 0); err != nil {
+		return err
+	}
+	rest, size := taggedSpan(req.Span), 0
+	for row, err := range tx.Scan(rest, kv.ScanOptions{Limit: int(req.Limit), Reverse: req.Reverse}) {
+		if err != nil {
+			return err
+		}
+		answer.Rows = append(answer.Rows, kv.PublicRow(row))
+		if size += len(row.Key) + len(row.Value) + rowOverhead; size < stepBytes || len(answer.Rows) == int(req.Limit) {
+			continue
+		}
+		if req.Reverse {
+			rest.End = row.Key
+		} else {
+			rest.Start = span.Next(row.Key)
+		}
+		if !rest.Empty() {
+			answer.Rest = publicSpan(rest)
+		}
+		break
+	}
+	return nil
+}
