@@ -68,7 +68,7 @@ func (x TxnRequest_Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnRequest_Write_Kind.Descriptor instead.
 func (TxnRequest_Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9, 1, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{11, 1, 0}
 }
 
 type TxnStatusResponse_State int32
@@ -124,7 +124,7 @@ func (x TxnStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnStatusResponse_State.Descriptor instead.
 func (TxnStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // KeyValue is a key and what it holds.
@@ -255,7 +255,9 @@ type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Zero reads the present.
-	AsOf          uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// In place of key: up to 10,000 keys, read from one snapshot. Their values may have 16 MiB in all.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,10 +306,19 @@ func (x *GetRequest) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *GetRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Row           *KeyValue              `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	ReadTimestamp uint64                 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// In place of row: one for each of the request's keys.
+	Rows          []*KeyValue `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +367,110 @@ func (x *GetResponse) GetReadTimestamp() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetRows() []*KeyValue {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+type CountRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// Zero reads the present.
+	AsOf          uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRequest) Reset() {
+	*x = CountRequest{}
+	mi := &file_api_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRequest) ProtoMessage() {}
+
+func (x *CountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
+func (*CountRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CountRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *CountRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+type CountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountResponse) Reset() {
+	*x = CountResponse{}
+	mi := &file_api_kv_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountResponse) ProtoMessage() {}
+
+func (x *CountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
+func (*CountResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CountResponse) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -372,7 +487,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_kv_proto_msgTypes[4]
+	mi := &file_api_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +499,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[4]
+	mi := &file_api_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +512,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanRequest) GetSpan() *KeySpan {
@@ -448,7 +563,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_kv_proto_msgTypes[5]
+	mi := &file_api_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +575,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[5]
+	mi := &file_api_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +588,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanResponse) GetRows() []*KeyValue {
@@ -519,7 +634,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +646,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +659,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangesRequest) GetSpan() *KeySpan {
@@ -619,7 +734,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +746,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +759,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangesResponse) GetVersions() []*Version {
@@ -692,7 +807,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +819,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +832,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Version) GetKey() []byte {
@@ -786,7 +901,7 @@ type TxnRequest struct {
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +913,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +926,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TxnRequest) GetId() string {
@@ -887,7 +1002,7 @@ type LockOwner struct {
 
 func (x *LockOwner) Reset() {
 	*x = LockOwner{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1014,7 @@ func (x *LockOwner) String() string {
 func (*LockOwner) ProtoMessage() {}
 
 func (x *LockOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1027,7 @@ func (x *LockOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOwner.ProtoReflect.Descriptor instead.
 func (*LockOwner) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockOwner) GetId() uint64 {
@@ -964,7 +1079,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1091,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1104,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockRequest) GetOwner() *LockOwner {
@@ -1060,7 +1175,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1187,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1200,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockResponse) GetReadTimestamp() uint64 {
@@ -1116,7 +1231,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1243,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1256,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TxnResponse) GetId() string {
@@ -1183,7 +1298,7 @@ type TxnStatusRequest struct {
 
 func (x *TxnStatusRequest) Reset() {
 	*x = TxnStatusRequest{}
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1310,7 @@ func (x *TxnStatusRequest) String() string {
 func (*TxnStatusRequest) ProtoMessage() {}
 
 func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1323,7 @@ func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusRequest.ProtoReflect.Descriptor instead.
 func (*TxnStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TxnStatusRequest) GetId() string {
@@ -1231,7 +1346,7 @@ type TxnStatusResponse struct {
 
 func (x *TxnStatusResponse) Reset() {
 	*x = TxnStatusResponse{}
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1358,7 @@ func (x *TxnStatusResponse) String() string {
 func (*TxnStatusResponse) ProtoMessage() {}
 
 func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1371,7 @@ func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusResponse.ProtoReflect.Descriptor instead.
 func (*TxnStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
@@ -1288,7 +1403,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1415,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1428,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
 }
 
 type NowResponse struct {
@@ -1325,7 +1440,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1452,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1465,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -1372,7 +1487,7 @@ type TxnRequest_Condition struct {
 
 func (x *TxnRequest_Condition) Reset() {
 	*x = TxnRequest_Condition{}
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1499,7 @@ func (x *TxnRequest_Condition) String() string {
 func (*TxnRequest_Condition) ProtoMessage() {}
 
 func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1512,7 @@ func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Condition.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *TxnRequest_Condition) GetKey() []byte {
@@ -1434,7 +1549,7 @@ type TxnRequest_Write struct {
 
 func (x *TxnRequest_Write) Reset() {
 	*x = TxnRequest_Write{}
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1561,7 @@ func (x *TxnRequest_Write) String() string {
 func (*TxnRequest_Write) ProtoMessage() {}
 
 func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1574,7 @@ func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Write.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9, 1}
+	return file_api_kv_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *TxnRequest_Write) GetKind() TxnRequest_Write_Kind {
@@ -1503,14 +1618,21 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06absent\x18\x04 \x01(\bR\x06absent\"-\n" +
 	"\aKeySpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\fR\x02to\"3\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\"G\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\\\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x86\x01\n" +
 	"\vGetResponse\x12&\n" +
 	"\x03row\x18\x01 \x01(\v2\x14.waybill.v1.KeyValueR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\x9c\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12(\n" +
+	"\x04rows\x18\x03 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\"L\n" +
+	"\fCountRequest\x12'\n" +
+	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"#\n" +
+	"\rCountResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x9c\x01\n" +
 	"\vScanRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
@@ -1609,10 +1731,11 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xb4\x03\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xf2\x03\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
-	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12D\n" +
+	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12<\n" +
+	"\x05Count\x12\x18.waybill.v1.CountRequest\x1a\x19.waybill.v1.CountResponse\x12D\n" +
 	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
 	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x129\n" +
 	"\x04Lock\x12\x17.waybill.v1.LockRequest\x1a\x18.waybill.v1.LockResponse\x12H\n" +
@@ -1632,7 +1755,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_kv_proto_goTypes = []any{
 	(TxnRequest_Write_Kind)(0),   // 0: waybill.v1.TxnRequest.Write.Kind
 	(TxnStatusResponse_State)(0), // 1: waybill.v1.TxnStatusResponse.State
@@ -1640,59 +1763,65 @@ var file_api_kv_proto_goTypes = []any{
 	(*KeySpan)(nil),              // 3: waybill.v1.KeySpan
 	(*GetRequest)(nil),           // 4: waybill.v1.GetRequest
 	(*GetResponse)(nil),          // 5: waybill.v1.GetResponse
-	(*ScanRequest)(nil),          // 6: waybill.v1.ScanRequest
-	(*ScanResponse)(nil),         // 7: waybill.v1.ScanResponse
-	(*ChangesRequest)(nil),       // 8: waybill.v1.ChangesRequest
-	(*ChangesResponse)(nil),      // 9: waybill.v1.ChangesResponse
-	(*Version)(nil),              // 10: waybill.v1.Version
-	(*TxnRequest)(nil),           // 11: waybill.v1.TxnRequest
-	(*LockOwner)(nil),            // 12: waybill.v1.LockOwner
-	(*LockRequest)(nil),          // 13: waybill.v1.LockRequest
-	(*LockResponse)(nil),         // 14: waybill.v1.LockResponse
-	(*TxnResponse)(nil),          // 15: waybill.v1.TxnResponse
-	(*TxnStatusRequest)(nil),     // 16: waybill.v1.TxnStatusRequest
-	(*TxnStatusResponse)(nil),    // 17: waybill.v1.TxnStatusResponse
-	(*NowRequest)(nil),           // 18: waybill.v1.NowRequest
-	(*NowResponse)(nil),          // 19: waybill.v1.NowResponse
-	(*TxnRequest_Condition)(nil), // 20: waybill.v1.TxnRequest.Condition
-	(*TxnRequest_Write)(nil),     // 21: waybill.v1.TxnRequest.Write
+	(*CountRequest)(nil),         // 6: waybill.v1.CountRequest
+	(*CountResponse)(nil),        // 7: waybill.v1.CountResponse
+	(*ScanRequest)(nil),          // 8: waybill.v1.ScanRequest
+	(*ScanResponse)(nil),         // 9: waybill.v1.ScanResponse
+	(*ChangesRequest)(nil),       // 10: waybill.v1.ChangesRequest
+	(*ChangesResponse)(nil),      // 11: waybill.v1.ChangesResponse
+	(*Version)(nil),              // 12: waybill.v1.Version
+	(*TxnRequest)(nil),           // 13: waybill.v1.TxnRequest
+	(*LockOwner)(nil),            // 14: waybill.v1.LockOwner
+	(*LockRequest)(nil),          // 15: waybill.v1.LockRequest
+	(*LockResponse)(nil),         // 16: waybill.v1.LockResponse
+	(*TxnResponse)(nil),          // 17: waybill.v1.TxnResponse
+	(*TxnStatusRequest)(nil),     // 18: waybill.v1.TxnStatusRequest
+	(*TxnStatusResponse)(nil),    // 19: waybill.v1.TxnStatusResponse
+	(*NowRequest)(nil),           // 20: waybill.v1.NowRequest
+	(*NowResponse)(nil),          // 21: waybill.v1.NowResponse
+	(*TxnRequest_Condition)(nil), // 22: waybill.v1.TxnRequest.Condition
+	(*TxnRequest_Write)(nil),     // 23: waybill.v1.TxnRequest.Write
 }
 var file_api_kv_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.GetResponse.row:type_name -> waybill.v1.KeyValue
-	3,  // 1: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
-	2,  // 2: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
-	3,  // 3: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
-	10, // 4: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
-	20, // 5: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	21, // 6: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
-	3,  // 7: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	12, // 8: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
-	12, // 9: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
-	6,  // 10: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
-	3,  // 11: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 12: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 13: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 14: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 15: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 16: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	6,  // 17: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	8,  // 18: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	11, // 19: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	13, // 20: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	16, // 21: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	18, // 22: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 23: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	7,  // 24: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	9,  // 25: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	15, // 26: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	14, // 27: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	17, // 28: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	19, // 29: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 1: waybill.v1.GetResponse.rows:type_name -> waybill.v1.KeyValue
+	3,  // 2: waybill.v1.CountRequest.span:type_name -> waybill.v1.KeySpan
+	3,  // 3: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
+	2,  // 4: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
+	3,  // 5: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
+	12, // 6: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
+	22, // 7: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	23, // 8: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	3,  // 9: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
+	14, // 10: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
+	14, // 11: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
+	8,  // 12: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
+	3,  // 13: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 14: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 15: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 16: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 17: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 18: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	8,  // 19: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	6,  // 20: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
+	10, // 21: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	13, // 22: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	15, // 23: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	18, // 24: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	20, // 25: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 26: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	9,  // 27: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	7,  // 28: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	11, // 29: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	17, // 30: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	16, // 31: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	19, // 32: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	21, // 33: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1706,7 +1835,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
