@@ -12,9 +12,6 @@ import (
 
 var exportStoppedMidKey = probe.New("export_stopped_mid_key")
 
-// stepsBeforeSeek is how many unchanged keys are worth stepping over before a search by time is cheaper.
-const stepsBeforeSeek = 8
-
 // ExportOptions says which versions an Export reads, and how many of them.
 type ExportOptions struct {
 	// The versions that appeared in (Start, End] are exported, deletions included. An import's rows appear
@@ -62,16 +59,14 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	if o.Below != 0 {
 		x.span = s.Intersect(span.Key(s.Start))
 	}
-	if x.OnlyWrites = o.OnlyWrites && !o.Introduce; x.OnlyWrites {
+	switch x.StoredAbove = min(o.StoredAbove, o.Start); {
+	case o.Introduce:
+		x.StoredAbove = 0
+	case o.OnlyWrites:
 		x.Outcomes, x.StoredAbove = nil, o.Start
-		x.c = e.cursorAbove(x.span, o.Start, false)
-	} else {
-		x.c = e.spanCursor(x.span)
 	}
-	x.hint = hint{c: x.c, above: min(x.StoredAbove, o.Start), upTo: o.End}
-	x.hint.wanted = func(v rows.Entry) bool { return o.Outcomes.visible(&v, o.End) > o.Start }
+	x.c = e.cursorAbove(x.span, x.StoredAbove, false)
 	x.run()
-	x.hint.close()
 	x.page.Scanned = x.c.moves
 	if err := x.c.close(); err != nil {
 		return ExportPage{}, err
@@ -101,7 +96,6 @@ type exporter struct {
 	ExportOptions
 	span span.Span
 	c    *cursor
-	hint hint
 	page ExportPage
 }
 
@@ -113,7 +107,7 @@ func (x *exporter) run() {
 	c := x.c
 	// A Below of zero wraps round to no limit.
 	c.seek(x.span.Start, min(x.End, x.Below-1))
-	for done, unchanged := 0, 0; c.valid; done++ {
+	for done := 0; c.valid; done++ {
 		if done > 0 && x.full() {
 			x.page.Resume = bytes.Clone(c.Key)
 			return
@@ -131,13 +125,6 @@ func (x *exporter) run() {
 			return
 		}
 		c.leaveHeld()
-		if unchanged++; len(x.page.Block) > before {
-			unchanged = 0
-		}
-		if unchanged == stepsBeforeSeek && c.valid && !x.Introduce && !x.OnlyWrites {
-			unchanged = 0
-			x.hint.skip(x.full)
-		}
 	}
 }
 
@@ -146,7 +133,7 @@ func (x *exporter) run() {
 func (x *exporter) exportHeld() (finished bool) {
 	c := x.c
 	c.descend(x.End)
-	for added := 0; c.onHeld() && (x.Introduce || c.Timestamp > x.hint.above); c.next() {
+	for added := 0; c.onHeld(); c.next() {
 		v := c.Entry
 		if v.Timestamp = x.Outcomes.visible(&v, x.End); v.Timestamp == 0 {
 			continue

@@ -73,7 +73,7 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 	c := e.spanCursor(s)
 	room, maxScanned := cmp.Or(o.MaxBytes, defaultPageBytes), cmp.Or(o.MaxScanned, defaultPageScanned)
 	full := func() bool { return room <= 0 || c.moves >= maxScanned }
-	h := hint{c: c, above: o.StoredAbove, upTo: hlc.Max}
+	h := hint{c: c, above: o.StoredAbove}
 	for c.first(); c.valid; {
 		c.hold()
 		changed := c.Timestamp > o.StoredAbove

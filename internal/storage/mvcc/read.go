@@ -158,7 +158,8 @@ func (e *Engine) WrittenAfter(block []byte, ts hlc.Timestamp, outcomes Outcomes)
 	return e.keysWhere(block, outcomes, func(written hlc.Timestamp, _ bool) bool { return written > ts })
 }
 
-// keysWhere returns the keys of a block whose newest visible versions match. It seeks only where stored keys lie among the block's.
+// keysWhere returns the keys of a block whose newest visible versions match. It seeks only where stored keys lie among the block's,
+// and the filters admit the key.
 func (e *Engine) keysWhere(block []byte, outcomes Outcomes, match func(written hlc.Timestamp, deleted bool) bool) (keys [][]byte, err error) {
 	covered, err := blockSpan(block)
 	if err != nil {
@@ -168,6 +169,9 @@ func (e *Engine) keysWhere(block []byte, outcomes Outcomes, match func(written h
 	c.first()
 	for row := range checkedRows(block) {
 		if c.valid && bytes.Compare(c.Key, row.Key) < 0 {
+			if c.target = appendVersionKey(c.target[:0], row.Key); !c.view.MayHold(c.target) {
+				continue
+			}
 			c.seek(row.Key, latest)
 		}
 		if !c.valid {

@@ -34,21 +34,28 @@ func (f talliedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-func TestAThinImportsRowsAreFoundWithoutReadingWhatTheyLieAmong(t *testing.T) {
-	t.Parallel()
-	const live, apart = 50_000, 100
+const thinLive, thinApart = 50_000, 100
+
+// amongLiveRows returns a store, a block of an import that is thinly spread over it, and the count of bytes read.
+func amongLiveRows(t *testing.T) (*Engine, []byte, *atomic.Int64) {
 	var read atomic.Int64
 	e, err := Open(Options{FS: tallyingFS{vfs.NewMem(), &read}, Dir: "engine", CacheBytes: 4 << 20})
 	require.NoError(t, err)
-	defer e.Close()
+	t.Cleanup(func() { _ = e.Close() })
 	b, block := e.NewBatch(), []byte(nil)
-	for i := range live {
-		if b.Put(fmt.Appendf(nil, "k%06d", i), 1, []byte(rand.Text())); i%apart == 0 {
+	for i := range thinLive {
+		if b.Put(fmt.Appendf(nil, "k%06d", i), 1, []byte(rand.Text())); i%thinApart == 0 {
 			block = rows.Append(block, rows.Entry{Key: fmt.Appendf(nil, "k%06di", i)})
 		}
 	}
 	require.NoError(t, b.Commit())
 	require.NoError(t, e.Flush())
+	return e, block, &read
+}
+
+func TestAThinImportsRowsAreFoundWithoutReadingWhatTheyLieAmong(t *testing.T) {
+	t.Parallel()
+	e, block, read := amongLiveRows(t)
 	require.NoError(t, e.Ingest(block, 5, 7))
 	read.Store(0)
 	var found uint64
@@ -57,6 +64,31 @@ func TestAThinImportsRowsAreFoundWithoutReadingWhatTheyLieAmong(t *testing.T) {
 		require.NoError(t, err)
 		found, s.Start = found+left.Rows, left.End
 	}
-	require.EqualValues(t, live/apart, found)
+	require.EqualValues(t, thinLive/thinApart, found)
+	require.Less(t, read.Load(), e.Metrics().TableBytes/10)
+}
+
+func TestAThinImportAndItsExportReadLittleOfWhatTheyLieAmong(t *testing.T) {
+	t.Parallel()
+	e, block, read := amongLiveRows(t)
+	read.Store(0)
+	existing, err := e.Existing(rows.Append(block, rows.Entry{Key: []byte("k049999")}), nil)
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("k049999")}, existing)
+	t.Logf("the check read %d of %d bytes", read.Load(), e.Metrics().TableBytes)
+	require.Less(t, read.Load(), e.Metrics().TableBytes/10)
+
+	require.NoError(t, e.Ingest(block, 5, 7))
+	require.NoError(t, e.Flush())
+	read.Store(0)
+	page, err := e.Export(span.Prefix([]byte("k")), ExportOptions{Start: 6, End: 9, StoredAbove: 4, Outcomes: func(uint64) uint64 { return 8 }})
+	require.NoError(t, err)
+	require.Nil(t, page.Resume)
+	found := 0
+	for range checkedRows(page.Block) {
+		found++
+	}
+	require.Equal(t, thinLive/thinApart, found)
+	t.Logf("the export read %d", read.Load())
 	require.Less(t, read.Load(), e.Metrics().TableBytes/10)
 }
