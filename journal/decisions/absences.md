@@ -18,3 +18,16 @@ entries. They go as they are stored, compressed, under a copy's pacing. The rece
 **Copies.** One that waited its turn is declined from its header if another has arrived meanwhile, or the follower has applied the split that creates it. With a lease move a second, 1.74 times the store had been copied.
 
 **Cost.** While a node is away its peers read their log once more and write it compressed, imports' tables included. A replica that joins a range during the absence has no earlier entries, so that range is copied if it leads at the return.
+
+## Past `dead_after`
+
+Beside a spare node, repair began after five minutes, and at `repair_rate` a terabyte is rebuilt in about a quarter of an hour. So only a cluster of three ever used four hours of shelf.
+
+| Option | Verdict |
+|---|---|
+| Raise `dead_after` to hours | A dead disk would leave its ranges with two replicas for hours |
+| Wait for any node that stopped on SIGTERM | A machine that is terminated for good gets that signal too |
+| Rebuild, and let the node take its old replicas back | Saves the second terabyte but not the first, and needs a way to compare versions, which lost above |
+| Wait for a node that an operator has drained | Chosen. Somebody has said that it will return, and is there to say otherwise. No fault waits any longer than before |
+
+An absence that nobody announced therefore still costs the ranges that repair has replaced by then. The node keeps the others, and catches them up from the shelf.

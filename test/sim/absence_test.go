@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 // missMuch has node 3 miss forty times what a log keeps, with splits, lease moves and imports.
 func (s stage) missMuch() {
 	s.fillTables()
+	s.missMuchMore()
+}
+
+func (s stage) missMuchMore() {
 	s.node(3).crash()
 	time.Sleep(5 * time.Second)
 	for round := range 4 {
@@ -34,14 +39,16 @@ func (s stage) missMuch() {
 }
 
 // awaitReturn returns how many copies node 3 needed, and how often it got shelved entries.
-func (s stage) awaitReturn() (copies, shelved uint64) {
+func (s stage) awaitReturn() (copies, shelved uint64) { return s.returnUntil(s.awaitHealth) }
+
+func (s stage) returnUntil(done func() error) (copies, shelved uint64) {
 	before := probe.Counts()
 	s.node(3).start(0)
 	for r := range 4 * blockRanges {
 		require.NoError(s.t, s.db.TransferLease(s.within(patience), blockKey(r%blockRanges, 0), 1+r/blockRanges%2))
 		time.Sleep(50 * time.Millisecond)
 	}
-	require.NoError(s.t, s.awaitHealth())
+	require.NoError(s.t, done())
 	after := probe.Counts()
 	report, err := s.db.CheckRanges(s.within(patience), waybill.Span{}, waybill.CheckOptions{})
 	require.NoError(s.t, err)
@@ -98,5 +105,60 @@ func TestAnAbsenceThatOutlastsTheShelfEndsWithCopies(t *testing.T) {
 		require.GreaterOrEqual(s.t, copies, uint64(blockRanges))
 		require.LessOrEqual(s.t, copies, uint64(s.status().Ranges), "no range is copied twice, though its lease moves")
 		s.compareReplicas()
+	})
+}
+
+func (s stage) rangesOn(node int) (n int) {
+	for r, err := range s.db.Ranges(s.within(patience), waybill.Span{}) {
+		require.NoError(s.t, err)
+		if slices.Contains(r.Replicas, node) {
+			n++
+		}
+	}
+	return n
+}
+
+// awayBesideASpareNode has node 3 drained, and away for many times dead_after, while a fourth could take its place.
+func (s stage) awayBesideASpareNode() {
+	_, err := s.db.SetSetting(s.within(patience), "dead_after", "5s")
+	require.NoError(s.t, err)
+	s.fillTables()
+	require.NoError(s.t, s.db.Drain(s.within(patience), 3))
+	s.missMuchMore()
+	had := s.rangesOn(3)
+	s.addMachine().start(0)
+	time.Sleep(time.Minute)
+	require.Equal(s.t, had, s.rangesOn(3))
+}
+
+func TestADrainedNodeIsAwaitedAndThenNeedsNoCopy(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		s.awayBesideASpareNode()
+		require.NoError(s.t, s.db.Drain(s.within(patience), 4)) // Balance would copy ranges to it.
+		copies, shelved := s.returnUntil(func() error {
+			time.Sleep(30 * time.Second)
+			require.True(s.t, s.status().Healthy)
+			return nil
+		})
+		require.Zero(s.t, copies)
+		require.GreaterOrEqual(s.t, shelved, uint64(blockRanges))
+		s.compareReplicas()
+	})
+}
+
+func TestADrainedNodeIsNotAwaitedForEver(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		s.awayBesideASpareNode()
+		time.Sleep(5 * time.Minute)
+		require.Zero(s.t, s.rangesOn(3))
+	})
+}
+
+func TestUndrainEndsTheWaitForAnAbsentNode(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		s.awayBesideASpareNode()
+		require.NoError(s.t, s.db.Undrain(s.within(patience), 3))
+		time.Sleep(30 * time.Second)
+		require.Zero(s.t, s.rangesOn(3))
 	})
 }

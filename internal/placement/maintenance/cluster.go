@@ -13,6 +13,10 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
+// An operator who has drained a node expects it back, so it may be silent for drainedPatience times dead_after: five hours, by
+// default. Its peers' shelves reach about that far.
+const drainedPatience = 60
+
 // silence has the time at which each silent store was first seen to be so.
 type silence struct {
 	mu    sync.Mutex
@@ -67,6 +71,8 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			}
 		case k.Store.Heard(s.ID):
 			// Gossip is the first thing to fail when nodes are short of CPU.
+		case known && order.GetKind() == wire.Order_DRAIN:
+			silent[s.ID], s.Gone = since, time.Since(since)/drainedPatience >= settings.DeadAfter
 		case known:
 			silent[s.ID], s.Gone = since, s.Leaving || time.Since(since) >= settings.DeadAfter
 		default:
