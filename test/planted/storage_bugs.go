@@ -7,6 +7,16 @@ const (
 
 var storageBugs = []bug{
 	{
+		"R12", "a start passes over a bad frame of the log whose entries are still to apply",
+		[]edit{{"internal/storage/raftlog/checkpoint.go", " && l.opts.Applied(id) < end.Index", " && l.opts.Applied(id) > end.Index+1<<40"}},
+		"./internal/storage/raftlog", "TestBadFramesCostNothingThatIsStillNeeded",
+	},
+	{
+		"R6", "a start from a checkpoint forgets the votes in it",
+		[]edit{{"internal/storage/raftlog/checkpoint.go", "flags: flagReset | flagState,", "flags: flagReset,"}},
+		"./internal/storage/raftlog", "TestBadFramesCostNothingThatIsStillNeeded",
+	},
+	{
 		"I4", "a compaction drops an undecided import's row",
 		[]edit{{"internal/storage/mvcc/sieve.go", " || outcomes.hides(&v)", ""}},
 		versionTests, "TestCompactionsDropOnlyWhatNoReadSees",

@@ -63,7 +63,7 @@ func (inc *incarnation) describeDamage(damage error) string {
 	}
 }
 
-// onlyMending reports whether the disk has no fault but damage to some ranges, which should be over soon.
+// onlyMending reports whether the disk has no fault but damage to some ranges or to the log, which should be over soon.
 func (inc *incarnation) onlyMending() bool {
 	e := inc.extent()
 	damaged := inc.storage.damage() != nil || inc.faults.mending.Load() != nil

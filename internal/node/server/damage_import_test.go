@@ -63,3 +63,12 @@ func TestDamagedImportIsMendedAfterARestart(t *testing.T) {
 	r.awaitHealthy()
 	r.requireKeptAfterPowerCut()
 }
+
+func TestBadFrameAtAStartCostsNoStore(t *testing.T) {
+	r := startRotten(t, 3)
+	r.Stop(0)
+	r.flipIn("log", ".seg", r.values[badRow][:64])
+	r.Restart(0)
+	r.requireMended()
+	r.requireKeptAfterPowerCut()
+}

@@ -241,8 +241,9 @@ func needDamagedEntry(t *testing.T, prepare func(*rotten)) {
 	r.flipIn("log", ".seg", []byte(text))
 	r.lend(0)
 	r.Restart(2)
-	r.awaitLife(0, 1)
+	eventually(t, func(t *assert.CollectT) { require.Positive(t, r.Node(0).Healed()) })
 	r.requireServedBy(2, text+", and this")
+	r.requireKeptAfterPowerCut()
 }
 
 func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -98,8 +99,19 @@ func (s *Store) saveApplied() map[raftlog.GroupID]uint64 {
 	return applied
 }
 
+// saveAppliedBriefly is for a stop, which must not wait for a stuck loop. It lets the next start do without a damaged log.
+func (s *Store) saveAppliedBriefly() {
+	saved, done := context.WithTimeout(s.ctx, time.Second)
+	s.tasks.Go(func() {
+		defer done()
+		s.saveApplied()
+	})
+	<-saved.Done()
+}
+
 // cutLog lets the log forget only entries whose effects the engine has since made durable (R1).
 func (s *Store) cutLog() {
+	s.cfg.Log.CheckpointIfDue()
 	if s.cfg.Log.Retain(append(s.retention.wants(s.env.Mono()), s.wantsOfAbsent()...)); !s.cfg.Log.NeedsCut() {
 		return
 	}
@@ -121,6 +133,7 @@ func (s *Store) cutLog() {
 
 func (s *Store) auditIdle(before map[raftlog.GroupID]uint64) map[raftlog.GroupID]uint64 {
 	applied := s.saveApplied()
+	_ = s.cfg.Engine.Flush() // A quiet store could not do without any of its log otherwise. The engine reports its own trouble.
 	idle := slices.DeleteFunc(s.index.all(), func(r *replica.Replica) bool { return before[r.ID()] != applied[r.ID()] })
 	for some := range slices.Chunk(idle, auditsPerSecond) {
 		for _, r := range some {

@@ -87,7 +87,7 @@ func (h host) needlessFrom(own raftlog.GroupID, lack replica.Lack) uint64 {
 	switch {
 	case !lack.Stranded:
 		return 1
-	case h.cfg.Log.Damage() != nil:
+	case h.cfg.Log.Spoiled() != nil:
 		return 0
 	}
 	return h.cfg.Log.Group(own).Base().Index

@@ -151,12 +151,15 @@ func Open(cfg Config) (*Store, error) {
 
 // Close stops the store, and answers the calls that wait in it.
 func (s *Store) Close() {
-	s.closed.Store(true)
+	if !s.closed.Swap(true) {
+		s.saveAppliedBriefly()
+	}
 	s.cancel()
 	for s.callers.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}
 	s.tasks.Wait()
+	s.cfg.Log.Checkpoint()
 	for _, r := range s.index.all() {
 		r.Close()
 	}

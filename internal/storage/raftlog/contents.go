@@ -20,6 +20,8 @@ type contents struct {
 	scratch   record
 	// written is the group that a record is being added for, if any, which spares the search for it.
 	written *Group
+	// salvage is set from a bad frame until the end of recovery.
+	salvage *salvage
 }
 
 func (c *contents) group(id GroupID) *Group {
@@ -36,15 +38,23 @@ func (c *contents) apply(address uint64, b []byte) error {
 	r := &c.scratch
 	for len(b) > 0 {
 		n, err := r.decode(address, b)
-		if err == nil {
+		passed := false
+		if err == nil && c.salvage != nil {
+			passed, err = c.salvage.passes(c, r, c.log.tail.last.position+1, address)
+		}
+		if err == nil && !passed {
 			err = c.noteSideFiles(r, address, b)
 		}
 		if err != nil {
 			return err
 		}
-		address, b = address+uint64(n), b[n:]
+		if address, b = address+uint64(n), b[n:]; passed {
+			continue
+		}
 		if r.flags == flagNote {
-			c.notes[string(r.name)] = slices.Clone(r.value)
+			if string(r.name) != checkpointName {
+				c.notes[string(r.name)] = slices.Clone(r.value)
+			}
 			continue
 		}
 		g := c.written

@@ -51,7 +51,7 @@ func (l *Log) NeedsCut() bool {
 	return len(l.spoiled) > 0 || uint64(segments) > l.keepBytes/slackShare/uint64(l.opts.SegmentBytes)
 }
 
-// surplus counts the oldest segments without which the log still holds so many bytes, or that must go for it to hold no spoiled side file.
+// surplus counts the oldest segments without which the log still holds so many bytes, or that must go for it to hold nothing spoiled.
 func (l *Log) surplus(keep uint64) int {
 	n := 0
 	for n+1 < len(l.segments) && (l.bytesFrom(l.segments[n+1].address) >= keep || l.spoiledFrom(l.segments[n].address)) {
@@ -93,9 +93,13 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 			spent = min(spent, above)
 		}
 		if err := l.carry(g, segments[n].address, spent); err != nil {
+			if d, damaged := errors.AsType[*Damage](err); damaged && d.index > flushed[g.id] {
+				l.damage.Store(d)
+			}
 			return err
 		}
 	}
+	l.damage.Store(nil)
 	select {
 	case <-l.unlist(n):
 	case <-l.stopped:
@@ -104,7 +108,7 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 	return errors.Join(l.disk.removeSegments(segments[:n]), l.removeSideFiles(segments[n].address))
 }
 
-// segmentIsDue reports whether the last segment should end early, since side files go only with their segment. It has a spoiled one,
+// segmentIsDue reports whether the last segment should end early, since side files go only with their segment. It has something spoiled,
 // or else it is the only segment of a disk that is short of space, where the writes that would fill it may be refused for the room that they take.
 func (l *Log) segmentIsDue() bool {
 	if l.spoiledFrom(l.active().address) {

@@ -69,15 +69,15 @@ func frameBody(b []byte, position uint64, salt uint32) ([]byte, bool) {
 	return body, checksum(body) == binary.LittleEndian.Uint32(b[16:])
 }
 
-// holdsLaterFrame reports whether the header of a frame after position starts anywhere in b.
-func holdsLaterFrame(b []byte, position uint64, salt uint32) bool {
+// laterFrame returns where in b the first header of a frame after position starts, or -1.
+func laterFrame(b []byte, position uint64, salt uint32) int {
 	furthest := position + uint64(len(b)/headerBytes)
-	for ; len(b) >= headerBytes; b = b[1:] {
-		if p := binary.LittleEndian.Uint64(b); p > position && p <= furthest && validHeader(b, salt) {
-			return true
+	for at := 0; at+headerBytes <= len(b); at++ {
+		if p := binary.LittleEndian.Uint64(b[at:]); p > position && p <= furthest && validHeader(b[at:], salt) {
+			return at
 		}
 	}
-	return false
+	return -1
 }
 
 // tail is the end of the log in memory: the frames not yet synced, and a cache of recent ones.

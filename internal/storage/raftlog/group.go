@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"fmt"
 	"sort"
 	"sync"
@@ -130,19 +129,21 @@ func (f *fetch) load() (err error) {
 // or with code DAMAGED.
 func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	fetches, err := g.locate(lo, hi, maxBytes)
+	failed := lo + uint64(len(fetches))
 	entries := make([]*raftpb.Entry, len(fetches))
 	for i := range fetches {
 		f := &fetches[i]
 		f.index, entries[i] = lo+uint64(i), &f.entry
-		if err = cmp.Or(err, f.load()); f.segment != nil || f.file != nil {
+		if failure := f.load(); failure != nil && err == nil {
+			err, failed = failure, f.index
+		}
+		if f.segment != nil || f.file != nil {
 			g.log.read.Add(uint64(len(f.entry.Data)))
 		}
 	}
 	if api.HasCode(err, api.Code_DAMAGED) || statefile.Unreadable(err) {
-		d := &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err)}
-		if err = d; !g.log.damage.CompareAndSwap(nil, d) && !d.unread {
-			g.log.damage.Store(d)
-		}
+		err = &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err), failed}
+		g.spoil(failed, err)
 	}
 	if err != nil {
 		return nil, err
@@ -158,6 +159,7 @@ type Damage struct {
 	error
 	// unread says that the disk failed the read, so the bytes may be sound.
 	unread bool
+	index  uint64
 }
 
 // Missing is the error of one who needs entries that the log has dropped.
@@ -174,7 +176,7 @@ func (l *Log) ForgetFailedReads() {
 	}
 }
 
-// Damage returns what reads of entries have met since Open, or nil.
+// Damage returns what has kept the last cut from carrying an entry that is still to apply, or nil. Other damage is only Spoiled.
 func (l *Log) Damage() error {
 	if damage := l.damage.Load(); damage != nil {
 		return damage

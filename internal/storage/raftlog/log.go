@@ -3,7 +3,7 @@
 //
 // Writes are visible as soon as Append returns and durable when its callback runs. After a crash
 // the log holds a prefix of the writes, each whole or absent, which includes all whose callback ran
-// (save those that only raised a commit index). Open refuses a log whose synced part is damaged.
+// (save those that only raised a commit index). Open refuses a log that has lost anything still needed.
 // Besides entries, the log keeps small named notes for others that need a cheap durable write.
 //
 // All methods are safe for concurrent use. docs/log-format.md describes the files.
@@ -38,7 +38,7 @@ type Options struct {
 	CacheBytes int64
 	// SideFileBytes, if set, says how much of the end of an entry's data is to be kept in a file of its own.
 	SideFileBytes func(data []byte) int
-	// Applied, if set, tells Open how far a group's entries are durably applied. It can do without the side files of those.
+	// Applied, if set, tells Open how far a group's entries are durably applied. It can do without those, if they are damaged.
 	Applied func(GroupID) uint64
 	Logger  *slog.Logger
 	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
@@ -111,8 +111,10 @@ type Log struct {
 	// mayEndSegment is whether the disk is short of space, yet has enough to begin a segment early.
 	mayEndSegment bool
 	lastSideFile  time.Time // when the newest was begun
-	// spoiled has what is wrong with side files, by the addresses of their entries.
+	// spoiled has what is wrong with frames and side files, by an address that a cut must pass.
 	spoiled map[uint64]error
+	// nextCheckpoint is the address from which one is due.
+	nextCheckpoint uint64
 }
 
 // A waiter is a callback due once the log is synced up to a position.
@@ -124,7 +126,7 @@ type waiter struct {
 }
 
 // Open recovers the log in opts.Dir, or creates one. It fails with code DAMAGED if anything known to
-// have been synced is missing or altered, but for a side file that is not still to apply.
+// have been synced is missing or altered, unless the engine and a later checkpoint make up for it.
 func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts:    opts.withDefaults(),

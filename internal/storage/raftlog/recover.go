@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -110,8 +111,10 @@ func (l *Log) replay(m manifest) error {
 	end.position = m.positions[0] - 1
 	var data, last, rest []byte
 	for _, position := range m.positions {
-		if position != end.position+1 {
+		if position <= end.position {
 			return l.errBrokenFrame()
+		} else if position > end.position+1 {
+			l.skipTo(position, len(rest))
 		}
 		s, err := l.disk.openSegment(position, end.address)
 		if err != nil {
@@ -121,12 +124,22 @@ func (l *Log) replay(m manifest) error {
 		if data, err = s.readAll(data); err != nil {
 			return err
 		}
-		if last, rest, err = l.replayFrames(data); err != nil {
-			return err
+		for rest = data; ; {
+			if last, rest, err = l.replayFrames(rest); err != nil {
+				return err
+			}
+			later := laterFrame(rest, end.position+1, m.salt)
+			if later < 0 {
+				break
+			}
+			rest = rest[later:]
+			l.skipTo(binary.LittleEndian.Uint64(rest), later)
 		}
 	}
-	if holdsLaterFrame(rest, end.position+1, m.salt) {
-		return l.errBrokenFrame()
+	if s := l.contents.salvage; s != nil {
+		if err := s.finish(l); err != nil {
+			return err
+		}
 	}
 	if len(bytes.TrimRight(rest, "\x00")) > 0 {
 		probeTornTail.Hit()
@@ -163,6 +176,12 @@ func (l *Log) replayFrames(data []byte) (last, rest []byte, err error) {
 		last, data = data[:headerBytes+len(body)], data[headerBytes+len(body):]
 		end.address += uint64(headerBytes + len(body))
 	}
+}
+
+// skipTo has recovery pass over so many bad bytes, to the frame with a position.
+func (l *Log) skipTo(position uint64, bytes int) {
+	l.contents.salvage = &salvage{damage: l.errBrokenFrame()}
+	l.tail.last.position, l.tail.last.address = position-1, l.tail.last.address+uint64(bytes)
 }
 
 func (l *Log) errBrokenFrame() error {

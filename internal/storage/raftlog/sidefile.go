@@ -190,10 +190,10 @@ func (l *Log) checkSideFiles() error {
 func (l *Log) removeSideFiles(below uint64) (err error) {
 	var names []string
 	l.mu.Lock()
+	maps.DeleteFunc(l.spoiled, func(address uint64, _ error) bool { return address < below })
 	maps.DeleteFunc(l.contents.sideFiles, func(address uint64, a *sideFile) bool {
 		if address < below {
 			names = append(names, a.name)
-			delete(l.spoiled, address)
 		}
 		return address < below
 	})

@@ -8,8 +8,16 @@ import (
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
-// A side file is spoiled if it was found damaged by a check, and not by one who needed it. The engine's table is the same
-// file, so each bad block of a recent import spoils one. The next cut goes past it, however short the log is.
+// A frame, entry or side file is spoiled once it has been found damaged. The next cut goes past it, however short the log is. The
+// engine's table is the same file as a side file, so each bad block of a recent import spoils one.
+
+func (g *Group) spoil(index uint64, damage error) {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	if index > g.base.Index && index <= g.last() {
+		g.log.spoiled[g.refs[index-g.first].address] = damage
+	}
+}
 
 // FindSpoiled reads every durable side file again. It fails if it could not tell whether one is sound.
 func (l *Log) FindSpoiled() error {
@@ -37,7 +45,7 @@ func (l *Log) FindSpoiled() error {
 	return nil
 }
 
-// Spoiled says what is wrong with the oldest spoiled side file, or returns nil once they have all been cut.
+// Spoiled says what is wrong with the oldest part that is spoiled, or returns nil once they have all been cut.
 func (l *Log) Spoiled() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -57,7 +65,7 @@ func (l *Log) spoiledFrom(address uint64) bool {
 	return false
 }
 
-// lastSpoiled returns the index of the group's last entry that has one, or zero, and what is wrong with it.
+// lastSpoiled returns the index of the group's last spoiled entry, or zero, and what is wrong with it.
 func (l *Log) lastSpoiled(id GroupID) (uint64, error) {
 	if g := l.contents.groups[id]; g != nil && len(l.spoiled) > 0 {
 		for i := g.last(); i > g.base.Index; i-- {
