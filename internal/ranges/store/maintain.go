@@ -99,6 +99,13 @@ func (s *Store) saveApplied() map[raftlog.GroupID]uint64 {
 	return applied
 }
 
+// flushApplied is saveApplied that also makes them durable, so that a start can do without damaged parts of the log.
+func (s *Store) flushApplied() map[raftlog.GroupID]uint64 {
+	applied := s.saveApplied()
+	_ = s.cfg.Engine.Flush() // The engine reports its own trouble.
+	return applied
+}
+
 // saveAppliedBriefly is for a stop, which must not wait for a stuck loop. It lets the next start do without a damaged log.
 func (s *Store) saveAppliedBriefly() {
 	saved, done := context.WithTimeout(s.ctx, time.Second)
@@ -113,6 +120,9 @@ func (s *Store) saveAppliedBriefly() {
 func (s *Store) cutLog() {
 	s.cfg.Log.CheckpointIfDue()
 	if s.cfg.Log.Retain(append(s.retention.wants(s.env.Mono()), s.wantsOfAbsent()...)); !s.cfg.Log.NeedsCut() {
+		if s.cfg.Log.SideFilesSettled() {
+			s.flushApplied()
+		}
 		return
 	}
 	release := s.holdLog()
@@ -132,8 +142,7 @@ func (s *Store) cutLog() {
 }
 
 func (s *Store) auditIdle(before map[raftlog.GroupID]uint64) map[raftlog.GroupID]uint64 {
-	applied := s.saveApplied()
-	_ = s.cfg.Engine.Flush() // A quiet store could not do without any of its log otherwise. The engine reports its own trouble.
+	applied := s.flushApplied()
 	idle := slices.DeleteFunc(s.index.all(), func(r *replica.Replica) bool { return before[r.ID()] != applied[r.ID()] })
 	for some := range slices.Chunk(idle, auditsPerSecond) {
 		for _, r := range some {

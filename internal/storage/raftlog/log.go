@@ -111,6 +111,7 @@ type Log struct {
 	// mayEndSegment is whether the disk is short of space, yet has enough to begin a segment early.
 	mayEndSegment bool
 	lastSideFile  time.Time // when the newest was begun
+	settled       time.Time // what that was when SideFilesSettled last said so
 	// spoiled has what is wrong with frames and side files, by an address that a cut must pass.
 	spoiled map[uint64]error
 	// nextCheckpoint is the address from which one is due.

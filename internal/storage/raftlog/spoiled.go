@@ -3,6 +3,7 @@ package raftlog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/statefile"
@@ -43,6 +44,18 @@ func (l *Log) FindSpoiled() error {
 		l.mu.Unlock()
 	}
 	return nil
+}
+
+// SideFilesSettled reports, once for each burst of side files, that it has ended. They hardly fill the engine's buffer, so without
+// a flush each would be needed by the next start for a long time.
+func (l *Log) SideFilesSettled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.settled.Equal(l.lastSideFile) || time.Since(l.lastSideFile) < time.Second {
+		return false
+	}
+	l.settled = l.lastSideFile
+	return true
 }
 
 // Spoiled says what is wrong with the oldest part that is spoiled, or returns nil once they have all been cut.
