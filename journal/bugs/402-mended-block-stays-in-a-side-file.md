@@ -7,7 +7,7 @@
 **Fix.** Damage is over only once the side files have been read again, the log is cut past the bad ones, and the engine's manifest is saved.
 A start accepts a bad side file whose entry the engine has applied, and cuts it too. That covers a restart before or during the mend.
 
-**Limits.** The cut takes all older segments, so followers that lag may need copies. An entry that is needed before the cut still costs the store, while `status` is unhealthy.
+**Limits.** The cut takes all older segments, so followers that lag may need copies. An entry that is still to apply costs the store (see 460 and 461).
 A start does not look for the engine's link to a bad side file: a read or the scrubber finds it, as any other bad block.
 
 **Tests.** `TestMendedImportDoesNotCostTheStoreAtTheNextStart`, `TestDamagedImportIsMendedAfterARestart`, `TestSpoiledSideFileIsCutThoughAFollowerWantsIt`.

@@ -42,7 +42,7 @@ func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
 }
 
 // besideTwoDamagedReplicas has a range's replicas on nodes 1 and 2 wait for slow copies, and requires it to serve soon after each event.
-func besideTwoDamagedReplicas(t *testing.T, event func(s stage, round int)) {
+func besideTwoDamagedReplicas(t *testing.T, limit time.Duration, event func(s stage, round int)) {
 	onPreparedStage(t, 3, func(s stage) { s.limits.Transport.SnapshotBytesPerSecond, s.limits.Transport.ChunkBytes = 700, 700 }, func(s stage) {
 		s.fillTables()
 		s.rotRow(s.node(1), 2, 1)
@@ -62,15 +62,14 @@ func besideTwoDamagedReplicas(t *testing.T, event func(s stage, round int)) {
 				_, err = s.db.Put(s.within(patience), append(blockKey(2, row), 'x'), []byte("v"))
 				require.NoError(t, err)
 			}
-			t.Log(round, time.Since(began), probe.Counts()["damaged_replica_asked_for_a_copy"])
-			require.Less(t, time.Since(began), 8*time.Second)
+			require.Less(t, time.Since(began), limit)
 		}
 		require.Positive(t, probe.Counts()["damaged_replica_asked_for_a_copy"])
 	})
 }
 
 func TestTwoDamagedReplicasAndARestartOfTheSoundOne(t *testing.T) {
-	besideTwoDamagedReplicas(t, func(s stage, round int) {
+	besideTwoDamagedReplicas(t, 5*time.Second, func(s stage, _ int) {
 		s.node(3).crash()
 		time.Sleep(3 * time.Second)
 		s.node(3).start(0)
@@ -78,20 +77,20 @@ func TestTwoDamagedReplicasAndARestartOfTheSoundOne(t *testing.T) {
 }
 
 func TestTwoDamagedReplicasAndRestartsOfTheirs(t *testing.T) {
-	besideTwoDamagedReplicas(t, func(s stage, round int) {
+	besideTwoDamagedReplicas(t, 5*time.Second, func(s stage, round int) {
 		s.node(1 + round%2).crash()
 		s.node(1 + round%2).start(0)
 	})
 }
 
 func TestTwoDamagedReplicasAndLeaseMoves(t *testing.T) {
-	besideTwoDamagedReplicas(t, func(s stage, round int) {
+	besideTwoDamagedReplicas(t, time.Second/2, func(s stage, round int) {
 		_ = s.db.TransferLease(s.within(time.Second), blockKey(2, 0), 1+round%2)
 	})
 }
 
 func TestTwoDamagedReplicasAndSplits(t *testing.T) {
-	besideTwoDamagedReplicas(t, func(s stage, round int) {
+	besideTwoDamagedReplicas(t, time.Second/2, func(s stage, round int) {
 		_ = s.db.Split(s.within(time.Second), blockKey(2, 35-5*round))
 	})
 }

@@ -27,6 +27,8 @@ type Followers struct {
 	Failing []wire.StoreID
 	// Copying voters are being sent one, and may apply nothing until they have it.
 	Copying []wire.StoreID
+	// Damaged ones have asked for it, and could not serve.
+	Damaged []wire.StoreID
 }
 
 // shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.
@@ -129,6 +131,9 @@ func (s *shaper) transferLease(c *Call) move {
 	}
 	if !slices.Contains(s.followers.Live, to) {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))}
+	}
+	if slices.Contains(s.followers.Damaged, to) {
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: its replica is damaged, and waits for a copy", wire.NodeOf(to), d.Id))}
 	}
 	if !c.Request.TransferLease.Automatic && s.repairing() {
 		return s.yieldToRepair(c)

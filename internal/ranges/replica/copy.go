@@ -112,7 +112,9 @@ func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 				index = 0
 			}
 			f := r.lead.follower(to.Serial)
-			f.applied = max(f.applied, index)
+			if f.applied = max(f.applied, index); index != 0 {
+				f.damagedUntil = 0
+			}
 			r.group.Copied(to.Serial, term, index)
 			r.lead.claims = repeat{}
 			r.claim(r.env.Mono())

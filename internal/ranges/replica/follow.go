@@ -155,7 +155,9 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
 	r.election.successor = 0
 	r.turn.end()
-	r.setHint(id)
+	if r.setHint(id); r.Unsound() {
+		r.askForCopy() // Or the leader's first act may be to hand the lease back.
+	}
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	if answer.Index = r.machine.Progress.Index; prior.Term == 0 {
 		r.tell(leader, answer)
@@ -262,6 +264,9 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 // leader or for a silent store.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
+	if r.Unsound() && r.Shared() {
+		return 2 * len(replicas) // It would only yield again, and two such would take turns ahead of the sound one.
+	}
 	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term || r.env.Liveness.Slow() {
 		return len(replicas)
 	}

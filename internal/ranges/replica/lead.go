@@ -66,6 +66,8 @@ type follower struct {
 	// retained is when the log was last asked to keep the entries that it lacks.
 	retained time.Duration
 	failed   failedCopies
+	// damagedUntil is when its last request for a copy in place of its rows lapses.
+	damagedUntil time.Duration
 }
 
 func (l *leadership) follower(serial uint32) *follower {
@@ -352,7 +354,10 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			return
 		}
 		followers.Live = append(followers.Live, store)
-		if r.copies[f.Serial] == copyUnderWay && r.member(f.Serial).Role != wire.Replica_LEARNER {
+		if now < known.damagedUntil {
+			followers.Damaged = append(followers.Damaged, store)
+		}
+		if (r.copies[f.Serial] == copyUnderWay || now < known.damagedUntil) && r.member(f.Serial).Role != wire.Replica_LEARNER {
 			followers.Copying = append(followers.Copying, store)
 		}
 		if known.failed.persistent() {
@@ -370,6 +375,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		}
 	})
 	tasks, due := h.Tick(followers)
+	if len(followers.Damaged) > 0 {
+		due = now // An idle range would never learn that they are mended.
+	}
 	for _, task := range tasks {
 		r.env.Host.Go(func(ctx context.Context) { task(ctx, r.env.Host.Ask) })
 	}

@@ -55,6 +55,13 @@ func (r *Replica) Mend(sound func(wire.StoreID) bool, insists bool) {
 	}
 }
 
+// noteDamaged takes a request for a copy. One that has an index is from a replica that exists, but cannot use its rows.
+func (r *Replica) noteDamaged(m *wire.RangeMessage) {
+	if r.lead != nil && m.Index != 0 {
+		r.lead.follower(m.From).damagedUntil = r.env.Mono() + 2*damagePause
+	}
+}
+
 func (r *Replica) handOver(ctx context.Context, key []byte, candidates []wire.StoreID) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTime)
 	defer cancel()

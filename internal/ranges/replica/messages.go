@@ -167,6 +167,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	case wire.RangeMessage_RELEASE:
 		r.released(from, m)
 	case wire.RangeMessage_MISSING:
+		r.noteDamaged(m)
 		r.missing(from)
 	}
 }

@@ -109,7 +109,7 @@ func (r *Replica) askForCopy() {
 	if leader := r.desc().ReplicaOn(r.hint.Holder); leader != nil && leader.Store != r.env.Store {
 		probeCopyOverDamage.Hit()
 		r.trust.asked.Store(true)
-		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_MISSING})
+		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_MISSING, Index: r.machine.Progress.Index})
 	}
 }
 
