@@ -108,10 +108,10 @@ func TestAnAbsenceThatOutlastsTheShelfEndsWithCopies(t *testing.T) {
 	})
 }
 
-func (s stage) rangesOn(node int) (n int) {
+func (s stage) rangesOnNode3() (n int) {
 	for r, err := range s.db.Ranges(s.within(patience), waybill.Span{}) {
 		require.NoError(s.t, err)
-		if slices.Contains(r.Replicas, node) {
+		if slices.Contains(r.Replicas, 3) {
 			n++
 		}
 	}
@@ -125,10 +125,10 @@ func (s stage) awayBesideASpareNode() {
 	s.fillTables()
 	require.NoError(s.t, s.db.Drain(s.within(patience), 3))
 	s.missMuchMore()
-	had := s.rangesOn(3)
+	had := s.rangesOnNode3()
 	s.addMachine().start(0)
 	time.Sleep(time.Minute)
-	require.Equal(s.t, had, s.rangesOn(3))
+	require.Equal(s.t, had, s.rangesOnNode3())
 }
 
 func TestADrainedNodeIsAwaitedAndThenNeedsNoCopy(t *testing.T) {
@@ -150,7 +150,7 @@ func TestADrainedNodeIsNotAwaitedForEver(t *testing.T) {
 	onPreparedStage(t, 3, shortLogs, func(s stage) {
 		s.awayBesideASpareNode()
 		time.Sleep(5 * time.Minute)
-		require.Zero(s.t, s.rangesOn(3))
+		require.Zero(s.t, s.rangesOnNode3())
 	})
 }
 
@@ -159,6 +159,6 @@ func TestUndrainEndsTheWaitForAnAbsentNode(t *testing.T) {
 		s.awayBesideASpareNode()
 		require.NoError(s.t, s.db.Undrain(s.within(patience), 3))
 		time.Sleep(30 * time.Second)
-		require.Zero(s.t, s.rangesOn(3))
+		require.Zero(s.t, s.rangesOnNode3())
 	})
 }
