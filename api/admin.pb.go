@@ -1607,7 +1607,9 @@ type Node_Certificate struct {
 	Holder  string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Expires uint64 `protobuf:"fixed64,2,opt,name=expires,proto3" json:"expires,omitempty"`
 	// So near its end that the cluster counts as unhealthy.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// In hexadecimal.
+	Serial        string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1665,13 @@ func (x *Node_Certificate) GetUrgent() bool {
 	return false
 }
 
+func (x *Node_Certificate) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -1673,7 +1682,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xd2\t\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xea\t\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1713,11 +1722,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +
 	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
 	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12\x1a\n" +
-	"\bunlisted\x18F \x01(\bR\bunlisted\x1aW\n" +
+	"\bunlisted\x18F \x01(\bR\bunlisted\x1ao\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgentJ\x04\bG\x10H\"\x12\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\tR\x06serialJ\x04\bG\x10H\"\x12\n" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/tallowmere/waybill/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -231,7 +232,8 @@ type Policy struct {
 	// In order of node number.
 	Orders []*Order `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The cluster version: the newest protocol version that every member has. It never falls. Zero is the first.
-	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32            `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Revocations    []*api.Revocation `protobuf:"bytes,20,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Policy) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Policy) GetRevocations() []*api.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Order says what a node is to do, in this life and any later one.
@@ -1178,18 +1187,19 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x91\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
 	"\bsettings\x18\x03 \x03(\v2\".waybill.wire.Policy.SettingsEntryR\bsettings\x12+\n" +
 	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x1a;\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x128\n" +
+	"\vrevocations\x18\x14 \x03(\v2\x16.waybill.v1.RevocationR\vrevocations\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1318,30 +1328,32 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Registration)(nil),     // 12: waybill.wire.Registration
 	(*Identity)(nil),         // 13: waybill.wire.Identity
 	nil,                      // 14: waybill.wire.Policy.SettingsEntry
-	(*LogPosition)(nil),      // 15: waybill.wire.LogPosition
+	(*api.Revocation)(nil),   // 15: waybill.v1.Revocation
+	(*LogPosition)(nil),      // 16: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
-	0,  // 2: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
-	1,  // 3: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	15, // 4: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
-	6,  // 5: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 6: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	7,  // 7: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 8: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	8,  // 9: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	10, // 10: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 11: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 12: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	9,  // 13: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	11, // 14: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 15: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
+	0,  // 3: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 4: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	16, // 5: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 6: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 7: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	7,  // 8: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 9: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	8,  // 10: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	10, // 11: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 12: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 13: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	9,  // 14: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	11, // 15: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 16: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }

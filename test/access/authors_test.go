@@ -53,8 +53,9 @@ func TestEveryWayOfWritingNamesItsAuthorEverywhere(t *testing.T) {
 	c.must(api.NewKVClient(billing.dial(0)).Txn(ctx, &api.TxnRequest{Id: "own", Writes: []*api.TxnRequest_Write{{Key: []byte("grpc")}}}))
 	status, answer := billing.post("/v1/txn", `{"then":[{"put":{"key":"http","value":"1"}}]}`)
 	require.Equal(t, http.StatusOK, status, answer)
+	c.must(callBatched(t, api.NewBatchClient(billing.dial(1)), &api.Call{Id: 1, Step: &api.Step{Writes: []*api.TxnRequest_Write{{Key: []byte("batched")}}, Commit: true}}))
 	want := map[string]string{"old/1": "loader"}
-	for _, key := range []string{"a", "y", "z", "grpc", "http"} {
+	for _, key := range []string{"a", "y", "z", "grpc", "http", "batched"} {
 		want[key] = "billing <é>"
 	}
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -25,33 +26,40 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
+func TestMain(m *testing.M) {
+	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // cluster is some nodes and a blob server, all with TLS.
 type cluster struct {
 	*servertest.Cluster
 	t               *testing.T
 	authority, blob string
 	// http is that of the node that started last.
-	http  string
-	admin *caller
+	http string
+	// servers has the nodes' certificate, and vault the blob server's.
+	admin, servers, vault *caller
 }
 
-func startCluster(t *testing.T, nodes int, options ...func(*server.Config)) *cluster {
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+func startCluster(t *testing.T, nodes int) *cluster {
 	c := &cluster{t: t, authority: t.TempDir()}
-	servers := c.issue(auth.Subject{Role: auth.Node})
+	c.servers, c.vault = c.issue(auth.Subject{Role: auth.Node}), c.issue(auth.Subject{Role: auth.Node})
 	listen := func() (net.Listener, string) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		return listener, listener.Addr().String()
 	}
-	c.Cluster = servertest.Start(t, nodes, append(options, func(cfg *server.Config) {
-		cfg.Certs = servers.load()
+	c.Cluster = servertest.Start(t, nodes, func(cfg *server.Config) {
+		cfg.Certs = c.servers.load()
 		cfg.HTTP, c.http = listen()
-	})...)
+	})
 	blobs, err := blobserver.Open(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	plain, address := listen()
-	secure := servers.load().Listen(plain)
+	secure := c.vault.load().Listen(plain)
 	var serving sync.WaitGroup
 	serving.Go(func() { assert.NoError(t, blobs.Serve(t.Context(), secure)) })
 	t.Cleanup(func() {
@@ -85,6 +93,12 @@ func (c *caller) load() *auth.Certs {
 	certs, err := auth.Load(c.dir, auth.ClientName)
 	require.NoError(c.t, err)
 	return certs
+}
+
+func (c *caller) serial() string {
+	holder, err := auth.HolderOf(c.file)
+	require.NoError(c.t, err)
+	return holder.Serial
 }
 
 func (c *caller) tls() *tls.Config { return c.load().Client() }
@@ -145,17 +159,22 @@ func (c *caller) stream(node int) *rpc.Stream {
 
 // ask sends a batch of one request, and returns its response.
 func ask(t *testing.T, stream *rpc.Stream, batch *wire.RequestBatch) *wire.Response {
-	require.NoError(t, stream.Send(batch))
-	for {
+	resp, err := tryAsk(stream, batch)
+	require.NoError(t, err)
+	return resp
+}
+
+func tryAsk(stream *rpc.Stream, batch *wire.RequestBatch) (*wire.Response, error) {
+	err := stream.Send(batch)
+	for err == nil {
 		in := &wire.ResponseBatch{}
-		require.NoError(t, stream.Recv(in))
-		if len(in.Found) > 0 {
-			return &wire.Response{}
-		}
-		if len(in.Responses) > 0 {
-			return in.Responses[0]
+		if err = stream.Recv(in); len(in.Found) > 0 {
+			return &wire.Response{}, nil
+		} else if len(in.Responses) > 0 {
+			return in.Responses[0], nil
 		}
 	}
+	return nil, err
 }
 
 func collect[T any](t *testing.T, items iter.Seq2[T, error]) (all []T) {

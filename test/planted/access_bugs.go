@@ -12,4 +12,24 @@ var accessBugs = []bug{
 		[]edit{{"internal/ranges/holder/part.go", "in.Writes, in.Part.Author", "in.Writes, nil"}},
 		"./test/access", "TestEveryWayOfWritingNamesItsAuthorEverywhere",
 	},
+	{
+		"W2", "a get from memory skips the scope",
+		[]edit{{"internal/node/kvservice/peek.go", " || !st.mayGet(get.Key)", ""}},
+		"./test/access", "TestEveryCallKeepsToTheScope",
+	},
+	{
+		"W2", "a relayed get skips the scope",
+		[]edit{{"internal/node/kvservice/relay.go", " && st.mayGet(get.Key)", ""}},
+		"./test/access", "TestEveryCallKeepsToTheScope",
+	},
+	{
+		"W3", "news of a lease's move names its range's bound",
+		[]edit{{"internal/node/kvservice/scope.go", "st.caller.Scope.Veil(move.Start)", "move.Start"}},
+		"./test/access", "TestScopedCallerSeesNoBoundAmongOthersKeys",
+	},
+	{
+		"W4", "an open connection outlasts a revocation",
+		[]edit{{"internal/network/auth/trust.go", "return revoked", "return sound"}},
+		"./test/access", "TestNoCallGetsThroughWithARevokedCertificate",
+	},
 }

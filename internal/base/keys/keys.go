@@ -73,3 +73,9 @@ func Txn(name string) []byte {
 	sum := sha256.Sum256([]byte(name))
 	return append([]byte{txnTag}, sum[:]...)
 }
+
+// IDSpaceBytes is the length of what sets one caller's own IDs apart from all others'.
+const IDSpaceBytes = 12
+
+// InIDSpace moves such an anchor into a caller's space, unless that is empty.
+func InIDSpace(anchor, space []byte) { copy(anchor[len(anchor)-len(space):], space) }

@@ -48,3 +48,6 @@ const Sieves Feature = V5
 
 // Authors has versions, log entries and blocks of rows name who wrote them.
 const Authors Feature = V5
+
+// Revocations has every node refuse the certificates that the policy lists.
+const Revocations Feature = V5

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/cursor"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Server implements wire.FeedServer.
@@ -45,7 +46,7 @@ func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.Idl
 			return err
 		}
 		now := make(steps, len(last))
-		for _, idle := range s.Find(stream.Context(), span.Span{Start: req.Key, End: req.End}, req.Since, req.Until) {
+		for _, idle := range s.find(stream.Context(), req) {
 			now.add(string(idle.Start), 1)
 			now.add(string(idle.End), -1)
 		}
@@ -58,6 +59,15 @@ func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.Idl
 		}
 		last = now
 	}
+}
+
+// find names no key as idle to a caller that may not read all that it asks about. That only costs it requests.
+func (s *Server) find(ctx context.Context, req *wire.IdleRequest) span.Set {
+	asked, caller := span.Span{Start: req.Key, End: req.End}, auth.CallerOf(ctx)
+	if caller.Scope != nil && (len(asked.Start) == 0 || asked.Empty() || caller.May(auth.Read, asked) != nil) {
+		return nil
+	}
+	return s.Find(ctx, asked, req.Since, req.Until)
 }
 
 // answerCheck answers what a request asks about lost history.

@@ -19,12 +19,11 @@ var errEmpty = api.Errorf(api.Code_INVALID, "the transaction is empty: it needs 
 
 // Exec commits a one-shot transaction on users' keys, in one round trip.
 func (db *DB) Exec(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	return db.ExecWithin(ctx, req, 0, "")
+	return db.ExecWithin(ctx, req, 0)
 }
 
 // ExecWithin is Exec, but does nothing and fails with [wire.WantsRoom] if its gets return more than room, unless that is zero.
-// Only a node can name an author.
-func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32, author string) (*api.TxnResponse, error) {
+func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) (*api.TxnResponse, error) {
 	if req == nil {
 		return nil, errEmpty
 	}
@@ -35,11 +34,11 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32, 
 	owner := req.LockOwner
 	for tries := 1; ; tries++ {
 		txn.Room, txn.LockOwner, txn.Claim, txn.Author = 0, 0, nil, nil // They are no part of the content that an ID names.
-		c, err := db.identify(req.Id, txn)
+		c, err := db.identify(ctx, req.Id, txn)
 		if err != nil {
 			return nil, err
 		}
-		if txn.Author = []byte(author); len(txn.Gets) > 0 {
+		if len(txn.Gets) > 0 {
 			txn.Room = room
 		}
 		if c.Since = req.LockOwner.GetSince(); owner != nil {
@@ -72,7 +71,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32, 
 }
 
 // identify puts a transaction under the caller's own ID or, without one, a new ID.
-func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
+func (db *DB) identify(ctx context.Context, name string, txn *wire.Txn) (*wire.Commit, error) {
 	anchor := db.anchorOf(txn)
 	if anchor == nil {
 		return nil, errEmpty
@@ -81,6 +80,9 @@ func (db *DB) identify(name string, txn *wire.Txn) (*wire.Commit, error) {
 		return &wire.Commit{Id: db.newID(anchor), Txn: txn}, nil
 	}
 	id, err := ownID(name)
+	if err == nil {
+		err = db.claim(ctx, id)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,9 @@ import (
 // The lack of a commit counts only for the times of which the range has every outcome (X7).
 func (db *DB) Status(ctx context.Context, text string) (*api.TxnStatusResponse, error) {
 	id, cluster, err := parseID(text)
+	if err == nil {
+		err = db.claim(ctx, id)
+	}
 	if err != nil {
 		return nil, err
 	}

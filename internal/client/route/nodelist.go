@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -33,7 +34,18 @@ type nodeList struct {
 	advertised map[wire.StoreID]string
 	// seeds says which store answered at which endpoint. Behind a tunnel or a proxy, that is the only
 	// address that works.
-	seeds map[wire.StoreID]string
+	seeds   map[wire.StoreID]string
+	idSpace []byte
+}
+
+// IDSpace returns that of a client whose certificate has a scope, and otherwise nil.
+func (r *Router) IDSpace() []byte {
+	if r.nodeList == nil {
+		return nil
+	}
+	r.nodeList.mu.Lock()
+	defer r.nodeList.mu.Unlock()
+	return r.nodeList.idSpace
 }
 
 // Open returns a client's router, once the endpoints have shown which cluster they mean. It keeps trying
@@ -133,6 +145,7 @@ func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	ro.relays.choose(list.Nodes)
+	ro.idSpace = list.IdSpace[:min(len(list.IdSpace), keys.IDSpaceBytes)]
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {
 		ro.advertised[node.Store] = node.Address

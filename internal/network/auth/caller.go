@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"strings"
 
 	"google.golang.org/grpc/credentials"
@@ -17,6 +18,9 @@ type Caller struct {
 	// Name is the author of what the caller writes. It is empty without a certificate.
 	Name string
 	Role Role
+	// Scope is nil unless the role holds only for some keys.
+	Scope  *Scope
+	Serial string
 }
 
 // CallerOn returns a server's caller. Without TLS nobody is told apart, and all may do anything.
@@ -27,10 +31,17 @@ func CallerOn(conn *tls.ConnectionState) Caller {
 	case len(conn.VerifiedChains) == 0:
 		return Caller{}
 	}
-	cert := conn.VerifiedChains[0][0]
-	role := roleIn(cert)
+	return holderOf(conn.VerifiedChains[0][0])
+}
+
+func holderOf(cert *x509.Certificate) Caller {
+	role, scoped := roleAndScopeIn(cert)
 	name := cmp.Or(cert.Subject.CommonName, role.String())
-	return Caller{Name: strings.ToValidUTF8(name[:min(len(name), rows.MaxAuthorBytes)], ""), Role: role}
+	c := Caller{Name: strings.ToValidUTF8(name[:min(len(name), rows.MaxAuthorBytes)], ""), Role: role, Serial: serialOf(cert)}
+	if scoped {
+		c.Scope = scopeIn(cert, name)
+	}
+	return c
 }
 
 // CallerOf is CallerOn for the context of a gRPC call or a stream, or one from WithCaller.

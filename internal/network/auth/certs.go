@@ -35,11 +35,15 @@ type Certs struct {
 	readAt time.Time
 	// ending holds, by holder, the peers' certificates that are near their end.
 	ending map[string]*x509.Certificate
+	// revoked has the serial numbers that the cluster refuses.
+	revoked map[string]bool
 }
 
 type material struct {
 	own tls.Certificate
 	authorities
+	// revoked has those in RevokedFile.
+	revoked map[string]bool
 }
 
 // authorities is one content of their file.
@@ -104,6 +108,9 @@ func (c *Certs) readWithin(age time.Duration) material {
 	}
 	if a, err := readAuthorities(c.dir); err == nil && !bytes.Equal(a.bundle, c.last.bundle) {
 		c.last.authorities = a
+	}
+	if serials, err := readRevoked(c.dir); err == nil {
+		c.last.revoked = setOf(serials)
 	}
 	return c.last
 }

@@ -48,6 +48,8 @@ const (
 	sound standing = iota
 	aging
 	lapsed
+	// revoked has no grace.
+	revoked
 )
 
 // watched is a Conn, or embeds one.
@@ -62,11 +64,14 @@ func (c *Conn) watch(check func() standing) {
 		if found != sound {
 			c.retire()
 		}
-		if found == lapsed {
+		switch found {
+		case revoked:
+			_ = c.Close()
+		case lapsed:
 			time.AfterFunc(grace, func() { _ = c.Close() })
-			return
+		default:
+			c.watch(check)
 		}
-		c.watch(check)
 	})
 }
 

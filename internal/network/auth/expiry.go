@@ -31,10 +31,11 @@ type Expiry struct {
 	End    time.Time
 	// Urgent is set in its last week. For one that is short-lived by design, only in the last quarter of its life.
 	Urgent bool
+	Serial string
 }
 
 func expiryOf(holder string, cert *x509.Certificate) Expiry {
-	return Expiry{holder, cert.NotAfter, time.Until(cert.NotAfter) < min(urgentWithin, cert.NotAfter.Sub(cert.NotBefore)/4)}
+	return Expiry{holder, cert.NotAfter, time.Until(cert.NotAfter) < min(urgentWithin, cert.NotAfter.Sub(cert.NotBefore)/4), serialOf(cert)}
 }
 
 // Expiries lists the certificate that is on disk now, its authority, and those that clients and blob servers

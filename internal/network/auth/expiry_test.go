@@ -21,7 +21,7 @@ func TestAuthorityMayEndBeforeItsCertificates(t *testing.T) {
 	expiries := certs.Expiries()
 	require.Len(t, expiries, 2)
 	require.False(t, expiries[0].Urgent)
-	require.Equal(t, Expiry{AuthorityHolder, end.UTC(), true}, expiries[1])
+	require.Equal(t, Expiry{AuthorityHolder, end.UTC(), true, expiries[1].Serial}, expiries[1])
 }
 
 func TestRenewedPeerIsForgotten(t *testing.T) {

@@ -13,9 +13,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
 const authorityLifetime = 10 * 365 * 24 * time.Hour
@@ -27,11 +30,30 @@ type Subject struct {
 	// Hosts are a server's names and addresses, for callers that check them, such as browsers.
 	Hosts    []string
 	Lifetime time.Duration
+	// Unless both are empty, the role holds only under Prefixes, and nothing else may be read but what lies under ReadPrefixes.
+	Prefixes, ReadPrefixes []string
+}
+
+// Check fails unless such a certificate can be made.
+func (s Subject) Check() error {
+	prefixes := slices.Concat(s.Prefixes, s.ReadPrefixes)
+	switch {
+	case len(s.Name) > rows.MaxAuthorBytes || !utf8.ValidString(s.Name):
+		return api.Errorf(api.Code_INVALID, "a name must be UTF-8, of at most %d bytes", rows.MaxAuthorBytes)
+	case len(prefixes) > 0 && !s.Role.takesScope():
+		return api.Errorf(api.Code_INVALID, "only the roles read and write can be limited to prefixes, since the others concern the whole cluster")
+	case len(prefixes) > maxPrefixes || slices.ContainsFunc(prefixes, func(p string) bool { return p == "" || len(p) > maxPrefixBytes }):
+		return api.Errorf(api.Code_INVALID, "a certificate has at most %d prefixes, each of 1 to %d bytes", maxPrefixes, maxPrefixBytes)
+	}
+	return nil
 }
 
 // Issue writes a certificate and its key to the directory out, with a copy of the trusted authorities, and
 // returns the certificate's path. It is signed by the authority in dir, which is made if there is none.
 func Issue(dir, out string, s Subject) (string, error) {
+	if err := s.Check(); err != nil {
+		return "", err
+	}
 	authority, err := openAuthority(dir)
 	if err != nil {
 		return "", err
@@ -39,6 +61,9 @@ func Issue(dir, out string, s Subject) (string, error) {
 	name, template := ClientName, &x509.Certificate{
 		Subject:  pkix.Name{CommonName: s.Name, OrganizationalUnit: []string{s.Role.String()}},
 		NotAfter: time.Now().Add(s.Lifetime), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if template.URIs = slices.Concat(prefixURIs(prefixName, s.Prefixes), prefixURIs(readPrefixName, s.ReadPrefixes)); len(template.URIs) > 0 {
+		template.Subject.OrganizationalUnit = []string{scopedUnit + s.Role.String()}
 	}
 	switch s.Role {
 	case Node:

@@ -9,8 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"slices"
-
-	"github.com/tallowmere/waybill/api"
+	"strings"
 )
 
 // Role is what a caller may do. Each includes those before it.
@@ -35,22 +34,27 @@ func (r Role) String() string { return roleNames[r] }
 func ParseRole(name string) Role { return Role(max(slices.Index(roleNames, name), 0)) }
 
 func roleIn(cert *x509.Certificate) Role {
-	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
-		return ParseRole(units[0])
-	}
-	return Nobody
+	role, _ := roleAndScopeIn(cert)
+	return role
 }
+
+// roleAndScopeIn finds no role in a certificate that is only half scoped, since releases would differ on it.
+func roleAndScopeIn(cert *x509.Certificate) (_ Role, scoped bool) {
+	units := cert.Subject.OrganizationalUnit
+	if len(units) != 1 {
+		return Nobody, false
+	}
+	name, scoped := strings.CutPrefix(units[0], scopedUnit)
+	if role := ParseRole(name); scoped == slices.ContainsFunc(cert.URIs, isScopeURI) && (!scoped || role.takesScope()) {
+		return role, scoped
+	}
+	return Nobody, false
+}
+
+func (r Role) takesScope() bool { return r == Read || r == Write }
 
 // RoleOn returns the role of a server's caller.
 func RoleOn(conn *tls.ConnectionState) Role { return CallerOn(conn).Role }
 
 // RoleOf is RoleOn for the context of a gRPC call or a stream.
 func RoleOf(ctx context.Context) Role { return CallerOf(ctx).Role }
-
-// Require returns an error unless r includes the needed role.
-func (r Role) Require(needed Role) error {
-	if r >= needed {
-		return nil
-	}
-	return api.Errorf(api.Code_PERMISSION_DENIED, "this needs a certificate with the role %s, and the caller's role is %s", needed, r)
-}

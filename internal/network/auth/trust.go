@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"slices"
 	"time"
 )
@@ -35,6 +36,9 @@ type shown struct {
 // trust decides whether the other end's certificate is good now, and returns when it ends. It is asked at each handshake, and
 // every second while the connection is open. So any further reason to shut a certificate out belongs here, before the look at verified.
 func (c *Certs) trust(conn tls.ConnectionState, p purpose) (until time.Time, err error) {
+	if c.isRevoked(conn.PeerCertificates[0]) {
+		return until, errRevoked
+	}
 	if !conn.HandshakeComplete {
 		return verify(conn, p, c.current().roots)
 	}
@@ -79,6 +83,14 @@ func firstToEnd(chain []*x509.Certificate) *x509.Certificate {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 }
 
+// RefusedError is that of a handshake with a caller whom the authority vouches for, and who is shut out all the same.
+type RefusedError struct {
+	Caller Caller
+	Reason error
+}
+
+func (e *RefusedError) Error() string { return e.Reason.Error() }
+
 // admit judges a caller at its handshake, in which the server has shown own, and has its connection watched.
 func (c *Certs) admit(conn watched, state tls.ConnectionState, own *x509.Certificate) error {
 	// Package tls has just verified the chain, by the present files.
@@ -91,7 +103,7 @@ func (c *Certs) admit(conn watched, state tls.ConnectionState, own *x509.Certifi
 	}
 	until, err := callerEnds()
 	if err != nil {
-		return err
+		return &RefusedError{CallerOn(&state), err}
 	}
 	if len(state.VerifiedChains) > 0 {
 		c.remember(state.PeerCertificates[0])
@@ -102,6 +114,8 @@ func (c *Certs) admit(conn watched, state tls.ConnectionState, own *x509.Certifi
 	conn.watch(func() standing {
 		_, err := callerEnds()
 		switch now := time.Now(); {
+		case errors.Is(err, errRevoked):
+			return revoked
 		case err != nil || now.After(own.NotAfter):
 			return lapsed
 		case now.After(halfway) || !own.Equal(c.readWithin(staleFiles).own.Leaf):

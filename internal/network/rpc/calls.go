@@ -3,12 +3,15 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"path"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
@@ -22,15 +25,24 @@ const (
 
 // Access says who may call a gRPC method, and what that shows its connection to be.
 type Access struct {
-	Role     auth.Role
+	Role auth.Role
+	// Reach is the keys over which the role is needed.
+	Reach    span.Span
 	Standing account.Standing
+}
+
+func (a Access) check(ctx context.Context, method string) error {
+	if err := auth.CallerOf(ctx).May(a.Role, a.Reach); err != nil {
+		return api.Errorf(api.Code_PERMISSION_DENIED, "%s: %v", path.Base(method), err)
+	}
+	return nil
 }
 
 // openCall judges a call before its request is read, and charges it to its connection. gRPC's tap would do that a
 // little sooner, but a call that it refuses keeps its timer until the deadline that the caller chose.
 func openCall(ctx context.Context, method string, access Access) (*account.Hold, error) {
 	conn := ConnOf(ctx)
-	refusal := auth.RoleOf(ctx).Require(access.Role)
+	refusal := auth.Report(ctx, access.check(ctx, method))
 	if refusal == nil {
 		// Nodes call the versioned methods too, which therefore go on without a client's place.
 		if placed := conn.account.Raise(access.Standing); !placed && !versioned(method) {
@@ -55,6 +67,7 @@ var uncharged = new(account.Hold)
 func (s *Server) chargingCall(method string, handle grpc.MethodHandler) grpc.MethodHandler {
 	access := s.accessTo(method)
 	return func(server any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+		ctx = auth.WithWitness(ctx, s.witness)
 		call, err := openCall(ctx, method, access)
 		if err != nil {
 			return nil, err
@@ -78,7 +91,7 @@ func (s *Server) chargingCall(method string, handle grpc.MethodHandler) grpc.Met
 func (s *Server) chargingStream(method string, handle grpc.StreamHandler) grpc.StreamHandler {
 	access := s.accessTo(method)
 	return func(server any, stream grpc.ServerStream) error {
-		ctx := stream.Context()
+		ctx := auth.WithWitness(stream.Context(), s.witness)
 		call, err := openCall(ctx, method, access)
 		if err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // MaxMessageBytes bounds one message. It leaves room for a transaction of the largest size
@@ -54,6 +55,8 @@ type Options struct {
 	RequestBytes func(method string) int
 	// Access tells a server who may call a method. Without it, all count as peers.
 	Access func(method string) Access
+	// Witness, if set, is told of a server's refusals of access.
+	Witness auth.Witness
 	// Book has a server's accounts. Without one, it makes its own.
 	Book *account.Book
 }

@@ -42,6 +42,7 @@ type Server struct {
 	largeCall chan struct{}
 	accessTo  func(method string) Access
 	book      *account.Book
+	witness   auth.Witness
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -64,7 +65,8 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 	if s.book == nil {
 		s.book = account.NewBook(account.Limits{}, nil)
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.witness = o.Witness
+	s.ctx, s.cancel = context.WithCancel(auth.WithWitness(context.Background(), o.Witness))
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
 		grpc.ForceServerCodecV2(codec{}),
@@ -134,6 +136,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		raw = auth.NewConn(own)
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
+	s.witness.Handshake(err)
 	preface := make([]byte, prefaceBytes)
 	if err == nil {
 		_, err = io.ReadFull(conn, preface)
@@ -168,7 +171,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 func (s *Server) serveStream(stream *Stream, newest byte, kind Kind) {
 	defer stream.Close()
 	service, known := s.services[kind]
-	denied := auth.RoleOf(stream.ctx).Require(kind.role())
+	denied := auth.Report(stream.ctx, stream.Caller().May(kind.role(), auth.NoKeys))
 	if denied == nil {
 		denied = s.checkPreface(stream, newest, kind)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/account"
-	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // Both ends of a gRPC call state their protocol versions in this header.
@@ -89,7 +88,7 @@ func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerI
 
 func (s *Server) checkStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	// A handler of unknown services has not come through RegisterService.
-	if err := auth.RoleOf(stream.Context()).Require(s.accessTo(info.FullMethod).Role); err != nil {
+	if err := s.accessTo(info.FullMethod).check(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}
 	if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {

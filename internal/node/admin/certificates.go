@@ -16,7 +16,7 @@ import (
 
 func publicCertificates(expiries []auth.Expiry) (certificates []*api.Node_Certificate) {
 	for _, e := range expiries {
-		certificates = append(certificates, &api.Node_Certificate{Holder: e.Holder, Expires: apijson.FromTime(e.End), Urgent: e.Urgent})
+		certificates = append(certificates, &api.Node_Certificate{Holder: e.Holder, Expires: apijson.FromTime(e.End), Urgent: e.Urgent, Serial: e.Serial})
 	}
 	return certificates
 }

@@ -178,7 +178,7 @@ func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	if err := proto.Unmarshal(data, into); err != nil {
 		return api.Errorf(api.Code_INVALID, "the request is not valid: %v", err)
 	}
-	return nil
+	return checkScope(ctx, into)
 }
 
 func (h *holding) read(ctx context.Context) ([]byte, error) {

@@ -51,7 +51,7 @@ type batchService struct {
 type batchStream struct {
 	batchService
 	ctx     context.Context
-	role    auth.Role
+	caller  auth.Caller
 	node    uint32
 	out     *outbox
 	workers *workers
@@ -65,7 +65,7 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	ctx, end := context.WithCancelCause(stream.Context())
 	router := s.db.Router()
 	b := &batchStream{
-		batchService: s, ctx: ctx, role: auth.RoleOf(ctx), node: wire.NodeOf(router.Node().Self),
+		batchService: s, ctx: ctx, caller: auth.CallerOf(ctx), node: wire.NodeOf(router.Node().Self),
 		out: newOutbox(ctx), workers: newWorkers(ctx), open: map[uint64]*transaction{},
 	}
 	// The reader may be stuck in the stream until this returns, so it is not waited for.
@@ -105,6 +105,9 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 		b.lastID = call.Id
 		switch err := b.permit(call); {
 		case err != nil:
+			if id := call.Step.GetTransaction(); id != 0 { // Any error ends it.
+				b.step(&api.Call{Id: call.Id, Step: &api.Step{Transaction: id, Abandon: true}}, m)
+			}
 			b.refuse(call, err)
 		case call.Step != nil:
 			b.step(call, m)
@@ -128,9 +131,14 @@ func (b *batchStream) permit(call *api.Call) error {
 		return api.Errorf(api.Code_INVALID, "a call needs exactly one request that this node knows")
 	}
 	if step := call.Step; call.Txn != nil || call.Status != nil || step != nil && step.Transaction == 0 && !step.ReadOnly {
-		return b.role.Require(auth.Write)
+		if err := b.caller.May(auth.Write, auth.NoKeys); err != nil {
+			return auth.Report(b.ctx, err)
+		}
 	}
-	return nil
+	if b.caller.Scope == nil {
+		return nil
+	}
+	return auth.Report(b.ctx, checkKeys(b.caller, call.ProtoReflect()))
 }
 
 func given(fields ...bool) (n int) {
@@ -238,7 +246,11 @@ func (b *batchStream) hint(key []byte) *api.Hint {
 	if node == 0 || node == b.node {
 		return nil
 	}
-	return &api.Hint{Span: publicSpan(known.Route().Range.Span()), Node: node}
+	held := known.Route().Range.Span()
+	if scope := b.caller.Scope; scope != nil {
+		held.Start, held.End = scope.Veil(held.Start), scope.Veil(held.End)
+	}
+	return &api.Hint{Span: publicSpan(held), Node: node}
 }
 
 // message is what the calls that came together hold of the budget. The last of them to end gives that back.

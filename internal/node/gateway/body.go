@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/client/apijson"
@@ -45,7 +47,11 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request, most int64) 
 
 // readRows decodes a request once there is room for its rows. A large body has room for one piece by its bytes.
 // A small one has none, so it is taken to have a row for each comma.
-func readRows[T any](h *holding, r *http.Request, read func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
+func readRows[T proto.Message](h *holding, r *http.Request, decode func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
+	read := func(body io.Reader, admit func(rows int) error) (T, error) {
+		req, err := decode(body, admit)
+		return inScope(r, req, err)
+	}
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
 	body := io.MultiReader(bytes.NewReader(head), r.Body)
 	if len(head) > smallBytes {
@@ -58,12 +64,20 @@ func readRows[T any](h *holding, r *http.Request, read func(io.Reader, func(rows
 }
 
 // readBrief decodes a request that has no lists, and gives back its room, since a stream may go on for ever.
-func readBrief[T any](h *holding, r *http.Request, read func(io.Reader) (T, error)) (none T, _ error) {
+func readBrief[T proto.Message](h *holding, r *http.Request, read func(io.Reader) (T, error)) (none T, _ error) {
 	defer h.release()
 	body := &io.LimitedReader{R: r.Body, N: briefBytes + 1}
 	req, err := read(body)
 	if body.N == 0 {
 		return none, errNotBrief
+	}
+	return inScope(r, req, err)
+}
+
+// inScope takes what a decoder returned.
+func inScope[T proto.Message](r *http.Request, req T, err error) (T, error) {
+	if err == nil {
+		err = checkScope(r.Context(), req)
 	}
 	return req, err
 }

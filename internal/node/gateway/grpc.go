@@ -19,7 +19,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
-	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -124,7 +123,7 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
-		return h.db.ExecWithin(ctx, req, room, auth.CallerOf(ctx).Name)
+		return h.db.ExecWithin(ctx, req, room)
 	})
 }
 

@@ -17,7 +17,11 @@ func (st *stream) check(req *wire.Request) error {
 	if txn := req.Commit.GetTxn(); txn != nil && st.fromClient {
 		txn.Author = st.author
 	}
-	return cmp.Or(st.checkRole(req), st.checkSize(req))
+	err := st.checkRole(req)
+	if err == nil {
+		err = st.checkScope(req)
+	}
+	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req))
 }
 
 func (st *stream) checkRole(req *wire.Request) error {
@@ -60,7 +64,7 @@ func checkForClient(req *wire.Request) error {
 // checkForReader is checkForClient, and also refuses what could change or hold up a transaction.
 func checkForReader(req *wire.Request) error {
 	if req.Commit != nil || req.Settle != nil || req.Unlock != nil || req.Get.GetLockOwner() != 0 || req.Get.GetRenews() != 0 || req.Scan.GetLockOwner() != 0 {
-		return auth.Read.Require(auth.Write)
+		return auth.Caller{Role: auth.Read}.May(auth.Write, auth.NoKeys)
 	}
 	return checkForClient(req)
 }

@@ -40,7 +40,7 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 	for batch := range slices.Chunk(gets, peekBatch) {
 		n, congested := 0, st.out.congested()
 		for _, encoded := range batch {
-			if get := wire.ParseGet(encoded); congested || !peekable(get) {
+			if get := wire.ParseGet(encoded); congested || !peekable(get) || !st.mayGet(get.Key) {
 				requests = append(requests, get.Request())
 			} else {
 				p.gets[n], p.keys[n], p.answered[n] = get, get.Key, false
@@ -63,7 +63,7 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 	return requests
 }
 
-// peekable admits only gets that would pass every check, whoever sent them.
+// peekable admits only gets that would pass every check but that of a scope.
 func peekable(get wire.PlainGet) bool {
 	return get.Timestamp == 0 && len(get.Key) > 1 && len(get.Key) <= 1+api.MaxKeyBytes && keys.Users.Contains(get.Key)
 }

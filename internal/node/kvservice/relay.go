@@ -21,7 +21,7 @@ func (st *stream) passedOn(encoded []byte) bool {
 	get := wire.ParseGet(encoded)
 	// The directory may take half a second to hear of a lease that has come here.
 	s := st.server
-	return peekable(wire.PlainGet{Key: get.Key}) && s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
+	return peekable(wire.PlainGet{Key: get.Key}) && st.mayGet(get.Key) && s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
 }
 
 // Passed implements [route.GetSource]. Without an answer, or room for it, the client is sent to the holder itself.
@@ -34,6 +34,7 @@ func (st *stream) Passed(id uint64, answer wire.Answer) {
 		resp = &wire.Response{Redirect: true}
 	}
 	resp.Id = id
+	st.veil(resp)
 	if added := st.out.add(resp, true, share{}); !added {
 		st.respond(id, share{}, &wire.Response{Redirect: true})
 	}

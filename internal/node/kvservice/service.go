@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -38,8 +39,8 @@ func (st *stream) answeredAsLookup(req *wire.Request) bool {
 	if err := checkBound(req.Key); err != nil {
 		st.respond(req.Id, share{}, wire.Failure(err))
 	} else {
-		again := func(req *wire.Request, done func(*wire.Response)) { done(st.server.Lookup(req)) }
-		st.answer(req, share{}, again, st.server.Lookup(req))
+		again := func(req *wire.Request, done func(*wire.Response)) { done(st.lookup(req)) }
+		st.answer(req, share{}, again, st.lookup(req))
 	}
 	return true
 }
@@ -53,9 +54,9 @@ func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowR
 	return &wire.NowResponse{Timestamp: now}, err
 }
 
-func (r routingService) Nodes(context.Context, *wire.NodesRequest) (*wire.NodesResponse, error) {
+func (r routingService) Nodes(ctx context.Context, _ *wire.NodesRequest) (*wire.NodesResponse, error) {
 	s := r.server
-	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted()}
+	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), IdSpace: auth.CallerOf(ctx).IDSpace()}
 	var cells map[wire.StoreID]uint32
 	if s.node.Cells != nil {
 		cells = s.node.Cells()

@@ -267,6 +267,7 @@ func (st *stream) resume() {
 // respond queues a response, whether or not it has room.
 func (st *stream) respond(id uint64, held share, resp *wire.Response) {
 	resp.Id = id
+	st.veil(resp)
 	st.out.add(resp, false, held)
 }
 
@@ -317,6 +318,7 @@ func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 		size, news := f.Size(), &st.news
 		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Trusted(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
+		news.Moves = st.veiledMoves(news.Moves)
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()
 			news.Credit = uint32(st.granted)

@@ -17,47 +17,10 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
-// lesserMethods lists the gRPC methods that need less than their service's default.
-var lesserMethods = map[string]auth.Role{
-	api.KV_Get_FullMethodName:             auth.Read,
-	api.KV_Scan_FullMethodName:            auth.Read,
-	api.KV_Count_FullMethodName:           auth.Read,
-	api.Batch_Stream_FullMethodName:       auth.Read,
-	api.KV_Changes_FullMethodName:         auth.Read,
-	wire.Feed_Idle_FullMethodName:         auth.Read,
-	api.KV_Now_FullMethodName:             auth.Read,
-	api.KV_Txn_FullMethodName:             auth.Write,
-	api.KV_Lock_FullMethodName:            auth.Write,
-	api.KV_TxnStatus_FullMethodName:       auth.Write,
-	api.Admin_Status_FullMethodName:       auth.Read,
-	api.Admin_ListNodes_FullMethodName:    auth.Read,
-	api.Admin_ListRanges_FullMethodName:   auth.Read,
-	api.Admin_ListSettings_FullMethodName: auth.Read,
-	api.Jobs_ListJobs_FullMethodName:      auth.Read,
-	api.Jobs_GetJob_FullMethodName:        auth.Read,
-	wire.Routing_Nodes_FullMethodName:     auth.Read,
-	wire.Routing_Now_FullMethodName:       auth.Read,
-}
-
-// roleFor returns who may call a gRPC method. A new one is closed to all but administrators or nodes.
-func roleFor(method string) auth.Role {
-	role, listed := lesserMethods[method]
-	switch service := strings.TrimPrefix(method, "/"); {
-	case listed:
-		return role
-	case strings.HasPrefix(service, "grpc.health."):
-		return auth.Nobody
-	case strings.HasPrefix(service, "grpc.reflection."):
-		return auth.Read
-	case isPublic(service):
-		return auth.Admin
-	}
-	return auth.Node
-}
-
 // accessTo goes by what is called, and not by who calls: without TLS all have every role, and many programs are given an administrator's.
 func accessTo(method string) rpc.Access {
-	access := rpc.Access{Role: roleFor(method)}
+	r := ruleFor(method)
+	access := rpc.Access{Role: r.role, Reach: r.reach}
 	switch {
 	case access.Role == auth.Node:
 		access.Standing = account.Peer
@@ -78,8 +41,8 @@ func inService(method string, service grpc.ServiceDesc) bool {
 // requestBytes returns the most that a method's request can need. The gateway admits its own by the
 // node's budget, and nodes are trusted.
 func requestBytes(method string) int {
-	switch needed := roleFor(method); {
-	case needed == auth.Node || isGateway(method):
+	switch needed := ruleFor(method).role; {
+	case needed == auth.Node || inService(method, api.KV_ServiceDesc):
 		return 0
 	case method == api.Admin_SplitRanges_FullMethodName:
 		return 8 << 20
@@ -144,13 +107,14 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 	}
 }
 
-// guard serves only callers that have a role.
-func guard(needed auth.Role, handle http.HandlerFunc) http.Handler {
+// guard serves only callers that a rule allows.
+func guard(needed rule, handle http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := auth.RoleOn(r.TLS).Require(needed); err != nil {
-			refuse(w, http.StatusForbidden, err)
+		ctx := auth.WithCaller(r.Context(), r.TLS)
+		if err := auth.CallerOf(ctx).May(needed.role, needed.reach); err != nil {
+			refuse(w, http.StatusForbidden, auth.Report(ctx, api.Errorf(api.Code_PERMISSION_DENIED, "%.80q: %v", r.URL.Path, err)))
 			return
 		}
-		handle(w, r.WithContext(auth.WithCaller(r.Context(), r.TLS)))
+		handle(w, r.WithContext(ctx))
 	})
 }

@@ -28,18 +28,18 @@ func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return map[string]http.Handler{
-		"GET /ready":               guard(auth.Nobody, n.serveReady),
-		"GET /metrics":             guard(auth.Read, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
-		"/v1/get":                  guard(auth.Read, n.serveAPI),
-		"/v1/scan":                 guard(auth.Read, n.serveAPI),
-		"/v1/count":                guard(auth.Read, n.serveAPI),
-		"/v1/changes":              guard(auth.Read, n.serveAPI),
-		"/v1/now":                  guard(auth.Read, n.serveAPI),
-		"/v1/":                     guard(auth.Write, n.serveAPI),
-		"/":                        guard(auth.Read, n.serveConsole),
-		"GET /debug/pprof/":        guard(auth.Admin, n.notForPages(pprof.Index)),
-		"GET /debug/pprof/profile": guard(auth.Admin, n.notForPages(pprof.Profile)),
-		"GET /debug/pprof/trace":   guard(auth.Admin, n.notForPages(pprof.Trace)),
+		"GET /ready":               guard(anyone, n.serveReady),
+		"GET /metrics":             guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
+		"/v1/get":                  guard(reading, n.serveAPI),
+		"/v1/scan":                 guard(reading, n.serveAPI),
+		"/v1/changes":              guard(reading, n.serveAPI),
+		"/v1/count":                guard(reading, n.serveAPI),
+		"/v1/now":                  guard(reading, n.serveAPI),
+		"/v1/":                     guard(writing, n.serveAPI),
+		"/":                        guard(watching, n.serveConsole),
+		"GET /debug/pprof/":        guard(inspecting, n.notForPages(pprof.Index)),
+		"GET /debug/pprof/profile": guard(inspecting, n.notForPages(pprof.Profile)),
+		"GET /debug/pprof/trace":   guard(inspecting, n.notForPages(pprof.Trace)),
 	}
 }
 

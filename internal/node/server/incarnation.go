@@ -111,6 +111,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	if err := inc.recallMembers(n); err != nil {
 		return nil, errors.Join(err, inc.close())
 	}
+	inc.heedRevocations()
 	inc.server = n.newServer()
 	if err := inc.startRanges(n); err != nil {
 		inc.server.Stop()
@@ -124,7 +125,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
 	return inc, nil
 }
 

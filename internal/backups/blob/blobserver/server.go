@@ -26,6 +26,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -106,7 +107,7 @@ func (s *Server) admit(r *http.Request) error {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		needed = auth.Read
 	}
-	if err := cmp.Or(auth.CheckOrigin(r, s.Address), auth.RoleOn(r.TLS).Require(needed)); err != nil {
+	if err := cmp.Or(auth.CheckOrigin(r, s.Address), auth.CallerOn(r.TLS).May(needed, keys.All)); err != nil {
 		return fail(http.StatusForbidden, "AccessDenied", err.Error())
 	}
 	return nil

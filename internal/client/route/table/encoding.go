@@ -98,10 +98,7 @@ func (t *Table) decode(data []byte, trusted trust) error {
 	defer giveBack()
 	var last entry
 	for in, first := (decoder{data: data}), true; len(in.data) > 0; first = false {
-		e := entry{start: in.bytes(), id: in.number()}
-		if e.id != 0 {
-			e.generation, e.lease, e.encoded = in.number(), leaseOf(wire.StoreID(in.number()), in.number()), in.bytes()
-		}
+		e := in.entry()
 		if in.failed || !first && after(last.start, e.start, true) || after(e.start, limit, false) {
 			return api.Errorf(api.Code_INVALID, "a list of routes is malformed")
 		}
@@ -120,6 +117,15 @@ func (t *Table) decode(data []byte, trusted trust) error {
 type decoder struct {
 	data   []byte
 	failed bool
+}
+
+// entry returns the next route, without its end.
+func (d *decoder) entry() entry {
+	e := entry{start: d.bytes(), id: d.number()}
+	if e.id != 0 {
+		e.generation, e.lease, e.encoded = d.number(), leaseOf(wire.StoreID(d.number()), d.number()), d.bytes()
+	}
+	return e
 }
 
 func (d *decoder) number() uint64 {

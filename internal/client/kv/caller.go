@@ -1,0 +1,35 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+// caller returns whom a node acts for. A client acts for itself, and its nodes know who that is.
+func (db *DB) caller(ctx context.Context) auth.Caller {
+	if db.router.Node() == nil {
+		return auth.Caller{}
+	}
+	return auth.CallerOf(ctx)
+}
+
+// sign makes the caller the author of a node's commit on users' keys (W1).
+func (db *DB) sign(ctx context.Context, txn *wire.Txn) {
+	if len(txn.Writes) > 0 && isUser(txn.Writes[0].Key) {
+		txn.Author = []byte(db.caller(ctx).Name)
+	}
+}
+
+// claim moves a scoped caller's own ID into its space, and refuses it an ID that was generated for others' keys (W2).
+func (db *DB) claim(ctx context.Context, id *wire.TxnID) error {
+	caller := db.caller(ctx)
+	if id.Born == 0 {
+		keys.InIDSpace(id.Anchor, db.router.IDSpace())
+		keys.InIDSpace(id.Anchor, caller.IDSpace())
+	}
+	return auth.Report(ctx, caller.May(auth.Nobody, span.Span{Start: id.Anchor}))
+}

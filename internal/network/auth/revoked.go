@@ -1,0 +1,95 @@
+package auth
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+)
+
+// RevokedFile may list serial numbers to refuse, in a certificates directory. It is how a blob server, which is no member of
+// a cluster, learns of them.
+const RevokedFile = "revoked"
+
+// maxSerialBits is RFC 5280's limit.
+const maxSerialBits = 160
+
+func serialOf(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+
+// ParseSerial returns the one form of a hexadecimal serial number, which may have colons, capitals and leading zeros.
+func ParseSerial(text string) (string, error) {
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
+	if !ok || n.Sign() < 0 || n.BitLen() > maxSerialBits {
+		return "", api.Errorf(api.Code_INVALID, "%.60q is not a serial number of up to 20 bytes in hexadecimal", text)
+	}
+	return n.Text(16), nil
+}
+
+// HolderOf returns what the first certificate in a file says of its holder, without verifying it.
+func HolderOf(path string) (Caller, error) {
+	data, err := os.ReadFile(path)
+	if block, _ := pem.Decode(data); block != nil {
+		var cert *x509.Certificate
+		if cert, err = x509.ParseCertificate(block.Bytes); err == nil && !cert.IsCA {
+			return holderOf(cert), nil
+		}
+	}
+	if err == nil {
+		err = errors.New("it holds no certificate, or an authority's")
+	}
+	return Caller{}, api.Errorf(api.Code_INVALID, "cannot use %s: %v", path, err)
+}
+
+// Revoke makes these the serial numbers that are refused, beside those in RevokedFile.
+func (c *Certs) Revoke(serials []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revoked = setOf(serials)
+}
+
+func setOf(serials []string) map[string]bool {
+	set := make(map[string]bool, len(serials))
+	for _, serial := range serials {
+		set[serial] = true
+	}
+	return set
+}
+
+func readRevoked(dir string) (serials []string, _ error) {
+	data, err := os.ReadFile(filepath.Join(dir, RevokedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for text := range strings.FieldsSeq(string(data)) {
+		if serial, err := ParseSerial(text); err == nil {
+			serials = append(serials, serial)
+		}
+	}
+	return serials, err
+}
+
+// AddRevoked adds serial numbers to a directory's RevokedFile.
+func AddRevoked(dir string, serials ...string) error {
+	listed, err := readRevoked(dir)
+	if err != nil {
+		return err
+	}
+	all := slices.Compact(slices.Sorted(slices.Values(append(listed, serials...))))
+	return replaceFile(filepath.Join(dir, RevokedFile), []byte(strings.Join(all, "\n")+"\n"), 0o644)
+}
+
+var errRevoked = denied("the certificate has been revoked")
+
+func (c *Certs) isRevoked(cert *x509.Certificate) bool {
+	serial, listed := serialOf(cert), c.readWithin(staleFiles).revoked
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return listed[serial] || c.revoked[serial]
+}

@@ -1,0 +1,124 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/x509"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A scoped certificate has scopedUnit before its role, so a release that knows no scopes finds no role in it. Each
+// of its prefixes is a URI among its alternative names, such as waybill:prefix:billing%2F.
+const (
+	scopedUnit                 = "scoped-"
+	scopeScheme                = "waybill"
+	prefixName, readPrefixName = "prefix", "read-prefix"
+)
+
+// These keep a certificate within what a handshake takes.
+const maxPrefixes, maxPrefixBytes = 64, 255
+
+// Scope is the keys to which a certificate is limited.
+type Scope struct {
+	readable, writable span.Set
+	idSpace            []byte
+}
+
+func prefixURIs(kind string, prefixes []string) (uris []*url.URL) {
+	for _, prefix := range prefixes {
+		uris = append(uris, &url.URL{Scheme: scopeScheme, Opaque: kind + ":" + url.PathEscape(prefix)})
+	}
+	return uris
+}
+
+func isScopeURI(uri *url.URL) bool { return uri.Scheme == scopeScheme }
+
+// scopeIn passes over a URI that it cannot read, which only narrows the scope.
+func scopeIn(cert *x509.Certificate, name string) *Scope {
+	var readable, writable []span.Span
+	for _, uri := range cert.URIs {
+		kind, escaped, _ := strings.Cut(uri.Opaque, ":")
+		prefix, err := url.PathUnescape(escaped)
+		if !isScopeURI(uri) || err != nil || prefix == "" || uri.RawQuery+uri.Fragment != "" || kind != prefixName && kind != readPrefixName {
+			continue
+		}
+		under := span.Prefix(keys.User([]byte(prefix)))
+		if readable = append(readable, under); kind == prefixName {
+			writable = append(writable, under)
+		}
+	}
+	sum := sha256.Sum256([]byte(name))
+	return &Scope{span.NewSet(readable...), span.NewSet(writable...), sum[:keys.IDSpaceBytes]}
+}
+
+// IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them with every caller that has no scope.
+func (c Caller) IDSpace() []byte {
+	if c.Scope == nil {
+		return nil
+	}
+	return c.Scope.idSpace
+}
+
+// NoKeys is what a call reaches if it concerns no keys, or if its handler asks about each.
+var NoKeys span.Span
+
+// May decides everything that a caller is allowed (W2): whether it has a role over some tagged keys. A span with no end is the
+// key at its start. A call that concerns the whole cluster reaches keys.All.
+func (c Caller) May(needed Role, reach span.Span) error {
+	switch {
+	case c.Role < needed:
+		return denied("this needs a certificate with the role %s, and the caller's role is %s", needed, c.Role)
+	case c.Scope == nil || len(reach.Start) == 0 || c.Scope.holds(needed, reach):
+		return nil
+	case !keys.Users.Contains(reach.Start):
+		return denied("this needs a certificate without prefixes, and that of %q has some", c.Name)
+	}
+	verb := "read"
+	if needed > Read {
+		verb = "write"
+	}
+	if len(reach.End) == 0 {
+		return denied("the certificate of %q may not %s the key %.80q", c.Name, verb, keys.Bare(reach.Start))
+	}
+	return denied("the certificate of %q may not %s all keys from %.80q to %.80q; ask within one of its prefixes", c.Name, verb, keys.Bare(reach.Start), keys.Bare(reach.End))
+}
+
+func denied(format string, args ...any) error {
+	return api.Errorf(api.Code_PERMISSION_DENIED, format, args...)
+}
+
+func (s *Scope) holds(needed Role, reach span.Span) bool {
+	if len(reach.End) == 0 && keys.Txns.Contains(reach.Start) {
+		return bytes.HasSuffix(reach.Start, s.idSpace)
+	}
+	set := s.readable
+	if needed > Read {
+		set = s.writable
+	}
+	return slices.ContainsFunc(set, func(own span.Span) bool {
+		return len(reach.End) == 0 && own.Contains(reach.Start) || len(reach.End) > 0 && own.Covers(reach)
+	})
+}
+
+// Veil returns what the caller may see of a range's bound, which is made from some user's key (W3). One outside the scope moves up
+// to where the scope goes on. That keeps bounds in order, and each of the scope's keys in its range.
+func (s *Scope) Veil(bound []byte) []byte {
+	if bytes.Compare(bound, keys.Users.Start) <= 0 {
+		return bound
+	}
+	for _, own := range s.readable {
+		if bytes.Compare(bound, own.Start) < 0 {
+			return own.Start
+		}
+		if own.Contains(bound) {
+			return bound
+		}
+	}
+	return keys.Users.End
+}

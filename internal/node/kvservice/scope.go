@@ -1,0 +1,103 @@
+package kvservice
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route/table"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+// checkScope asks about each key of a well-formed request. Locks need only be on keys that the caller may read, since a
+// transaction that keeps losing locks its reads too.
+func (st *stream) checkScope(req *wire.Request) error {
+	c := &st.caller
+	if c.Scope == nil {
+		return nil
+	}
+	err := c.May(auth.Read, span.Span{Start: req.Key, End: req.End})
+	txn := req.Commit.GetTxn()
+	for _, read := range txn.GetReads() {
+		err = cmp.Or(err, c.May(auth.Read, span.Span{Start: read.Start, End: read.End}))
+	}
+	for _, condition := range txn.GetConditions() {
+		err = cmp.Or(err, c.May(auth.Read, span.Span{Start: condition.Key}))
+	}
+	for _, key := range txn.GetGets() {
+		err = cmp.Or(err, c.May(auth.Read, span.Span{Start: key}))
+	}
+	for _, write := range txn.GetWrites() {
+		err = cmp.Or(err, c.May(auth.Write, span.Span{Start: write.Key}))
+	}
+	return err
+}
+
+// mayGet is checkScope for the plain gets that skip it. One that fails takes the long way, and is refused there.
+func (st *stream) mayGet(key []byte) bool {
+	return st.caller.Scope == nil || st.caller.May(auth.Read, span.Span{Start: key}) == nil
+}
+
+// lookup gives a scoped caller only veiled routes, and none for the others' keys, which would show where their ranges end (W3).
+func (st *stream) lookup(req *wire.Request) *wire.Response {
+	scope := st.caller.Scope
+	if scope == nil {
+		return st.server.Lookup(req)
+	}
+	if len(req.End) > 0 {
+		req = &wire.Request{Key: scope.Veil(req.Key), End: scope.Veil(req.End), Lookup: req.Lookup}
+		if req.Span().Empty() {
+			return &wire.Response{}
+		}
+	} else if key := keyLookedUp(req); !keys.Txns.Contains(key) {
+		if err := st.caller.May(auth.Read, span.Span{Start: key}); err != nil {
+			return wire.Failure(auth.Report(st.conn.Context(), err))
+		}
+	}
+	resp := st.server.Lookup(req)
+	resp.Block, resp.Resume = table.MoveBounds(resp.Block, scope.Veil), scope.Veil(resp.Resume)
+	return resp
+}
+
+// keyLookedUp returns the request's key or, in reverse, one just below it, and beyond any prefix that starts lower.
+func keyLookedUp(req *wire.Request) []byte {
+	last := len(req.Key) - 1
+	switch {
+	case !req.Lookup.Reverse:
+		return req.Key
+	case req.Key[last] == 0:
+		return req.Key[:last]
+	}
+	return slices.Concat(req.Key[:last], []byte{req.Key[last] - 1}, slices.Repeat([]byte{0xff}, maxBoundBytes))
+}
+
+// veil hides the bounds that a response names (W3). Its routes are shared, so it copies them.
+func (st *stream) veil(resp *wire.Response) {
+	scope := st.caller.Scope
+	if scope == nil {
+		return
+	}
+	routes := resp.Routes
+	resp.Routes, resp.Bound = nil, scope.Veil(resp.Bound)
+	for _, route := range routes {
+		if route = route.CloneVT(); route.GetRange() != nil {
+			if route.Range.Start, route.Range.End = scope.Veil(route.Range.Start), scope.Veil(route.Range.End); !route.Range.Span().Empty() {
+				resp.Routes = append(resp.Routes, route)
+			}
+		}
+	}
+}
+
+func (st *stream) veiledMoves(moves []*wire.Move) []*wire.Move {
+	if st.caller.Scope == nil {
+		return moves
+	}
+	veiled := make([]*wire.Move, len(moves))
+	for i, move := range moves {
+		veiled[i] = move.CloneVT()
+		veiled[i].Start = st.caller.Scope.Veil(move.Start)
+	}
+	return veiled
+}
