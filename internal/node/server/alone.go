@@ -14,30 +14,46 @@ import (
 // outside the disk. So a node whose join list names no other node is a cluster of one (U7): it admits nobody, and runs no store
 // that has peers. Every member of a larger cluster then has someone to ask, whatever becomes of its disk (U5, R6).
 
-// alone reports whether every address of the join list leads to this node, or to another cluster. One that is silent may be
-// a peer's. So are those of peers, which saves the calls.
-func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) bool {
+// alone reports whether every address of the join list leads to this node, or to another cluster. Those of peers do not,
+// which saves the calls. One that is silent may be a peer's or this node's: if only that decides, it is returned.
+func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) (alone bool, silent string) {
 	listed := n.others(n.cfg.Join)
 	if slices.ContainsFunc(peers, func(m *wire.Member) bool { return slices.Contains(listed, m.Address) }) {
-		return false
+		return false, ""
 	}
-	return !slices.ContainsFunc(enrol.Dial(n.cfg.dial).Identify(ctx, listed), func(s enrol.Sighting) bool {
-		return s.GetNonce() != n.standing.Load().nonce && (s.GetCluster() == 0 || s.Cluster == cluster)
-	})
+	for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, listed) {
+		switch {
+		case s.Err != nil:
+			silent = s.Address
+		case s.Nonce != n.standing.Load().nonce && (s.Cluster == 0 || s.Cluster == cluster):
+			return false, ""
+		}
+	}
+	return silent == "", silent
 }
 
-// checkMayAdmit refuses to let a cluster of one grow.
+// checkMayAdmit refuses to let a cluster of one grow. A larger one has shown its lists before, and goes on without the absent.
 func (n *Node) checkMayAdmit(ctx context.Context, inc *incarnation, address string) error {
-	if n.alone(ctx, inc.identity.Cluster, append(peersIn(inc.members.Since(0), inc.identity), &wire.Member{Address: address})) {
+	peers := peersIn(inc.members.Since(0), inc.identity)
+	alone, silent := n.alone(ctx, inc.identity.Cluster, append(peers, &wire.Member{Address: address}))
+	switch {
+	case alone:
 		return api.Errorf(api.Code_REFUSED, "the node at %s is a cluster of one, since its --join names no other node: restart it with --join %s",
 			n.cfg.Advertise, address)
+	case silent != "" && len(peers) == 0:
+		return api.Errorf(api.Code_REFUSED, "the node at %s may be a cluster of one, since no other node of its --join answers: start the one at %s, "+
+			"or restart it with --join %s", n.cfg.Advertise, silent, address)
 	}
 	return nil
 }
 
 // checkMayRun refuses to run a member of a larger cluster as a cluster of one.
 func (n *Node) checkMayRun(identity *wire.Identity, table *wire.Gossip) error {
-	if peers := peersIn(table, identity); len(peers) > 0 && n.alone(n.ctx, identity.Cluster, peers) {
+	peers := peersIn(table, identity)
+	if len(peers) == 0 {
+		return nil
+	}
+	if alone, _ := n.alone(n.ctx, identity.Cluster, peers); alone {
 		return api.Errorf(api.Code_REFUSED, "the store in %s belongs to a cluster of %d nodes, but --join names none of the others: "+
 			"pass a few, as in --join %s", n.cfg.Dir, len(peers)+1, peers[0].Address)
 	}

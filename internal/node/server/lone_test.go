@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +91,29 @@ func TestClusterOfOneAdmitsNobodySoItsNodeFoundsNoSecondCluster(t *testing.T) {
 		require.ErrorContains(t, c.Init(0), "no node answers at "+c.Endpoints()[1])
 		require.Zero(t, c.Node(0).Store())
 	})
+}
+
+// U7: an address that is silent may be the node's own, under a name that does not resolve just now.
+func TestClusterOfOneAdmitsNobodyOnASilentAddress(t *testing.T) {
+	t.Parallel()
+	var unresolved atomic.Bool
+	c := servertest.Start(t, 1, func(cfg *server.Config) {
+		if own := cfg.Listener.Addr().String(); own == cfg.Join[0] {
+			cfg.Join = []string{strings.Replace(own, "127.0.0.1", "localhost", 1)}
+		}
+		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if unresolved.Load() && strings.HasPrefix(address, "localhost") {
+				return nil, errors.New("no such host")
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	})
+	unresolved.Store(true)
+	c.Launch(c.Add())
+	eventually(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, c.Node(1).Ready(), "may be a cluster of one")
+	})
+	require.Zero(t, c.Node(1).Store())
 }
 
 // U7
