@@ -254,8 +254,10 @@ type SupportRequest struct {
 	// The requester's bound, if its clock has been set back from that, or else zero. There may be commits up to it (T2).
 	SetBackFrom uint64 `protobuf:"fixed64,12,opt,name=set_back_from,json=setBackFrom,proto3" json:"set_back_from,omitempty"`
 	// How many members the requester knows of, so that a store which knows of fewer takes no minority for a majority (T3).
-	Members       uint32  `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
-	Vitals        *Vitals `protobuf:"bytes,20,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	Members uint32  `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
+	Vitals  *Vitals `protobuf:"bytes,20,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	// What is left of the promise that the requester made at a clean stop (R16).
+	Promise       *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *SupportRequest) GetMembers() uint32 {
 func (x *SupportRequest) GetVitals() *Vitals {
 	if x != nil {
 		return x.Vitals
+	}
+	return nil
+}
+
+func (x *SupportRequest) GetPromise() *Promise {
+	if x != nil {
+		return x.Promise
 	}
 	return nil
 }
@@ -686,7 +695,11 @@ type LivenessNote struct {
 	// The incarnation that named the voucher, as its last act.
 	Stopped uint64 `protobuf:"fixed64,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The witnesses that have been silent for so long that their clocks do not count.
-	Absent        []uint32 `protobuf:"varint,12,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Absent []uint32 `protobuf:"varint,12,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	// The seals that bound the incarnation in stopped (R15).
+	Duties []*Seal `protobuf:"bytes,13,rep,name=duties,proto3" json:"duties,omitempty"`
+	// What is left of the promise that was made at a clean stop (R16).
+	Promise       *Promise `protobuf:"bytes,14,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +804,20 @@ func (x *LivenessNote) GetAbsent() []uint32 {
 	return nil
 }
 
+func (x *LivenessNote) GetDuties() []*Seal {
+	if x != nil {
+		return x.Duties
+	}
+	return nil
+}
+
+func (x *LivenessNote) GetPromise() *Promise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
 // PeerPosition is the furthest that a peer's log is known to have reached.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -856,7 +883,7 @@ var File_api_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_api_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/wire/liveness.proto\x12\fwaybill.wire\"B\n" +
+	"\x17api/wire/liveness.proto\x12\fwaybill.wire\x1a\x13api/wire/seal.proto\"B\n" +
 	"\x10ReadClockRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\"\xa3\x01\n" +
@@ -871,7 +898,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\x9a\x03\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xcb\x03\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -886,7 +913,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmed\x12\"\n" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
-	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitalsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xc4\x01\n" +
+	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
+	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xc4\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
 	"\n" +
@@ -909,7 +937,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd7\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb4\x03\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -921,7 +949,9 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\avoucher\x18\n" +
 	" \x01(\rR\avoucher\x12\x18\n" +
 	"\astopped\x18\v \x01(\x06R\astopped\x12\x16\n" +
-	"\x06absent\x18\f \x03(\rR\x06absentJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
+	"\x06absent\x18\f \x03(\rR\x06absent\x12*\n" +
+	"\x06duties\x18\r \x03(\v2\x12.waybill.wire.SealR\x06duties\x12/\n" +
+	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -953,23 +983,28 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*LogPosition)(nil),      // 7: waybill.wire.LogPosition
 	(*LivenessNote)(nil),     // 8: waybill.wire.LivenessNote
 	(*PeerPosition)(nil),     // 9: waybill.wire.PeerPosition
+	(*Promise)(nil),          // 10: waybill.wire.Promise
+	(*Seal)(nil),             // 11: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
-	3, // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
-	5, // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	7, // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	6, // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4, // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	7, // 5: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	6, // 6: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	9, // 7: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	0, // 8: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	1, // 9: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
+	5,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
+	7,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	6,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	4,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
+	10, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	7,  // 6: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	6,  // 7: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	9,  // 8: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	11, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	10, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	0,  // 11: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	1,  // 12: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -977,6 +1012,7 @@ func file_api_wire_liveness_proto_init() {
 	if File_api_wire_liveness_proto != nil {
 		return
 	}
+	file_api_wire_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -42,6 +42,10 @@ const (
 	RangeMessage_PARCEL RangeMessage_Kind = 7
 	// A copy of the range as of index is on its way to a replica, which will then need the entries above that.
 	RangeMessage_KEEP RangeMessage_Kind = 12
+	// The holder offers a seal. The follower must have its log up to index, and have granted it ceiling.
+	RangeMessage_SEAL RangeMessage_Kind = 13
+	// The follower relies on that seal.
+	RangeMessage_SEALED RangeMessage_Kind = 14
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -56,6 +60,8 @@ var (
 		6:  "DOUBT",
 		7:  "PARCEL",
 		12: "KEEP",
+		13: "SEAL",
+		14: "SEALED",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -67,6 +73,8 @@ var (
 		"DOUBT":   6,
 		"PARCEL":  7,
 		"KEEP":    12,
+		"SEAL":    13,
+		"SEALED":  14,
 	}
 )
 
@@ -191,7 +199,9 @@ type RangeMessage struct {
 	// RAFT: an append of a range whose commits have stalled. Even a follower that is short of room takes it.
 	Awaited bool `protobuf:"varint,24,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
-	Withheld      *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// Set on all but replication, if the sender relies on a seal or offers one.
+	Seal          *SealNote `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +407,13 @@ func (x *RangeMessage) GetAwaited() bool {
 func (x *RangeMessage) GetWithheld() *Withheld {
 	if x != nil {
 		return x.Withheld
+	}
+	return nil
+}
+
+func (x *RangeMessage) GetSeal() *SealNote {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -658,7 +675,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xbe\x06\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x81\a\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -689,7 +706,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x12\x1a\n" +
 	"\bdoubtful\x18\x17 \x01(\bR\bdoubtful\x12\x18\n" +
 	"\aawaited\x18\x18 \x01(\bR\aawaited\x122\n" +
-	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\"p\n" +
+	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\x12*\n" +
+	"\x04seal\x18\x1f \x01(\v2\x16.waybill.wire.SealNoteR\x04seal\"\x86\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -700,7 +718,10 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x05DOUBT\x10\x06\x12\n" +
 	"\n" +
 	"\x06PARCEL\x10\a\x12\b\n" +
-	"\x04KEEP\x10\f\"Y\n" +
+	"\x04KEEP\x10\f\x12\b\n" +
+	"\x04SEAL\x10\r\x12\n" +
+	"\n" +
+	"\x06SEALED\x10\x0e\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -750,19 +771,21 @@ var file_api_wire_message_proto_goTypes = []any{
 	(*Entry)(nil),            // 3: waybill.wire.Entry
 	(*Withheld)(nil),         // 4: waybill.wire.Withheld
 	(*SnapshotHeader)(nil),   // 5: waybill.wire.SnapshotHeader
-	(*Descriptor)(nil),       // 6: waybill.wire.Descriptor
+	(*SealNote)(nil),         // 6: waybill.wire.SealNote
+	(*Descriptor)(nil),       // 7: waybill.wire.Descriptor
 }
 var file_api_wire_message_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.RangeMessage.kind:type_name -> waybill.wire.RangeMessage.Kind
 	3, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
 	4, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
-	6, // 3: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
-	1, // 4: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: waybill.wire.RangeMessage.seal:type_name -> waybill.wire.SealNote
+	7, // 4: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
+	1, // 5: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_message_proto_init() }
@@ -771,6 +794,7 @@ func file_api_wire_message_proto_init() {
 		return
 	}
 	file_api_wire_range_proto_init()
+	file_api_wire_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -43,6 +43,9 @@ const Weights Feature = V5
 // SharedCounters lets the parts of any number of transactions add to one key at once.
 const SharedCounters Feature = V5
 
+// Seals lets a range go on after a crash beside an absent node. An earlier node would not keep the absent one out.
+const Seals Feature = V5
+
 // Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
 const Sieves Feature = V5
 

@@ -123,6 +123,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	})
 	wire.RegisterMembersServer(inc.server, gossip)
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
+	wire.RegisterSealsServer(inc.server, sealServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
 	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
@@ -162,7 +163,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
-		Has:       inc.members.Has,
+		Has: inc.members.Has, Neighbours: sealNeighbours{inc},
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

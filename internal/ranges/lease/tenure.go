@@ -16,12 +16,17 @@ type Tenure struct {
 	// prior is the lease that must be reported on before this one can start, if any.
 	prior   ID
 	reports map[wire.StoreID]Report
+	// partner is the store with which the leader was elected under a seal, or zero.
+	partner wire.StoreID
 }
 
 // NewTenure returns the state of a leader that was just elected.
 func NewTenure(id ID, peers Peers) *Tenure {
 	return &Tenure{ID: id, peers: peers, epochs: map[wire.StoreID]uint64{}}
 }
+
+// Sealed notes that the leader and one other store are decisive together, though one of them is in doubt (R14).
+func (t *Tenure) Sealed(partner wire.StoreID) { t.partner = partner }
 
 // Backed notes that a store backs this term under an epoch, and reports whether that is news.
 func (t *Tenure) Backed(store wire.StoreID, epoch uint64) bool {
@@ -78,9 +83,12 @@ func (t *Tenure) Floor(d *wire.Descriptor) (floor hlc.Timestamp, prior ID, ok bo
 }
 
 func (t *Tenure) decisiveUpTo(d *wire.Descriptor, ceiling hlc.Timestamp) bool {
-	return Decisive(d, func(store wire.StoreID) Weight {
+	within := func(store wire.StoreID) bool {
 		r, answered := t.reports[store]
-		return WeightOf(t.peers(store), answered && r.Ceiling <= ceiling, r.Doubtful)
+		return answered && r.Ceiling <= ceiling
+	}
+	return within(t.Holder) && within(t.partner) || Decisive(d, func(store wire.StoreID) Weight {
+		return WeightOf(t.peers(store), within(store), t.reports[store].Doubtful)
 	})
 }
 

@@ -59,6 +59,8 @@ type machine struct {
 	time      *clustertime.Keeper
 	vouching  vouching
 	vitals    vitals
+	// promised counts the stores, this one included, that have a promise.
+	promised int
 
 	nextTick time.Duration
 	tickDue  bool          // a tick awaits its write
@@ -87,6 +89,8 @@ type peer struct {
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
 	lost    bool
+	// promise is that of the incarnation last heard, or nil.
+	promise *wire.Promise
 	// These are as in Past.
 	wentBack, lostKnowing hlc.Timestamp
 	unheard               []wire.StoreID

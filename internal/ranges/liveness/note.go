@@ -78,11 +78,12 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	m.lastEpoch = starts(m.incarnation) << 32
 	m.self.support.epoch = m.lastEpoch
 	m.self.session = session{stored: true, answered: true}
+	m.notePromise(m.self, promises.Promise)
 	for _, k := range promises.Peers {
 		m.peer(k.Store).seen = newSeenPosition(k.Incarnation, k.Position)
 	}
 	if promises.Voucher != 0 {
-		m.vouching = vouching{voucher: m.peer(promises.Voucher), sealed: promises.Stopped == identity.Incarnation}
+		m.vouching = vouching{voucher: m.peer(promises.Voucher), named: promises.Stopped == identity.Incarnation, duties: promises.Duties}
 	}
 	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
 	return m, nil
@@ -107,7 +108,7 @@ func (m *machine) flush(now instant) {
 
 func (m *machine) promises() *wire.LivenessNote {
 	kept := m.time.Kept()
-	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID()}
+	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise}
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})

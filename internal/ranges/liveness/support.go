@@ -32,7 +32,7 @@ func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WeighsDoubt, r.WriteTime = true, int64(m.vitals.writeTime)
-	r.Vitals = m.vitals.told
+	r.Vitals, r.Promise = m.vitals.told, m.self.promise
 	own := m.time.OwnReading(now.clocks())
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
@@ -58,6 +58,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	}
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt = r, now.mono
+		m.notePromise(p, r.Promise)
 		if !known || s.lineage == nil && r.Lineage != nil {
 			s.lineage = r.Lineage
 			m.weighPast(p)

@@ -68,6 +68,7 @@ type Table struct {
 	resumed          atomic.Bool
 	inquiring        atomic.Bool
 	slow             atomic.Bool
+	promised         atomic.Bool
 
 	mu      sync.Mutex
 	machine *machine
@@ -149,6 +150,7 @@ func (t *Table) step(input func(instant)) {
 	input(t.now())
 	out := t.machine.takeOutput()
 
+	t.promised.Store(t.machine.promised > 0)
 	// A promise is published before it is sent. A completed check is published after, so that the
 	// answer which completes it at the other end travels ahead of the first range messages.
 	for _, p := range out.touched {
@@ -307,5 +309,5 @@ func (t *Table) FutureBound() hlc.Timestamp {
 }
 
 // Changed is signalled when an epoch starts or ends in either direction, when a grant runs out or
-// resumes, and when Checked, Lost, Voucher, Inquiring, Settled or ClockOK changes. It is meant for one receiver.
+// resumes, and when Checked, Lost, Promise, Voucher, Inquiring, Settled or ClockOK changes. It is meant for one receiver.
 func (t *Table) Changed() <-chan struct{} { return t.changed }

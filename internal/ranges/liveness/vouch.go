@@ -12,8 +12,8 @@ import (
 // Every run from that disk which could have forgotten something is then known to the voucher. If the voucher passes
 // the very next run, there was no other.
 
-// farewellTime is how long a store that is about to stop waits to hear from its peers.
-const farewellTime = Tick
+// rollTime is how long a store that is about to stop waits to hear from its peers.
+const rollTime = Tick
 
 var probeResumed = probe.New("restart_vouched_for_by_voucher")
 
@@ -21,10 +21,12 @@ var probeResumed = probe.New("restart_vouched_for_by_voucher")
 type vouching struct {
 	// voucher has yet to check this incarnation. It may be nil.
 	voucher *peer
-	// sealed says that the last run named the voucher, and resumed that the voucher has since passed this one.
-	sealed, resumed bool
-	fate            func(wire.StoreID) Fate
-	past            func(wire.StoreID) Past
+	// named says that the last run named the voucher, and resumed that the voucher has since passed this one.
+	named, resumed bool
+	// duties are the seals that bound that run.
+	duties []*wire.Seal
+	fate   func(wire.StoreID) Fate
+	past   func(wire.StoreID) Past
 }
 
 // Fate is what the cluster has decided about a store.
@@ -49,7 +51,7 @@ func (v *vouching) voucherID() wire.StoreID {
 // passedBy takes note of a peer that has checked and stored this incarnation.
 func (m *machine) passedBy(p *peer) {
 	if v := &m.vouching; p == v.voucher {
-		if v.resumed = v.sealed; v.resumed {
+		if v.resumed = v.named; v.resumed {
 			probeResumed.Hit()
 		}
 		v.voucher, m.out.changed = nil, true
@@ -95,13 +97,13 @@ func (m *machine) callRoll(now instant) {
 	}
 }
 
-// roll returns a peer that has answered a request from since or later, if any, and whether some other has not.
-func (m *machine) roll(since time.Duration) (present wire.StoreID, incomplete bool) {
+// roll returns the peers that have answered a request from since or later, and whether some other has not.
+func (m *machine) roll(since time.Duration) (present []wire.StoreID, incomplete bool) {
 	for _, p := range m.peers {
 		switch {
 		case !p.wanted || p.lost:
 		case p.session.answered && p.session.lastAnswered >= since:
-			present = p.id
+			present = append(present, p.id)
 		default:
 			incomplete = true
 		}
@@ -109,41 +111,23 @@ func (m *machine) roll(since time.Duration) (present wire.StoreID, incomplete bo
 	return present, incomplete
 }
 
-// seal is the machine's last input.
-func (m *machine) seal(voucher wire.StoreID) {
-	if !m.stale {
-		n := m.promises()
-		n.Voucher, n.Stopped = voucher, m.incarnation
-		m.writeNote(promisesNote, n)
-	}
-}
-
-// ChooseVoucher is for a store that is about to stop. If a peer is silent, it returns one that is not, for Seal.
-func (t *Table) ChooseVoucher() (voucher wire.StoreID) {
+// CallRoll is for a store that is about to stop. It returns the peers that answer and, if another is silent, one of them as the voucher.
+func (t *Table) CallRoll() (present []wire.StoreID, voucher wire.StoreID) {
 	began := t.Mono()
 	t.step(t.machine.callRoll)
 	for {
 		var incomplete bool
-		t.step(func(instant) { voucher, incomplete = t.machine.roll(began) })
-		if !incomplete {
-			return 0
+		t.step(func(instant) { present, incomplete = t.machine.roll(began) })
+		switch {
+		case !incomplete:
+			return present, 0
+		case t.Mono() <= began+rollTime:
+			time.Sleep(time.Millisecond)
+		case len(present) == 0:
+			return nil, 0
+		default:
+			return present, present[len(present)-1]
 		}
-		if t.Mono() > began+farewellTime {
-			return voucher
-		}
-		time.Sleep(time.Millisecond)
-	}
-}
-
-// Seal closes the table, and names the voucher for the next start. All the store's replicas must have been vouched for,
-// and have stopped. It takes effect once the disk has synced.
-func (t *Table) Seal(voucher wire.StoreID) {
-	t.Close()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.machine.seal(voucher)
-	for _, n := range t.machine.takeOutput().notes {
-		t.cfg.Disk.SetNote(n.name, n.value, nil)
 	}
 }
 

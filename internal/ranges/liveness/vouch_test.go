@@ -22,13 +22,13 @@ func (w *world) crash(stores ...*store) {
 	w.run(2 * Period)
 }
 
-// stop is what ChooseVoucher and Seal do.
+// stop is what CallRoll and Depart do.
 func (w *world) stop(s *store) {
 	began := w.instant(s).mono
 	w.input(s, s.m.callRoll)
-	w.run(farewellTime)
-	if voucher, incomplete := s.m.roll(began); incomplete && voucher != 0 {
-		s.m.seal(voucher)
+	w.run(rollTime)
+	if present, incomplete := s.m.roll(began); incomplete && len(present) > 0 {
+		s.m.depart(Departure{Voucher: present[len(present)-1]})
 		s.disk = s.disk.with(s.m.takeOutput().notes)
 	}
 	w.crash(s)

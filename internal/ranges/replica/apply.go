@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -219,6 +220,9 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	d := r.desc()
 	r.group.Reconfigure(old, d)
 	r.strangers = nil
+	if !slices.Equal(trio(old), trio(d)) {
+		r.sealing.relied.Store(nil)
+	}
 	if !d.Span().Equal(old.Span()) {
 		if err := r.loadRecords(); err != nil {
 			r.env.Host.Fatal(err)

@@ -16,6 +16,9 @@ type ballot struct {
 	// under the same one: the other votes must all be later than the start at which its sender may have forgotten something.
 	epochs map[wire.StoreID]uint64
 	votes  []vote
+	// partner is the store whose vote in sealedTerm was decisive under a seal.
+	partner    wire.StoreID
+	sealedTerm uint64
 }
 
 type vote struct {
@@ -69,6 +72,9 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 		i := slices.IndexFunc(b.votes, func(v vote) bool { return v.store == store && alike(v) })
 		return r.weigh(store, i >= 0, i >= 0 && b.votes[i].message.Doubtful)
 	})
+	if !decisive && r.sealedWith(store, m) {
+		decisive, b.partner, b.sealedTerm = true, store, m.Term
+	}
 	r.trust.heldUp.Store(held && !decisive && r.hint.Holder == 0)
 	for i, v := range b.votes {
 		if decisive && v.held && alike(v) {
@@ -105,6 +111,9 @@ func (r *Replica) couldWin() bool {
 	// An only voter asks nobody for a vote, but its disk may date from before a learner, or any other node, became the second.
 	if doubtful && onlyVoter(d) && (slices.ContainsFunc(d.Replicas, r.unchecked) || r.Unvouched() && r.env.Liveness.Inquiring()) {
 		return false
+	}
+	if by := r.sealing.clearedBy; by != 0 && r.inTouch(by) {
+		return true
 	}
 	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {
 		return r.weigh(store, r.inTouch(store), doubtful && store == r.env.Store)

@@ -253,10 +253,9 @@ func (r *Replica) campaign(now time.Duration) {
 	r.group.Campaign()
 }
 
-// inTouch reports whether this store and another support each other.
+// inTouch reports whether this store and another support each other, and may work together in this range.
 func (r *Replica) inTouch(store wire.StoreID) bool {
-	peer := r.peer(store)
-	return peer.Supported() != 0 && r.env.Mono() < peer.Grant().Until
+	return r.env.Liveness.InTouch(store) && (store == r.env.Store || !r.shuns(store))
 }
 
 // rank is this replica's place in the order of campaigns. The order differs from range to range, which

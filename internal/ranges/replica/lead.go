@@ -42,6 +42,7 @@ type leadership struct {
 	*lease.Tenure
 	longCatchUp
 	stall stall
+	offer offer
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool
@@ -93,6 +94,10 @@ func (r *Replica) elected(term uint64) {
 	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.trust.term = term
+	if r.ballot.sealedTerm == term {
+		electedUnderSeal.Hit()
+		r.lead.Sealed(r.ballot.partner)
+	}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
 	r.setHint(id)
 	r.claim(now)
@@ -169,7 +174,8 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 
 func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	lead := r.lead
-	if lead == nil || m.Term != lead.Term {
+	// A store that has since said farewell may be sealed out, and must then allow no further reads (R14).
+	if lead == nil || m.Term != lead.Term || r.env.Seals.Stopped(by.Store) {
 		return
 	}
 	f := lead.follower(by.Serial)
@@ -301,7 +307,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	r.paceFollowers(now)
 	busy := r.claim(now)
 	if due = Never; h != nil {
-		due = cmp.Or(r.tickHolder(h, now), Never)
+		due = min(cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
 	}
 	switch busy = r.probe(now) || busy || lead.deadline != 0; {
 	case busy:

@@ -103,17 +103,25 @@ func (r *Replica) send(m *wire.RangeMessage) {
 func (r *Replica) address(mail []Envelope, m *wire.RangeMessage) []Envelope {
 	m.Urgent = r.Urgent()
 	if to := r.storeOf(m.To); to != 0 {
-		return append(mail, Envelope{to, m})
+		return r.enclose(mail, to, m)
 	}
 	if store, ok := r.strangers[m.To]; ok {
-		return append(mail, Envelope{store, m})
+		return r.enclose(mail, store, m)
 	}
 	return mail
 }
 
+func (r *Replica) enclose(mail []Envelope, to wire.StoreID, m *wire.RangeMessage) []Envelope {
+	if r.shuns(to) {
+		return mail
+	}
+	r.carrySeal(to, m)
+	return append(mail, Envelope{to, m})
+}
+
 func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
 	m.Range, m.From, m.To = r.id.Range, r.id.Serial, to.Serial
-	r.mail = append(r.mail, Envelope{to.Store, m})
+	r.mail = r.enclose(r.mail, to.Store, m)
 }
 
 // Receive takes a message from another store's replica.
@@ -125,8 +133,11 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	if m.To > r.id.Serial || m.To == r.id.Serial && m.Kind == wire.RangeMessage_REMOVED {
 		r.Remove()
 	}
-	if r.group == nil || m.To != r.id.Serial {
+	if r.group == nil || m.To != r.id.Serial || r.shuns(store) {
 		return
+	}
+	if m.Seal != nil {
+		r.heedSeal(store, m.Seal)
 	}
 	r.noticeSync()
 	var from *wire.Replica
@@ -169,5 +180,9 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	case wire.RangeMessage_MISSING:
 		r.noteDamaged(m)
 		r.missing(from)
+	case wire.RangeMessage_SEAL:
+		r.acceptSeal(from, m)
+	case wire.RangeMessage_SEALED:
+		r.sealAccepted(m)
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/seal"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -34,6 +35,7 @@ type Env struct {
 	holder.Env
 	Log      *raftlog.Log
 	Liveness *liveness.Table
+	Seals    *seal.Book
 	Host     Host
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
@@ -123,6 +125,7 @@ type Replica struct {
 	// hint names the store that is thought to serve.
 	hint    lease.ID
 	trust   trust
+	sealing sealing
 	records txn.Records
 	shape   shape
 	room    room

@@ -157,10 +157,10 @@ func (b *Births) recent(d *wire.Descriptor) bool {
 // Awaited returns the absent stores that keep a range with a replica in doubt from electing a leader, although the others are a majority.
 // The one in doubt may be another, which is too far behind to know of them. It may be called on any goroutine.
 func (r *Replica) Awaited() (absent []wire.StoreID) {
-	if r.Vouched() && !r.trust.heldUp.Load() {
+	d := r.Route().Range
+	if r.Vouched() && !r.trust.heldUp.Load() && !r.keptApart() {
 		return nil
 	}
-	d := r.Route().Range
 	if !lease.Majority(d, r.present) {
 		return nil
 	}
@@ -175,5 +175,5 @@ func (r *Replica) Awaited() (absent []wire.StoreID) {
 }
 
 func (r *Replica) present(store wire.StoreID) bool {
-	return store == r.env.Store || r.inTouch(store) && !r.peer(store).Lost()
+	return store == r.env.Store || r.env.Liveness.InTouch(store) && !r.peer(store).Lost()
 }

@@ -28,6 +28,7 @@ func (s *Store) maintain() {
 	s.cfg.Engine.CollectInCompactions(s.horizons)
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
+	s.tasks.Go(func() { s.env.Seals.Run(s.ctx) })
 	s.tasks.Go(func() {
 		var applied map[raftlog.GroupID]uint64
 		pace.Every(s.ctx, auditTime, func() { applied = s.auditIdle(applied) })
@@ -35,6 +36,7 @@ func (s *Store) maintain() {
 	for {
 		select {
 		case <-s.cfg.Liveness.Changed():
+			s.env.Seals.Stir()
 			s.WakeAll()
 		case <-s.ctx.Done():
 			return

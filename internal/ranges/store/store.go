@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/ranges/seal"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	Liveness *liveness.Table
 	Network  Network
 	Cluster  Cluster
+	// Neighbours is what the store needs of the cluster for its seals.
+	Neighbours seal.Neighbours
 	// Reactor runs the loops. The default is one of the store's own.
 	Reactor *reactor.Reactor
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
@@ -134,6 +137,7 @@ func Open(cfg Config) (*Store, error) {
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
+	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))

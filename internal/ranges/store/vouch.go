@@ -8,18 +8,6 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-// Stop is Close for a store that may start again, and should not have to wait then for a peer that is silent now (R6).
-// It calls detach first, once it needs the network no more.
-func (s *Store) Stop(detach func()) {
-	voucher := s.cfg.Liveness.ChooseVoucher()
-	s.beginStop()
-	detach()
-	s.Close()
-	if voucher != 0 && !slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
-		s.cfg.Liveness.Seal(voucher)
-	}
-}
-
 // Unvouched reports whether some replica has been in doubt since the store started.
 func (s *Store) Unvouched() bool {
 	return slices.ContainsFunc(s.index.all(), (*replica.Replica).Unvouched)

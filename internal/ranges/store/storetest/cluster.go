@@ -32,10 +32,13 @@ const OutcomeTime = 3 * time.Minute
 
 // Cluster is stores numbered from one.
 type Cluster struct {
-	T         *testing.T
-	nodes     []*node
-	rangeID   atomic.Uint64
-	filter    atomic.Pointer[Filter]
+	T          *testing.T
+	nodes      []*node
+	rangeID    atomic.Uint64
+	filter     atomic.Pointer[Filter]
+	sealFilter atomic.Pointer[SealFilter]
+	// severed has the pairs of stores, the lower first, that cannot reach each other.
+	severed   sync.Map
 	delay     atomic.Int64
 	published atomic.Pointer[wire.Route]
 	tasks     sync.WaitGroup
@@ -122,18 +125,13 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
-		OutcomeTime: OutcomeTime, Directory: c.lookUp,
+		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net,
 	})
 	if err != nil {
 		p.live.Close()
 		return errors.Join(err, p.log.Close(), p.engine.Close())
 	}
-	p.live.Excuse(func(id wire.StoreID) liveness.Fate {
-		if c.node(id).abandoned.Load() {
-			return liveness.Lost
-		}
-		return liveness.Member
-	}, nil)
+	p.live.Excuse(net.Fate, nil)
 	n.running.Store(p)
 	c.tasks.Go(func() {
 		for {
@@ -214,6 +212,16 @@ func (c *Cluster) Skew(by time.Duration, ids ...wire.StoreID) {
 
 // Cut parts a store from all others, or joins it again. Tests can still reach it.
 func (c *Cluster) Cut(id wire.StoreID, cut bool) { c.node(id).cut.Store(cut) }
+
+// Sever parts two stores from each other alone, or joins them again.
+func (c *Cluster) Sever(a, b wire.StoreID, severed bool) {
+	c.severed.Store([2]wire.StoreID{min(a, b), max(a, b)}, severed)
+}
+
+func (c *Cluster) parted(a, b wire.StoreID) bool {
+	severed, _ := c.severed.Load([2]wire.StoreID{min(a, b), max(a, b)})
+	return severed == true || c.node(a).cut.Load() || c.node(b).cut.Load()
+}
 
 // Stall holds the syncs of a store's log, or lets them go on.
 func (c *Cluster) Stall(id wire.StoreID, stalled bool) { c.node(id).stalled.Store(stalled) }

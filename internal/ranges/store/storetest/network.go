@@ -39,7 +39,7 @@ type network struct {
 
 func (n network) reach(to wire.StoreID) *process {
 	other := n.cluster.node(to)
-	if n.node.running.Load() != n.process || n.node.cut.Load() || other.cut.Load() {
+	if n.node.running.Load() != n.process || n.cluster.parted(n.node.id, to) {
 		return nil
 	}
 	return other.running.Load()

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+// While a voter is absent, the holder offers the other one a seal (package seal). Each relies on it once both have all that the
+// absent one helped with: its entries, and its ceilings. If one of the two then crashes, the other can clear it (R14).
+
+var (
+	sealTaken        = probe.New("range_relies_on_seal")
+	electedUnderSeal = probe.New("elected_under_seal")
+)
+
+type sealing struct {
+	// relied may be nil, or no longer stand. It may be read on any goroutine.
+	relied atomic.Pointer[wire.Seal]
+	// clearedBy has said that it clears this run, so a campaign may succeed.
+	clearedBy wire.StoreID
+}
+
+// offer is the seal that a leader wants its follower to rely on.
+type offer struct {
+	seal *wire.Seal
+	// end and ceiling bound what the absent store can have acknowledged and granted in this term.
+	end      uint64
+	ceiling  hlc.Timestamp
+	accepted bool
+	sends    repeat
+}
+
+// trio returns a range's voters, if it has three and is not changing them, or else nil.
+func trio(d *wire.Descriptor) (voters []wire.StoreID) {
+	for _, r := range d.Replicas {
+		if r.Role != wire.Replica_LEARNER {
+			voters = append(voters, r.Store)
+		}
+	}
+	if len(voters) != 3 || d.Joint() {
+		return nil
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+// fits reports whether a seal is for the range's present voters.
+func (r *Replica) fits(s *wire.Seal) bool {
+	stores := []wire.StoreID{s.GetMaker().GetStore(), s.GetTaker().GetStore(), s.GetAbsent()}
+	slices.Sort(stores)
+	return slices.Equal(stores, trio(r.desc()))
+}
+
+// shuns reports whether the replica must exchange no message with a store (R15, R16).
+func (r *Replica) shuns(store wire.StoreID) bool { return r.env.Seals.Shuns(store, r.desc()) }
+
+// keptApart reports whether the range has no holder, and the replica must shun one that is present. It may be called on any goroutine.
+func (r *Replica) keptApart() bool {
+	route := r.Route()
+	return route.Holder == 0 && slices.ContainsFunc(route.Range.Replicas, func(other *wire.Replica) bool {
+		return other.Store != r.env.Store && r.present(other.Store) && r.env.Seals.Shuns(other.Store, route.Range)
+	})
+}
+
+// Unsealed reports whether the replica leads, and could yet come to rely on a store's farewell. It may be called on any goroutine.
+func (r *Replica) Unsealed(absent wire.StoreID, farewell *wire.Farewell) bool {
+	route := r.Route()
+	others := slices.DeleteFunc(trio(route.Range), func(store wire.StoreID) bool { return store == absent })
+	return route.Holder == r.env.Store && len(others) == 2 && farewell.Covers(others[0], others[1]) &&
+		r.present(others[0]) && r.present(others[1]) && r.sealing.relied.Load().GetFarewell().GetIncarnation() != farewell.Incarnation
+}
+
+// wantedSeal returns the store's seal for this range, if it has one.
+func (r *Replica) wantedSeal() *wire.Seal {
+	if r.env.Seals.Quiet() && !slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return !r.inTouch(other.Store) }) {
+		return nil
+	}
+	others := slices.DeleteFunc(trio(r.desc()), func(store wire.StoreID) bool { return store == r.env.Store })
+	for i, taker := range others {
+		if len(others) == 2 && r.inTouch(taker) {
+			if s := r.env.Seals.Offer(taker, others[1-i]); s != nil {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// offerSeal is for a holder. It returns when it should next be called.
+func (r *Replica) offerSeal(h *holder.Holder, now time.Duration) (due time.Duration) {
+	o, s := &r.lead.offer, r.wantedSeal()
+	if s != o.seal {
+		if *o = (offer{}); s == nil || !r.env.Seals.Undertake(s) {
+			return Never
+		}
+		// From here on the absent store adds nothing, so what it has added can be read.
+		r.lead.Backed(s.Absent, 0)
+		h.SetQuorum(r.quorum())
+		*o = offer{seal: s, end: r.group.LastIndex(), ceiling: r.peer(s.Absent).Grant().Ceiling}
+	}
+	if s == nil || o.accepted {
+		return Never
+	}
+	taker := r.desc().ReplicaOn(s.Taker.Store)
+	if _, acknowledged := r.group.Reach(taker.Serial); acknowledged < o.end || !r.hasGranted(r.env.Store, o.ceiling) {
+		return now
+	}
+	if now >= o.sends.due {
+		o.sends.sent(now)
+		r.tell(taker, &wire.RangeMessage{Kind: wire.RangeMessage_SEAL, Term: r.lead.Term, Index: o.end, Ceiling: o.ceiling, Seal: &wire.SealNote{Offered: s}})
+	}
+	return o.sends.due
+}
+
+// hasGranted reports whether this store's report on a holder's lease will be no lower than a ceiling (L9).
+func (r *Replica) hasGranted(holder wire.StoreID, ceiling hlc.Timestamp) bool {
+	_, granted := r.peer(holder).Ceilings()
+	return granted >= ceiling
+}
+
+// acceptSeal answers an offer.
+func (r *Replica) acceptSeal(leader *wire.Replica, m *wire.RangeMessage) {
+	backed, bound := r.backing.Bound()
+	follows := bound && backed == lease.ID{Holder: leader.Store, Term: m.Term} && r.group.Status().Term == m.Term
+	if follows && r.Vouched() && r.group.LastIndex() >= m.Index && r.hasGranted(leader.Store, m.Ceiling) && r.rely(m.Seal.GetOffered()) {
+		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_SEALED, Term: m.Term, Seal: &wire.SealNote{Offered: r.sealing.relied.Load()}})
+	}
+}
+
+func (r *Replica) sealAccepted(m *wire.RangeMessage) {
+	if lead := r.lead; lead != nil && m.Term == lead.Term && lead.offer.seal != nil && lead.offer.seal.Is(m.Seal.GetOffered()) {
+		lead.offer.accepted = r.rely(lead.offer.seal)
+	}
+}
+
+func (r *Replica) rely(s *wire.Seal) bool {
+	if !r.fits(s) {
+		return false
+	}
+	if s = r.env.Seals.Rely(s); s != nil {
+		sealTaken.Hit()
+		r.sealing.relied.Store(s)
+	}
+	return s != nil
+}
+
+// standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it clears.
+func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, cleared uint64) {
+	if s = r.sealing.relied.Load(); s == nil || r.env.Seals.Partner(s).Store != partner {
+		return nil, 0
+	}
+	stands, cleared := r.env.Seals.Standing(s)
+	switch {
+	case !stands:
+		r.sealing.relied.Store(nil)
+		return nil, 0
+	case r.machine.Progress.Index < r.group.Status().Commit || !r.fits(s):
+		// A change of voters may have let the partner go on with a new one. This replica then knows that its first step has committed.
+		return s, 0
+	}
+	return s, cleared
+}
+
+// carrySeal adds the seal to any message that could help to end its receiver's doubt, so that a restarted party has the duty first.
+func (r *Replica) carrySeal(to wire.StoreID, m *wire.RangeMessage) {
+	if m.Kind == wire.RangeMessage_RAFT && (r.sealing.relied.Load() == nil || consensus.PurposeOf(m) == consensus.Replication) {
+		return
+	}
+	if s, cleared := r.standingSeal(to); s != nil {
+		m.Seal = &wire.SealNote{To: cleared, Relied: s, Cleared: cleared != 0, Offered: m.Seal.GetOffered()}
+	}
+	if m.Seal != nil {
+		r.env.Seals.Address(m.Seal, to)
+	}
+}
+
+func (r *Replica) heedSeal(from wire.StoreID, note *wire.SealNote) {
+	if r.env.Seals.Inherit(note); r.clearsThisRun(note) {
+		r.sealing.clearedBy = from
+	}
+}
+
+func (r *Replica) clearsThisRun(note *wire.SealNote) bool {
+	return note.GetCleared() && note.To == r.env.Liveness.Incarnation()
+}
+
+// sealedWith reports whether a store's vote and this replica's own are decisive, because one of the two clears the other.
+func (r *Replica) sealedWith(voter wire.StoreID, vote *wire.RangeMessage) bool {
+	_, cleared := r.standingSeal(voter)
+	return cleared != 0 || r.clearsThisRun(vote.Seal)
+}

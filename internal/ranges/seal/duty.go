@@ -1,0 +1,133 @@
+package seal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+)
+
+var (
+	liftedByPartner = probe.New("seal_lifted_by_other_party")
+	liftedByKeepers = probe.New("seal_lifted_by_keepers")
+	keepersCleared  = probe.New("restart_cleared_by_keepers")
+)
+
+// confirmations is how many keepers must still have their tickets for a seal to stand. A lifting leaves fewer.
+const confirmations = 2
+
+// liftedTime is how long a duty is remembered once it has been lifted, so that late messages do not bring it back.
+const liftedTime = 10 * time.Second
+
+// A duty keeps the store from working with a seal's absent store (R15).
+type duty struct {
+	seal   *wire.Seal
+	lifted bool
+	// due is when to ask for the lifting again or, after that, to forget the duty.
+	due time.Duration
+	// forgotten has the keepers that no longer have their tickets.
+	forgotten map[wire.StoreID]bool
+}
+
+func (b *Book) bind(s *wire.Seal) {
+	if s.Farewell != nil || b.duties[idOf(s)] != nil {
+		return
+	}
+	b.duties[idOf(s)] = &duty{seal: s.CloneVT(), forgotten: map[wire.StoreID]bool{}}
+	b.publishShunned()
+	b.Stir()
+}
+
+func (b *Book) publishShunned() {
+	var shunned []wire.StoreID
+	for _, d := range b.duties {
+		if !d.lifted && !slices.Contains(shunned, d.seal.Absent) {
+			shunned = append(shunned, d.seal.Absent)
+		}
+	}
+	old := b.shunned.Load()
+	if b.shunned.Store(&shunned); len(shunned) == 0 {
+		b.shunned.Store(nil)
+	}
+	if old != nil && len(shunned) < len(*old) {
+		b.wake()
+	}
+}
+
+// Duties returns the seals that bind the store.
+func (b *Book) Duties() (seals []*wire.Seal) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, d := range b.duties {
+		if !d.lifted {
+			seals = append(seals, d.seal)
+		}
+	}
+	return seals
+}
+
+// lift ends the duties toward stores that are back. That takes the other party's word that it no longer relies on the seal, or
+// that of so many keepers that it would be told not to. A store that is gone for good neither relies on a seal nor breaks one.
+func (b *Book) lift(r round, now time.Duration) {
+	for key, d := range b.duties {
+		switch s := d.seal; {
+		case now < d.due:
+		case d.lifted:
+			delete(b.duties, key)
+		case b.gone(s.Absent) || b.gone(b.Partner(s).GetStore()):
+			b.end(s)
+			b.release(d)
+		case b.heard(s.Absent):
+			b.end(s)
+			d.due = now + retryTime
+			b.askToLift(r, d)
+		}
+	}
+}
+
+func (b *Book) askToLift(r round, d *duty) {
+	s := d.seal
+	req := r.ask(b.Partner(s).GetStore(), func(*wire.SealAnswer) {
+		if b.release(d) {
+			liftedByPartner.Hit()
+		}
+	})
+	req.End = append(req.End, s)
+	for _, ticket := range s.Tickets {
+		keeper := ticket.Keeper.GetStore()
+		req := r.ask(keeper, func(*wire.SealAnswer) {
+			if d.forgotten[keeper] = true; len(s.Tickets)-len(d.forgotten) < confirmations && b.release(d) {
+				liftedByKeepers.Hit()
+			}
+		})
+		req.Forget = append(req.Forget, ticket)
+	}
+}
+
+func (b *Book) release(d *duty) (news bool) {
+	if news = !d.lifted; news {
+		d.lifted, d.due = true, b.live.Mono()+liftedTime
+		b.publishShunned()
+	}
+	return news
+}
+
+// clear asks the keepers whether the earlier runs of a party that has restarted had a seal lifted. The incarnation is read
+// before they are asked, so any such lifting has already ended (R14).
+func (b *Book) clear(r round, now time.Duration) {
+	for _, relied := range b.reliances {
+		present := b.live.Peer(b.Partner(relied.seal).Store).Incarnation()
+		if relied.seal.Farewell != nil || relied.cleared == present || now < relied.due {
+			continue
+		}
+		relied.due = now + retryTime
+		confirmed := 0
+		r.confirm(relied.seal, func() {
+			if confirmed++; confirmed == confirmations && present > relied.cleared {
+				keepersCleared.Hit()
+				relied.cleared, relied.due = present, 0
+			}
+		})
+	}
+}

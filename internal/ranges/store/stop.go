@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/ranges/seal"
+)
+
+// Stop is Close for a store that may start again. It should not have to wait then for a peer that is silent now (R6), nor
+// should a peer that crashes meanwhile have to wait for it (R16). It calls detach first, once it takes no more messages.
+func (s *Store) Stop(detach func()) {
+	present, voucher := s.cfg.Liveness.CallRoll()
+	parting := s.env.Seals.Part(present)
+	s.beginStop()
+	detach()
+	s.Close()
+	if slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
+		voucher = 0
+	}
+	if voucher == 0 && parting.Promise == nil {
+		return
+	}
+	if s.cfg.Liveness.Depart(liveness.Departure{Voucher: voucher, Duties: s.env.Seals.Duties(), Promise: parting.Promise}) {
+		s.env.Seals.SayFarewell(parting)
+	}
+}
+
+// sealPoll is how often a store that was told farewell looks whether its ranges have their seals.
+const sealPoll = 10 * time.Millisecond
+
+// AnswerSeals does what another store's book asks. It answers a farewell only once the ranges that are held here have sealed
+// that store out, so that a crash after the end of its stop finds them ready.
+func (s *Store) AnswerSeals(ctx context.Context, req *wire.SealRequest) *wire.SealAnswer {
+	answer := s.env.Seals.Answer(req)
+	if req.Farewell != nil {
+		ctx, cancel := context.WithTimeout(ctx, seal.FarewellTime)
+		defer cancel()
+		unsealed := func(r *replica.Replica) bool { return r.Unsealed(req.From, req.Farewell) }
+		for s.stopping.Err() == nil && slices.ContainsFunc(s.index.all(), unsealed) && pace.Sleep(ctx, sealPoll) {
+			continue
+		}
+	}
+	return answer
+}
