@@ -31,6 +31,7 @@ const (
 var drills = map[string]spell{
 	"slow-link": (*cluster).slowLink, "slow-cpu": (*cluster).slowCPU, "slow-writes": (*cluster).slowWrites, "flapping": (*cluster).flap,
 	"disk-small": (*cluster).smallDisk, "zone-lost": (*cluster).loseZone,
+	"crash-beside-stopped": (*cluster).crashBesideStopped, "crash-beside-dead": (*cluster).crashBesideDead, "crash-beside-zone": (*cluster).crashBesideZone,
 	"rolling-restart": (*cluster).restartInTurn, "decommission": (*cluster).decommissionThree,
 }
 

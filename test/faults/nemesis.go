@@ -87,6 +87,8 @@ func allFaults() []fault {
 		{"slow-cpu", lasting((*cluster).slowCPU), harsh},
 		{"flapping", lasting((*cluster).flap), harsh},
 		{"zone-lost", lasting((*cluster).loseZone), harsh},
+		{"crash-beside-stopped", secondCrash((*cluster).crashBesideStopped), harsh},
+		{"crash-beside-dead", secondCrash((*cluster).crashBesideDead), harsh},
 		{"calm", (*strike).calm, harsh | alone},
 		{"manifest", (*strike).manifest, alone},
 		{"lost-replies", (*strike).lostReplies, beside},

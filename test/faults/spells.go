@@ -48,8 +48,13 @@ func (*cluster) smallDisk(ctx context.Context, m *member) error {
 	return m.suffer(ctx, func(c *node.Conditions) { c.Small = true }, func(c *node.Conditions) { c.Small = false })
 }
 
+// zoneOf returns a member and any others of its zone.
+func (c *cluster) zoneOf(m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(other *member) bool { return other != m && (m.zone == "" || other.zone != m.zone) })
+}
+
 func (c *cluster) loseZone(ctx context.Context, m *member) error {
-	zone := slices.DeleteFunc(slices.Clone(c.members), func(other *member) bool { return other != m && (m.zone == "" || other.zone != m.zone) })
+	zone := c.zoneOf(m)
 	if err := killTogether(zone...); err != nil {
 		return err
 	}

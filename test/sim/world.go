@@ -34,6 +34,8 @@ const (
 	firstHarshSeed = 1_000_001
 	// Seeds from firstSpellSeed on instead have six nodes in three zones, and begin with a spell.
 	firstSpellSeed = 2_000_001
+	// Seeds from firstSealSeed on instead have three or six nodes, and only crashes beside an absent one.
+	firstSealSeed = 3_000_001
 )
 
 // Reporter takes a run's diary and its failures. It is called from many goroutines.
@@ -77,12 +79,15 @@ type world struct {
 func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	d := newDice(seed)
 	w := newWorld(d.fork(), r, logLevel)
-	hasSpell := seed >= firstSpellSeed
-	w.harsh = seed >= firstHarshSeed && !hasSpell
-	if hasSpell {
+	hasSeals := seed >= firstSealSeed
+	hasSpell := seed >= firstSpellSeed && !hasSeals
+	w.harsh = seed >= firstHarshSeed && seed < firstSpellSeed
+	if hasSpell || hasSeals && len(w.machines) > 3 {
 		for len(w.machines) < 6 {
 			w.addMachine()
 		}
+	}
+	if hasSpell {
 		w.dealZones()
 	}
 	defer w.close()
@@ -96,6 +101,8 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	switch {
 	case w.harsh:
 		w.failDisks(d.fork())
+	case hasSeals:
+		w.reshapeDuring(d.fork(), w.crashBesideAbsent)
 	case hasSpell:
 		heal := w.anySpell(d.fork())
 		w.injectFaults(d.fork())
@@ -103,9 +110,11 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	default:
 		w.injectFaults(d.fork())
 	}
-	if last := d.fork(); last.oneIn(3) {
+	switch last := d.fork(); {
+	case hasSeals:
+	case last.oneIn(3):
 		w.startOldDiskUnseen(last)
-	} else if last.oneIn(2) {
+	case last.oneIn(2):
 		w.hideOldDisk(last)
 	}
 	w.logf("all faults have ended")

@@ -180,21 +180,10 @@ func TestOldDiskUnderASealLosesNothing(t *testing.T) {
 			c.Stop(2)
 			c.Restart(2)
 			time.Sleep(time.Second)
+			c.Cut(4, true) // It would find the old disk.
 		},
 		"back with no leave": func(c *Cluster) {
 			c.Stop(1)
-			c.Sever(1, 3, true)
-			c.Restart(1)
-		},
-		"back with a stale descriptor": func(c *Cluster) {
-			c.Split("k")
-			c.ChangeReplicas("k", 4, 3)
-			id := c.Route("k").Range.Id
-			c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 1 || m.Range != id })
-			c.ChangeReplicas("k", 3, 4)
-			time.Sleep(time.Second)
-			c.Stop(1)
-			c.SetFilter(nil)
 			c.Sever(1, 3, true)
 			c.Restart(1)
 		},
@@ -216,6 +205,30 @@ func TestOldDiskAfterAChangeOfVotersLosesNothing(t *testing.T) {
 	})
 }
 
+// R16: store 1 does not know that store 3 has joined the range, and so cannot tell that it needs that one's leave.
+func TestHolderKeepsOutAStoreWithAStaleDescriptorAndNoLeave(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Split("k")
+		c.Transfer("k", 2)
+		c.ChangeReplicas("k", 4, 3)
+		shutOut(c, 1)
+		id := c.Route("k").Range.Id
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 1 || m.Range != id })
+		c.ChangeReplicas("k", 3, 4)
+		c.Cut(1, false)
+		time.Sleep(time.Second)
+		c.Stop(1)
+		c.SetFilter(nil)
+		c.Sever(1, 3, true)
+		c.Restart(1)
+		time.Sleep(sealTime)
+		require.False(t, c.Store(1).Vouched(id))
+		c.Sever(1, 3, false)
+		time.Sleep(sealTime)
+		require.True(t, c.Store(1).Vouched(id))
+	})
+}
+
 // R16: store 3 answers, restarts, and has the farewell again from store 2, which has yet to be asked.
 func TestLeaveTakesTwoRounds(t *testing.T) {
 	forEitherHolder(t, "", 6, func(c *Cluster) {
@@ -231,7 +244,7 @@ func TestLeaveTakesTwoRounds(t *testing.T) {
 		c.Restart(1)
 		time.Sleep(time.Second)
 		c.Sever(1, 3, true)
-		c.Crash(3)
+		c.CrashAndForget(3, 1)
 		c.Restart(3)
 		time.Sleep(sealTime)
 		c.Sever(1, 2, false)

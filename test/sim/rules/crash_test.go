@@ -327,6 +327,25 @@ var histories = map[flaw]scene{
 		shutOut(t, c)
 		forget(t, a, b, old)
 	},
+	passedOnAfterLeave: func(t *trio, a, b, c *voter) {
+		t.part(c, t.nodes[3:]...)
+		t.part(a, t.nodes[3:]...)
+		b.stop()
+		t.serves()
+		b.boot()
+		t.serves()
+		t.part(b, c)
+		c.boot()
+		t.serves()
+		for a.tenure != nil && t.err == nil && t.now < time.Minute {
+			a.tenure, a.due = nil, t.now+time.Second
+			t.serves()
+		}
+		t.serves()
+		old := a.disk
+		shutOut(t, c)
+		forget(t, a, b, old)
+	},
 	farewellIsEnough: func(t *trio, a, b, c *voter) {
 		old := a.disk
 		shutOut(t, c)

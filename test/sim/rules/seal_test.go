@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file is a rule by which a range goes on after a crash beside an absent node. Nodes do not have it yet.
+// This file models R14 to R16, by which a range goes on after a crash beside an absent node.
 // journal/decisions/second-crash.md has the argument.
 
 // absentTime is how long a node must be silent to be shut out. Safety does not depend on it.
@@ -41,15 +41,16 @@ type seals struct {
 type flaw string
 
 const (
-	asksNobody        flaw = "the peer that stayed up asks no keeper"
-	asksOnce          flaw = "the keepers' answer counts for later crashes too"
-	oneKeeperLifts    flaw = "one keeper is enough to lift a seal"
-	keepersUseDisks   flaw = "a keeper answers from its disk"
-	sealIsNotCarried  flaw = "a restarted party is not told of the seal"
-	stopForgetsDuties flaw = "a clean stop does not save seals"
-	noPromise         flaw = "a stopped node returns without leave"
-	oneRoundOfLeave   flaw = "it asks for leave only once"
-	farewellIsEnough  flaw = "a farewell counts before the logs are equal"
+	asksNobody         flaw = "the peer that stayed up asks no keeper"
+	asksOnce           flaw = "the keepers' answer counts for later crashes too"
+	oneKeeperLifts     flaw = "one keeper is enough to lift a seal"
+	keepersUseDisks    flaw = "a keeper answers from its disk"
+	sealIsNotCarried   flaw = "a restarted party is not told of the seal"
+	stopForgetsDuties  flaw = "a clean stop does not save seals"
+	noPromise          flaw = "a stopped node returns without leave"
+	oneRoundOfLeave    flaw = "it asks for leave only once"
+	passedOnAfterLeave flaw = "a party that has given leave still passes the farewell on"
+	farewellIsEnough   flaw = "a farewell counts before the logs are equal"
 )
 
 func (v *voter) sealsAtStart() seals {
@@ -170,6 +171,14 @@ func (v *voter) trust(s *seal) {
 	if !v.ended[s] && v.trusted != s {
 		v.trusted, v.cleared = s, 0
 	}
+}
+
+// carried returns the seal that goes with the replica's messages.
+func (v *voter) carried() *seal {
+	if s := v.trusted; s != nil && s.farewell != 0 && s.farewell < v.known[s.absent.id] && v.flaw != passedOnAfterLeave {
+		return nil
+	}
+	return v.trusted
 }
 
 // inherit takes the seal that a message's sender relies on. A restarted party has forgotten it, and must be bound before it is vouched for.

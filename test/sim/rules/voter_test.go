@@ -118,7 +118,7 @@ func (v *voter) tell(to *voter, deliver func()) {
 	if v.shuns(to) {
 		return
 	}
-	carried := v.trusted
+	carried := v.carried()
 	v.send(to, func() {
 		if to.inherit(carried); !to.shuns(v) {
 			deliver()
