@@ -1,6 +1,6 @@
 # Going on after a crash beside an absent node
 
-**This rule is modelled, and not built.** Nodes still wait, as [R6](vouching.md) has it.
+The rule was modelled first, and then built as R14 to R16. It adds to [R6](vouching.md).
 
 ## The problem
 
@@ -58,19 +58,32 @@ So each clause also has a written history that fails without it, and passes with
 The first random faults were independent of each other, and kept the range waiting nearly all the time. They found two of the nine flaws, once each in 500 seeds.
 The first rule passed a farewell on only with an offer. A restarted party that became the leader then made no new seal, and the next crash waited.
 
+**The model had a hole,** which came to light as the rule was built. A party that had given leave went on carrying the farewell, though the argument says that it does not. The other party could restart,
+believe it again and make a seal, while B took part. None of the 100,000 seeds had found that. It is now one more clause with a written history.
+
+## From the model to the nodes
+
+The model has one range, no leases and no changes of replicas.
+
+| Left out | Built | Not chosen |
+|---|---|---|
+| Leases | The holder drops B's backing, and a party relies only once it has granted the holder as high a ceiling as B had. The reports of a pair that was elected under a seal are then decisive (L9) | Waiting for B's support to lapse, which leaves 1.8 s after a stop uncovered |
+| Changes of voters | They end reliance. A replica also clears nobody while it has committed entries to apply: A can go on with a new voter only after the second step, and whoever has that knows that the first is committed | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
+| Splits | The new range gets a seal of its own, milliseconds later | Inheriting the parent's, which was not modelled |
+| Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
+| The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |
+| Late requests to a keeper | The keeper issues a ticket before the seal exists, so to lift is to forget | The model's record of ended seals, which could never be dropped |
+| Messages that reach a later run | A farewell counts only for the incarnation that it names | |
+
+A stop waits up to a second for its farewell to make seals. It costs no message while all nodes are there, and two atomic loads for each range message.
+
 ## What still waits
 
 | Case | Why |
 |---|---|
 | A crashes before the seal is made, or A and C are both in doubt | Nobody relies on a seal |
+| A crashes between the two steps of a change of voters | The joint configuration was not modelled |
 | B is silent, and under two keepers have stayed up | Nobody can be asked |
-| B was stopped while A was already silent | It makes no promise, since it would then need A's leave to return |
-| New: B is back and C is gone, while A reaches under two keepers | The seal cannot be lifted |
+| B was stopped while A was silent, or while an earlier promise still bound it | It makes no promise to A, since it would then need A's leave. Keepers may still do |
+| New: B is back and C is gone, while A reaches under two keepers | The seal cannot be lifted, and A works with B in no range |
 | New: B is back from a clean stop, and cannot reach A or C | It has no leave. The range goes on if those two are in touch |
-
-## What the model leaves out
-
-- **Leases.** A round of messages stands in for one. Reports of ceilings (L9) must be weighed as the votes are, so C must have granted the holder as much as B had before it relies on a seal.
-- **Changes of replicas, splits and merges.** The simple way is to stop relying at any new descriptor, and to make a new seal.
-- **Sharing.** Duties, keepers' records and promises can be one for each pair of stores and absent store. Only the comparison of logs is for each range, and fits in a claim and its backing.
-- **Upkeep.** The parties should make a new seal when a keeper restarts or falls silent, and B should stay until its farewell has made seals.

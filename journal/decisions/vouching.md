@@ -17,11 +17,11 @@ So safety must not rest on it. The rule that is in force is R6, argued in [archi
 | **A holder that serves vouches for it. Until then an election needs all three votes** | Yes. A vote already says "your log is as long as mine, and your term is new" | The same |
 | **That, or a clean stop has named one voucher** | Yes | A crash beside a dead node |
 
-## Why a crash beside a dead node must wait
+## Why this rule alone must wait after a crash beside a dead node
 
 A crashes and returns, C stayed up, and B has long been silent. Now let B return just after A's disk was copied, while C is cut off from both.
 A and B acknowledge a write and crash, and A starts from the copy. Both A's disk and all that C has heard are the same in the two histories.
-[A rule that tells them apart](second-crash.md) has been modelled.
+[Seals](second-crash.md) tell them apart, and lift most of the first wait below.
 
 ## What it costs
 

@@ -249,6 +249,7 @@ func TestLeaveTakesTwoRounds(t *testing.T) {
 		time.Sleep(sealTime)
 		c.Sever(1, 2, false)
 		close(slow)
+		time.Sleep(time.Second)
 		goOnUnseen(c, 1)
 	})
 }
