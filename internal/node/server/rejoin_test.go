@@ -139,6 +139,8 @@ func TestOldEngineThatIsNoticedAtASplitRejoins(t *testing.T) {
 	c.Restart(2)
 	require.NoError(t, c.db.Split(c.ctx, []byte("y")))
 	require.NoError(t, c.db.TransferLease(c.ctx, []byte("y"), 3))
+	_, err := c.db.Put(c.ctx, []byte("y"), nil) // The log stores what is committed only with a later entry.
+	require.NoError(t, err)
 	c.Stop(2)
 
 	// The right half's log begins at its end, as after a copy.

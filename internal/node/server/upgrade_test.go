@@ -170,4 +170,8 @@ func TestLifeThatWasGrantedAndHasNotSpokenHoldsTheClusterVersionDown(t *testing.
 	}
 	require.False(t, raised(1))
 	require.True(t, raised(2))
+	for i := range 3 {
+		_ = c.Node(i).Close() // It may have learnt of a version that it does not speak.
+		_ = c.AwaitExit(i)
+	}
 }

@@ -232,6 +232,8 @@ func TestHolderKeepsOutAStoreWithAStaleDescriptorAndNoLeave(t *testing.T) {
 // R16: store 3 answers, restarts, and has the farewell again from store 2, which has yet to be asked.
 func TestLeaveTakesTwoRounds(t *testing.T) {
 	forEitherHolder(t, "", 6, func(c *Cluster) {
+		c.Crash(4) // With keepers, a later seal would replace the farewell's.
+		c.Crash(5)
 		c.Stop(1)
 		slow := make(chan struct{})
 		c.SetSealFilter(func(req *wire.SealRequest) bool {
@@ -247,6 +249,7 @@ func TestLeaveTakesTwoRounds(t *testing.T) {
 		c.CrashAndForget(3, 1)
 		c.Restart(3)
 		time.Sleep(sealTime)
+		c.Transfer("k", 2)
 		c.Sever(1, 2, false)
 		close(slow)
 		time.Sleep(time.Second)
