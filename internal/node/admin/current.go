@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,13 @@ var (
 	askAgain = retry.Policy{First: pollTime, Max: 10 * pollTime, Patience: 1500 * time.Millisecond}
 	// awaitCatchUp has no end.
 	awaitCatchUp = retry.Policy{First: pollTime / 5, Max: time.Second}
+)
+
+const (
+	// catchUpsAtOnce is how many ranges a node that has started asks at a time. Their holders are busy with its return already.
+	catchUpsAtOnce = 64
+	// A range that has not answered in catchUpAnswerTime no longer counts among those, since it may never.
+	catchUpAnswerTime = 200 * time.Millisecond
 )
 
 // roster has each node's description of itself, by its present store.
@@ -153,16 +162,35 @@ func (s *Service) CaughtUp() bool { return s.caughtUp.Load() }
 // AwaitCatchUp returns once each range that has a voter on this node, in this life or an earlier one, has counted
 // this store as current. A range that no node serves is passed over, so that it keeps no node from serving the others.
 func (s *Service) AwaitCatchUp(ctx context.Context) {
-	self, rest := s.cfg.Members.Self(), keys.All
-	here := func(d *wire.Descriptor) bool { return slices.Contains(nodesOf(voters(d)), wire.NodeOf(self)) }
-	err := awaitCatchUp.Do(ctx, nil, func() error {
-		return s.visitSomeRanges(ctx, rest, here, func(r *wire.Route) error {
-			if r.Holder != 0 && here(r.Range) && (!holderCounts(r, self) || !s.cfg.Vouched(r.Range.Id)) {
+	var asking errgroup.Group
+	turns := make(chan struct{}, catchUpsAtOnce)
+	err := s.visitSomeRanges(ctx, keys.All, func(*wire.Descriptor) bool { return false }, func(hint *wire.Route) error {
+		if s.votesIn(hint.Range) {
+			turns <- struct{}{}
+			asking.Go(func() error { return s.awaitCurrent(ctx, hint.Range, sync.OnceFunc(func() { <-turns })) })
+		}
+		return nil
+	})
+	s.caughtUp.Store(cmp.Or(asking.Wait(), err, ctx.Err()) == nil)
+}
+
+func (s *Service) votesIn(d *wire.Descriptor) bool {
+	return slices.Contains(nodesOf(voters(d)), wire.NodeOf(s.cfg.Members.Self()))
+}
+
+// awaitCurrent is AwaitCatchUp for the ranges that now have one's keys.
+func (s *Service) awaitCurrent(ctx context.Context, hint *wire.Descriptor, endTurn func()) error {
+	defer endTurn()
+	rest := hint.Span()
+	return awaitCatchUp.Do(ctx, nil, func() error {
+		for !rest.Empty() {
+			slow := time.AfterFunc(catchUpAnswerTime, endTurn)
+			r := s.describeOr(ctx, rest.Start, hint)
+			if slow.Stop(); r.Holder != 0 && s.votesIn(r.Range) && (!holderCounts(r, s.cfg.Members.Self()) || !s.cfg.Vouched(r.Range.Id)) {
 				return api.Errorf(api.Code_UNAVAILABLE, "the replica of range %d has not caught up", r.Range.Id)
 			}
 			rest.Start = r.Range.End
-			return nil
-		})
+		}
+		return nil
 	})
-	s.caughtUp.Store(err == nil)
 }

@@ -79,9 +79,23 @@ func (r *Replica) paceFollowers(now time.Duration) {
 	case aside == 0:
 		r.group.SetAside(absent)
 	case !r.inTouch(r.member(aside).Store):
-	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.env.CatchUps.allow(r.member(aside).Store, lacks, now):
+	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.mayRecall(r.member(aside).Store, lacks, now):
 		if r.group.Recall(); lacks >= mostCatchUp {
 			r.lead.longCatchUp = longCatchUp{aside, r.lead.last, now + longestCatchUp}
 		}
 	}
+}
+
+// mayRecall paces recalls by the cores, since each holds a turn until its follower has caught up, and by their entries.
+func (r *Replica) mayRecall(store wire.StoreID, lacks uint64, now time.Duration) bool {
+	if waited := r.recall.offered; waited || r.recall.giveBack == nil {
+		granted := r.takeTurn(&r.recall, &r.env.Recalls)
+		if waited || !granted {
+			r.env.CatchUps.behind.Store(store, now)
+		}
+		if !granted {
+			return false
+		}
+	}
+	return r.env.CatchUps.allow(store, lacks, now)
 }

@@ -239,7 +239,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		e.due, e.backoff = 0, 0
 		return due
 	}
-	if !r.takeTurn(now) {
+	if !r.mayCampaign(now) {
 		return due
 	}
 	r.campaign(now)

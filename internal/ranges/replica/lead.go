@@ -118,6 +118,7 @@ func (r *Replica) resign() {
 	} else if r.holderTerm == lead.Term {
 		r.backing.Summarised(lead.ID, r.holder.Stop())
 	}
+	r.recall.end()
 	r.backing.Released(lead.ID)
 	now := r.env.Mono()
 	r.lead, r.election = nil, election{ledTerm: lead.Term, resigned: now}
@@ -305,12 +306,14 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		r.auditIfLonely(now)
 	}
 	r.paceFollowers(now)
-	busy := r.claim(now)
-	if due = Never; h != nil {
-		due = min(cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
+	if due = Never; r.claim(now) {
+		due = lead.claims.due
 	}
-	switch busy = r.probe(now) || busy || lead.deadline != 0; {
-	case busy:
+	if h != nil {
+		due = min(due, cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
+	}
+	switch {
+	case r.probe(now) || lead.deadline != 0:
 		return now
 	case !r.group.OwesCommit():
 		return due
@@ -328,7 +331,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	aside, _ := r.group.Aside()
 	last := r.group.Followers(func(f consensus.Follower) {
 		known := lead.follower(f.Serial)
-		if r.inTouch(r.member(f.Serial).Store) {
+		if r.inTouch(r.member(f.Serial).Store) && (f.Serial != aside || !r.recall.queued) {
 			lowest = min(lowest, f.Match)
 			stuck = stuck || f.Serial != aside && f.Match == known.match && f.Match < lead.last
 		}
@@ -338,6 +341,9 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 		}
 		known.match = f.Match
 	})
+	if lowest >= lead.last && !r.recall.offered {
+		r.recall.end()
+	}
 	lead.stall.note(r.group.Status().Commit, lead.last, now)
 	lead.last = last
 	if !stuck {

@@ -46,7 +46,8 @@ type Env struct {
 	LeftoverAudits *rate.Limiter
 	CatchUps       *CatchUps
 	Births         Births
-	Turns          Turns
+	Elections      Turns
+	Recalls        Turns
 	Syncs          Syncs
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
@@ -138,7 +139,10 @@ type Replica struct {
 
 	backing  lease.Backing
 	election election
-	turn     turn
+	// turn is for an election, and recall for a follower that has returned.
+	turn, recall turn
+	// wantedUntil is how long a request that could not be served is taken to wait. It may be used on any goroutine.
+	wantedUntil atomic.Int64
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
 	// handover has the locks that a split or a handoff has brought, until the range has its next lease.

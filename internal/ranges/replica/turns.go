@@ -2,7 +2,6 @@ package replica
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -19,9 +18,10 @@ const (
 	wantedTime = 3 * time.Second
 )
 
-// Turns paces the elections of a store's ranges that no request waits for. When a zone is lost those are thousands. All
-// at once they would share the cores, and end together: too late for the few that are wanted, and so slowly that each
-// is held twice. The zero value is ready, and safe for concurrent use.
+// Turns paces work of a store's ranges that no request waits for: elections when a zone is lost, and catching up when it returns.
+// Those are thousands. All at once they would share the cores, and end together: too late for the requests behind them, and so
+// slowly that each is done twice.
+// The zero value is ready, and safe for concurrent use.
 type Turns struct {
 	mu      sync.Mutex
 	taken   int
@@ -30,8 +30,6 @@ type Turns struct {
 
 // turn is a replica's claim to one.
 type turn struct {
-	// wantedUntil may be used on any goroutine.
-	wantedUntil atomic.Int64
 	// offered says that the replica is being ticked because its turn has come.
 	queued, offered bool
 	// giveBack is nil unless it has had one. It may be called more than once.
@@ -48,23 +46,34 @@ func (t *turn) end() {
 // want notes a request that the replica cannot serve. It may be called on any goroutine.
 func (r *Replica) want(holder wire.StoreID) {
 	now := r.env.Mono()
-	if until := r.turn.wantedUntil.Swap(int64(now + wantedTime)); until <= int64(now) && holder == 0 {
+	if until := r.wantedUntil.Swap(int64(now + wantedTime)); until <= int64(now) && holder == 0 {
 		r.env.Host.Post(r, func() {})
 	}
 }
 
-// takeTurn reports whether the replica may go on. If not, it has a tick once it may.
-func (r *Replica) takeTurn(now time.Duration) bool {
-	switch t := &r.turn; {
+// mayCampaign reports whether the replica may go on. If not, it has a tick once it may.
+func (r *Replica) mayCampaign(now time.Duration) bool {
+	if int64(now) < r.wantedUntil.Load() && !r.turn.offered {
+		return true
+	}
+	queued := r.turn.queued
+	granted := r.takeTurn(&r.turn, &r.env.Elections)
+	if !granted && !queued {
+		campaignPutOff.Hit()
+	}
+	return granted
+}
+
+// takeTurn reports whether the replica has a new turn. If not, it has a tick once it can take one.
+func (r *Replica) takeTurn(t *turn, of *Turns) bool {
+	switch {
 	case t.offered:
 		t.offered = false
-	case int64(now) < t.wantedUntil.Load():
 	case t.queued:
 		return false
 	default:
-		giveBack := r.env.Turns.take(func(giveBack func()) { r.env.Host.Post(r, func() { r.offerTurn(giveBack) }) })
+		giveBack := of.take(func(giveBack func()) { r.env.Host.Post(r, func() { r.offerTurn(t, giveBack) }) })
 		if t.queued = giveBack == nil; t.queued {
-			campaignPutOff.Hit()
 			return false
 		}
 		t.end()
@@ -73,8 +82,7 @@ func (r *Replica) takeTurn(now time.Duration) bool {
 	return true
 }
 
-func (r *Replica) offerTurn(giveBack func()) {
-	t := &r.turn
+func (r *Replica) offerTurn(t *turn, giveBack func()) {
 	t.end()
 	t.queued, t.offered, t.giveBack = false, true, giveBack
 	if r.Tick(r.env.Mono()); t.offered {

@@ -30,7 +30,11 @@ func (s *Store) Absent() (awaited, needed []wire.StoreID) {
 		awaited = append(awaited, voucher)
 	}
 	for _, r := range s.index.all() {
-		own := r.Route().Range
+		route := r.Route()
+		own := route.Range
+		if route.Holder != 0 && r.Awaited() == nil && s.needed(own) == nil {
+			continue // without a look at the directory, which takes most of the time
+		}
 		if s.current(own) {
 			awaited, needed = append(awaited, r.Awaited()...), append(needed, s.needed(own)...)
 			continue
