@@ -22,6 +22,8 @@ const (
 	catchUpBurst = mostCatchUp + catchUpRate/40
 	// After so many vain probes of the other followers, the one that is set aside is needed at once.
 	probesUntilNeeded = 3
+	// A group that is not steady after so many ticks with no new entry has another reason, such as a learner.
+	pollsToSettle = 4
 	// settleTime is how long a store takes to apply the last of what it was sent.
 	settleTime = 300 * time.Millisecond
 	// One range keeps leases from a store for no longer than this.
@@ -61,7 +63,9 @@ type longCatchUp struct {
 }
 
 // paceFollowers sets aside a follower that is out of touch, and recalls one that is back when its turn comes.
-func (r *Replica) paceFollowers(now time.Duration) {
+// It reports whether the group should be polled again: only a poll with nothing to do makes it steady, and only a steady group
+// keeps a follower aside.
+func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 	aside, lacks := r.group.Aside()
 	var absent uint32
 	r.group.Followers(func(f consensus.Follower) {
@@ -84,6 +88,11 @@ func (r *Replica) paceFollowers(now time.Duration) {
 			r.lead.longCatchUp = longCatchUp{aside, r.lead.last, now + longestCatchUp}
 		}
 	}
+	if absent == 0 || r.group.Steady() || r.group.LastIndex() != r.lead.last {
+		r.lead.idlePolls = 0
+	}
+	r.lead.idlePolls++
+	return absent != 0 && !r.group.Steady() && r.lead.idlePolls <= pollsToSettle
 }
 
 // mayRecall paces recalls by the cores, since each holds a turn until its follower has caught up, and by their entries.

@@ -52,6 +52,8 @@ type leadership struct {
 	followers             map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
+	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.
+	idlePolls int
 	// ordered says that the last holder ordered the term, and served that it has had a holder.
 	ordered, served bool
 }
@@ -146,7 +148,8 @@ func (r *Replica) dropHolder(lost bool) {
 
 // claim asks each follower for what is still wanted of it, and reports whether a live one was asked.
 func (r *Replica) claim(now time.Duration) (asked bool) {
-	lead, due := r.lead, now >= r.lead.claims.due
+	lead, due, active := r.lead, now >= r.lead.claims.due, false
+	aside, _ := r.group.Aside()
 	for _, to := range r.desc().Replicas {
 		prior := lead.Question(to.Store)
 		if to.Store == r.env.Store || !r.inTouch(to.Store) {
@@ -155,7 +158,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful {
 			continue
 		}
-		asked = true
+		asked, active = true, active || to.Serial != aside
 		if due {
 			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
 			r.tell(to, r.vouchIn(claim, to, now))
@@ -167,7 +170,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		lead.claims.sent(now)
 	}
 	// A follower that restarted, or lost a message, may have the whole log and not know it is committed.
-	if asked && due && r.Holder() != nil {
+	if active && due && r.Holder() != nil {
 		r.group.Probe()
 	}
 	return asked
@@ -305,7 +308,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	if r.machine.State.FrozenFor != 0 {
 		r.auditIfLonely(now)
 	}
-	r.paceFollowers(now)
+	poll := r.paceFollowers(now)
 	if due = Never; r.claim(now) {
 		due = lead.claims.due
 	}
@@ -313,7 +316,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		due = min(due, cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
 	}
 	switch {
-	case r.probe(now) || lead.deadline != 0:
+	case r.probe(now) || lead.deadline != 0 || poll:
 		return now
 	case !r.group.OwesCommit():
 		return due

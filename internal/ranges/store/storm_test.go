@@ -56,8 +56,8 @@ func TestStarvedStoresElectWithoutAStorm(t *testing.T) {
 
 // slowestAfterDenseLoss writes to one range in so many as their holder is lost, with more elections to hold than the others'
 // cores can in 3 s.
-func slowestAfterDenseLoss(t *testing.T, oneIn int) (slowest time.Duration) {
-	const ranges, messageTime = 600, 500 * time.Microsecond
+func slowestAfterDenseLoss(t *testing.T, oneIn int, messageTime time.Duration) (slowest time.Duration) {
+	const ranges = 600
 	Run(t, 3, func(c *Cluster) {
 		splitInto(c, ranges)
 		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool {
@@ -90,14 +90,15 @@ func slowestAfterDenseLoss(t *testing.T, oneIn int) (slowest time.Duration) {
 }
 
 func TestRangesThatRequestsWaitForElectFirst(t *testing.T) {
-	require.Less(t, slowestAfterDenseLoss(t, 30), 3*time.Second)
+	require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond), 3*time.Second)
 }
 
 func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
 	if known.Issue(t, "A failover takes over 3 s if requests wait for more ranges than the cores can elect") {
 		return
 	}
-	require.Less(t, slowestAfterDenseLoss(t, 1), 3*time.Second)
+	// This is too much work even for the four loops that a store has on a large machine.
+	require.Less(t, slowestAfterDenseLoss(t, 1, time.Millisecond), 3*time.Second)
 }
 
 // The quick store sees no delay of its own, and must still wait longer for the slow one.
