@@ -1,0 +1,7 @@
+package io.github.tallowmere.waybill;
+
+/** Why a call failed. A write that fails with any code but OUTCOME_UNKNOWN or TOO_OLD applied nothing. */
+public enum Code {
+  ABORTED, ALREADY_EXISTS, CONDITION_FAILED, CONFLICT, DAMAGED, DISK_FULL, ID_REUSED, INTERNAL, INVALID, NOT_COVERED, NOT_FOUND,
+  OUTCOME_UNKNOWN, OVERLOADED, PERMISSION_DENIED, READ_ONLY, REFUSED, SPAN_BUSY, TOO_OLD, UNAVAILABLE
+}

@@ -1,0 +1,27 @@
+"""A client for Waybill. `Client` blocks, and `AsyncClient` has the same calls for asyncio."""
+
+from waybill._async import AsyncClient, AsyncTransaction
+from waybill._blocking import Client, Transaction
+from waybill._data import Absent, Add, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Version
+from waybill._errors import Code, WaybillError
+
+__all__ = [
+    "Absent",
+    "Add",
+    "AsyncClient",
+    "AsyncTransaction",
+    "Checkpoint",
+    "Client",
+    "Code",
+    "Committed",
+    "Delete",
+    "Equals",
+    "Outcome",
+    "Put",
+    "Result",
+    "Row",
+    "Span",
+    "Transaction",
+    "Version",
+    "WaybillError",
+]

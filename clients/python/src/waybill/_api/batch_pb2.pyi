@@ -1,0 +1,116 @@
+from waybill._api import error_pb2 as _error_pb2
+from waybill._api import kv_pb2 as _kv_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Answer(_message.Message):
+    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "rest", "rows", "status", "timestamp", "txn", "txn_id"]
+    AGAIN_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    HINT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    REST_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    TXN_ID_FIELD_NUMBER: _ClassVar[int]
+    again: bool
+    count: int
+    cursor: str
+    error: _error_pb2.Error
+    hint: Hint
+    id: int
+    rest: _kv_pb2.KeySpan
+    rows: _containers.RepeatedCompositeFieldContainer[_kv_pb2.KeyValue]
+    status: _kv_pb2.TxnStatusResponse
+    timestamp: int
+    txn: _kv_pb2.TxnResponse
+    txn_id: str
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ...) -> None: ...
+
+class Answers(_message.Message):
+    __slots__ = ["answers", "cluster", "node"]
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    cluster: str
+    node: int
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ["count", "cursor", "get", "hint", "id", "now", "scan", "status", "step", "timeout_ms", "txn"]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    HINT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    count: _kv_pb2.CountRequest
+    cursor: CursorRequest
+    get: _kv_pb2.GetRequest
+    hint: bool
+    id: int
+    now: _kv_pb2.NowRequest
+    scan: _kv_pb2.ScanRequest
+    status: _kv_pb2.TxnStatusRequest
+    step: Step
+    timeout_ms: int
+    txn: _kv_pb2.TxnRequest
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ...) -> None: ...
+
+class Calls(_message.Message):
+    __slots__ = ["calls"]
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedCompositeFieldContainer[Call]
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
+
+class CursorRequest(_message.Message):
+    __slots__ = ["as_of", "span"]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    as_of: int
+    span: _kv_pb2.KeySpan
+    def __init__(self, span: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ...) -> None: ...
+
+class Hint(_message.Message):
+    __slots__ = ["node", "span"]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    span: _kv_pb2.KeySpan
+    def __init__(self, span: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., node: _Optional[int] = ...) -> None: ...
+
+class Step(_message.Message):
+    __slots__ = ["abandon", "commit", "for_update", "keys", "name", "read_only", "scan", "transaction", "writes"]
+    ABANDON_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    abandon: bool
+    commit: bool
+    for_update: bool
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    name: bytes
+    read_only: bool
+    scan: _kv_pb2.ScanRequest
+    transaction: int
+    writes: _containers.RepeatedCompositeFieldContainer[_kv_pb2.TxnRequest.Write]
+    def __init__(self, transaction: _Optional[int] = ..., read_only: bool = ..., writes: _Optional[_Iterable[_Union[_kv_pb2.TxnRequest.Write, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., for_update: bool = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., name: _Optional[bytes] = ..., commit: bool = ..., abandon: bool = ...) -> None: ...

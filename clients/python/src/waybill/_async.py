@@ -1,0 +1,140 @@
+"""The client for asyncio."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
+from typing import Self, TypeVar
+
+from waybill import _feed
+from waybill._base import BaseClient, BaseTransaction
+from waybill._data import Absent, Add, Bytes, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Time, Version
+from waybill._transaction import Run, transact
+from waybill._waiting import OnLoop
+
+T = TypeVar("T")
+
+
+class AsyncTransaction(BaseTransaction):
+    """One run of a transaction's function. It reads one snapshot, and sees its own writes."""
+
+    def __init__(self, run: Run) -> None:
+        super().__init__(run)
+        self._turn = asyncio.Lock()
+
+    async def get(self, key: Bytes, *, for_update: bool = False) -> Row | None:
+        """With for_update it queues for the key, so that transactions that write it take turns instead of running again."""
+        return (await self.get_many([key], for_update=for_update))[0]
+
+    async def get_many(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[Row | None]:
+        async with self._turn:
+            return await self._run.get_many(keys, for_update)
+
+    async def scan(self, span: Span, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
+        """A scan that reaches its limit has read only as far as its last row."""
+        async with self._turn:
+            return await self._run.scan(span, limit, reverse)
+
+
+class AsyncClient(BaseClient):
+    """A client for one cluster, which any number of tasks may share. Calls fail over between its nodes until their time is up."""
+
+    _waiter = OnLoop()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    async def get(self, key: Bytes, *, as_of: Time | None = None, timeout: float | None = None) -> Row | None:
+        """Returns the key's row, or None if it is absent."""
+        return await self._calls.get(key, as_of, timeout)
+
+    async def get_many(self, keys: Iterable[Bytes], *, as_of: Time | None = None, timeout: float | None = None) -> list[Row | None]:
+        """Reads up to 10,000 keys from one snapshot."""
+        return await self._calls.get_many(keys, as_of, timeout)
+
+    async def scan(
+        self, span: Span, *, as_of: Time | None = None, limit: int | None = None, reverse: bool = False, timeout: float | None = None
+    ) -> AsyncGenerator[Row, None]:
+        """Yields the rows of one snapshot."""
+        async with contextlib.aclosing(self._calls.pages(span, as_of, limit, reverse, timeout)) as pages:
+            async for page in pages:
+                for row in page:
+                    yield row
+
+    async def count(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> int:
+        """Counts a span's rows on the nodes."""
+        return await self._calls.count(span, as_of, timeout)
+
+    async def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Checkpoint:
+        """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
+        return await self._calls.cursor(span, as_of, timeout)
+
+    async def changes(
+        self,
+        span: Span,
+        *,
+        cursor: str | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+        follow: bool = False,
+        part: tuple[int, int] | None = None,
+        timeout: float | None = None,
+    ) -> AsyncGenerator[Version | Checkpoint, None]:
+        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
+        async with contextlib.aclosing(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout)) as batches:
+            async for batch in batches:
+                for change in batch:
+                    yield change
+
+    async def put(self, key: Bytes, value: Bytes, *, timeout: float | None = None) -> int:
+        """Returns the commit's timestamp."""
+        return await self._write(Put(key, value), timeout)
+
+    async def delete(self, key: Bytes, *, timeout: float | None = None) -> int:
+        """Returns the commit's timestamp."""
+        return await self._write(Delete(key), timeout)
+
+    async def txn(
+        self,
+        writes: Iterable[Put | Delete | Add] = (),
+        *,
+        conditions: Iterable[Equals | Absent] = (),
+        gets: Iterable[Bytes] = (),
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Result:
+        """Applies the writes if every condition holds. A repeat under the same id returns the first outcome."""
+        return await self._calls.txn(writes, conditions, gets, id, timeout)
+
+    async def update(self, function: Callable[[AsyncTransaction], Awaitable[T]], *, timeout: float | None = None) -> Committed[T]:
+        """Runs a serializable transaction. The function runs again after a conflict or a lost node, so it should have no other effects."""
+        return await self._transact(function, False, timeout)
+
+    async def view(self, function: Callable[[AsyncTransaction], Awaitable[T]], *, timeout: float | None = None) -> Committed[T]:
+        """Is `update` for a function that only reads."""
+        return await self._transact(function, True, timeout)
+
+    async def now(self, *, timeout: float | None = None) -> int:
+        """Returns a timestamp at or above every acknowledged commit."""
+        return await self._calls.now(self._calls.deadline(timeout))
+
+    async def txn_status(self, id: str, *, timeout: float | None = None) -> Outcome:
+        """Says what became of a transaction. For one of `update`, `put` or `delete` the answer is final."""
+        return await self._calls.status(id, self._calls.deadline(timeout))
+
+    async def _transact(self, function: Callable[[AsyncTransaction], Awaitable[T]], read_only: bool, timeout: float | None) -> Committed[T]:
+        async def run_once(run: Run) -> T:
+            tx = AsyncTransaction(run)
+            value = await function(tx)
+            async with tx._turn:  # A read that was not awaited ends first.
+                return value
+
+        return await transact(self._calls, run_once, read_only, timeout)
+
+    async def _write(self, write: Put | Delete, timeout: float | None) -> int:
+        async def run_once(run: Run) -> None:
+            run.write(write)
+
+        return (await transact(self._calls, run_once, False, timeout)).timestamp

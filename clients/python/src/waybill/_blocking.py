@@ -1,0 +1,134 @@
+"""The blocking client."""
+
+import contextlib
+import inspect
+import threading
+from collections.abc import Callable, Generator, Iterable
+from typing import Self, TypeVar
+
+from waybill import _feed
+from waybill._base import BaseClient, BaseTransaction
+from waybill._data import Absent, Add, Bytes, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Time, Version
+from waybill._errors import invalid
+from waybill._transaction import Run, transact
+from waybill._waiting import Blocking, finish, finish_each
+
+T = TypeVar("T")
+
+
+class Transaction(BaseTransaction):
+    """One run of a transaction's function. It reads one snapshot, and sees its own writes."""
+
+    def __init__(self, run: Run) -> None:
+        super().__init__(run)
+        self._turn = threading.Lock()
+
+    def get(self, key: Bytes, *, for_update: bool = False) -> Row | None:
+        """With for_update it queues for the key, so that transactions that write it take turns instead of running again."""
+        return self.get_many([key], for_update=for_update)[0]
+
+    def get_many(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[Row | None]:
+        with self._turn:
+            return finish(self._run.get_many(keys, for_update))
+
+    def scan(self, span: Span, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
+        """A scan that reaches its limit has read only as far as its last row."""
+        with self._turn:
+            return finish(self._run.scan(span, limit, reverse))
+
+
+class Client(BaseClient):
+    """A client for one cluster, which any number of threads may share. Calls fail over between its nodes until their time is up."""
+
+    _waiter = Blocking()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def get(self, key: Bytes, *, as_of: Time | None = None, timeout: float | None = None) -> Row | None:
+        """Returns the key's row, or None if it is absent."""
+        return finish(self._calls.get(key, as_of, timeout))
+
+    def get_many(self, keys: Iterable[Bytes], *, as_of: Time | None = None, timeout: float | None = None) -> list[Row | None]:
+        """Reads up to 10,000 keys from one snapshot."""
+        return finish(self._calls.get_many(keys, as_of, timeout))
+
+    def scan(
+        self, span: Span, *, as_of: Time | None = None, limit: int | None = None, reverse: bool = False, timeout: float | None = None
+    ) -> Generator[Row, None, None]:
+        """Yields the rows of one snapshot."""
+        with contextlib.closing(finish_each(self._calls.pages(span, as_of, limit, reverse, timeout))) as pages:
+            for page in pages:
+                yield from page
+
+    def count(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> int:
+        """Counts a span's rows on the nodes."""
+        return finish(self._calls.count(span, as_of, timeout))
+
+    def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Checkpoint:
+        """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
+        return finish(self._calls.cursor(span, as_of, timeout))
+
+    def changes(
+        self,
+        span: Span,
+        *,
+        cursor: str | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+        follow: bool = False,
+        part: tuple[int, int] | None = None,
+        timeout: float | None = None,
+    ) -> Generator[Version | Checkpoint, None, None]:
+        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
+        with contextlib.closing(finish_each(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout))) as batches:
+            for batch in batches:
+                yield from batch
+
+    def put(self, key: Bytes, value: Bytes, *, timeout: float | None = None) -> int:
+        """Returns the commit's timestamp."""
+        return self.update(lambda tx: tx.put(key, value), timeout=timeout).timestamp
+
+    def delete(self, key: Bytes, *, timeout: float | None = None) -> int:
+        """Returns the commit's timestamp."""
+        return self.update(lambda tx: tx.delete(key), timeout=timeout).timestamp
+
+    def txn(
+        self,
+        writes: Iterable[Put | Delete | Add] = (),
+        *,
+        conditions: Iterable[Equals | Absent] = (),
+        gets: Iterable[Bytes] = (),
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Result:
+        """Applies the writes if every condition holds. A repeat under the same id returns the first outcome."""
+        return finish(self._calls.txn(writes, conditions, gets, id, timeout))
+
+    def update(self, function: Callable[[Transaction], T], *, timeout: float | None = None) -> Committed[T]:
+        """Runs a serializable transaction. The function runs again after a conflict or a lost node, so it should have no other effects."""
+        return self._transact(function, False, timeout)
+
+    def view(self, function: Callable[[Transaction], T], *, timeout: float | None = None) -> Committed[T]:
+        """Is `update` for a function that only reads."""
+        return self._transact(function, True, timeout)
+
+    def now(self, *, timeout: float | None = None) -> int:
+        """Returns a timestamp at or above every acknowledged commit."""
+        return finish(self._calls.now(self._calls.deadline(timeout)))
+
+    def txn_status(self, id: str, *, timeout: float | None = None) -> Outcome:
+        """Says what became of a transaction. For one of `update`, `put` or `delete` the answer is final."""
+        return finish(self._calls.status(id, self._calls.deadline(timeout)))
+
+    def _transact(self, function: Callable[[Transaction], T], read_only: bool, timeout: float | None) -> Committed[T]:
+        async def run_once(run: Run) -> T:
+            value = function(Transaction(run))
+            if inspect.isawaitable(value) or inspect.isgenerator(value):
+                raise invalid("the transaction's function has yet to run; for an async one, use AsyncClient")
+            return value
+
+        return finish(transact(self._calls, run_once, read_only, timeout))

@@ -1,0 +1,154 @@
+"""The calls that are no transaction's steps, with their retries."""
+
+import math
+import os
+import random
+import time
+import uuid
+from collections.abc import AsyncGenerator, Iterable, Sequence
+from pathlib import Path
+from typing import Any, cast
+
+from waybill import _data as data
+from waybill._api import batch_pb2, kv_pb2
+from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
+from waybill._nodes import Nodes
+from waybill._stream import Stream
+from waybill._waiting import Deadline, Waiter
+
+# Every other copy of a request under the same ID gets these answers too, so they end any doubt.
+_OUTCOMES = (Code.CONFLICT, Code.CONDITION_FAILED, Code.ID_REUSED, Code.ABORTED)
+
+
+def to_milliseconds(seconds: float) -> int:
+    return math.ceil(min(max(seconds, 0.001), 4e6) * 1000)
+
+
+def to_keys(keys: Iterable[data.Bytes]) -> list[bytes]:
+    if isinstance(keys, str | bytes):
+        raise invalid("give a list of keys, not one key")
+    return [data.to_bytes(key) for key in keys]
+
+
+def go_on(request: kv_pb2.ScanRequest, answer: batch_pb2.Answer) -> bool:
+    """Moves a scan past a page, and reports whether there is more."""
+    request.span.CopyFrom(answer.rest)
+    if request.limit:
+        request.limit -= len(answer.rows)
+    return answer.HasField("rest")
+
+
+class Calls:
+    def __init__(
+        self,
+        waiter: Waiter,
+        endpoints: str | Sequence[str] | None,
+        certs_dir: str | os.PathLike[str] | None,
+        cluster: str | None,
+        timeout: float,
+        node_timeout: float,
+    ) -> None:
+        if endpoints is None:
+            endpoints = os.environ.get("WAYBILL_ENDPOINTS", "127.0.0.1:7400")
+        addresses = list(dict.fromkeys(e.strip() for e in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)))
+        if not addresses or not all(a.rpartition(":")[2].isdigit() and "/" not in a for a in addresses):
+            raise invalid("name the listen address of at least one node, as HOST:PORT")
+        if not (timeout > 0 and 0 < node_timeout < math.inf):
+            raise invalid("a timeout must be above zero, and a node's must be finite")
+        self.waiter, self._timeout, self.node_timeout = waiter, timeout, node_timeout
+        self.nodes = Nodes(addresses, cluster or None, None if certs_dir is None else Path(certs_dir), node_timeout)
+
+    def deadline(self, timeout: float | None) -> Deadline:
+        return Deadline(self.waiter, self._timeout if timeout is None else timeout, self.node_timeout)
+
+    async def send(self, stream: Stream, call: batch_pb2.Call, patience: float) -> batch_pb2.Answer:
+        call.hint = self.nodes.several
+        answer = await stream.call(self.waiter, call, patience)
+        if answer.HasField("hint"):
+            self.nodes.hints.learn(answer.hint)
+        return answer
+
+    async def ask(self, deadline: Deadline, key: bytes | None = None, **request: Any) -> batch_pb2.Answer:
+        """Makes a call that changes nothing, as often as it takes."""
+        stream = None
+        while True:
+            try:
+                stream, patience = self.nodes.pick(key, stream), deadline.patience()
+                return await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(patience), **request), patience)
+            except WaybillError as error:
+                if not passes(error) or not await deadline.back_off():
+                    raise
+
+    async def get(self, key: data.Bytes, as_of: data.Time | None, timeout: float | None) -> data.Row | None:
+        request = kv_pb2.GetRequest(key=data.to_bytes(key), as_of=data.to_timestamp(as_of))
+        return data.row_of((await self.ask(self.deadline(timeout), request.key, get=request)).rows[0])
+
+    async def get_many(self, keys: Iterable[data.Bytes], as_of: data.Time | None, timeout: float | None) -> list[data.Row | None]:
+        request = kv_pb2.GetRequest(keys=to_keys(keys), as_of=data.to_timestamp(as_of))
+        if not request.keys:
+            return []
+        return [data.row_of(row) for row in (await self.ask(self.deadline(timeout), request.keys[0], get=request)).rows]
+
+    async def pages(
+        self, span: data.Span, as_of: data.Time | None, limit: int | None, reverse: bool, timeout: float | None
+    ) -> AsyncGenerator[list[data.Row], None]:
+        """No node keeps anything between two pages, so each may come from any."""
+        request = data.to_scan(span, limit, reverse)
+        request.as_of = data.to_timestamp(as_of)
+        more = True
+        while more:
+            answer = await self.ask(self.deadline(timeout), data.start_of(request.span), scan=request)
+            request.as_of, more = answer.timestamp, go_on(request, answer)
+            yield [data.Row(row.key, row.value, row.timestamp) for row in answer.rows]
+
+    async def count(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> int:
+        request = kv_pb2.CountRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
+        return (await self.ask(self.deadline(timeout), count=request)).count
+
+    async def cursor(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> data.Checkpoint:
+        request = batch_pb2.CursorRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
+        answer = await self.ask(self.deadline(timeout), cursor=request)
+        return data.Checkpoint(answer.cursor, answer.timestamp)
+
+    async def now(self, deadline: Deadline) -> int:
+        return (await self.ask(deadline, now=kv_pb2.NowRequest())).timestamp
+
+    async def status(self, txn_id: str, deadline: Deadline) -> data.Outcome:
+        status = (await self.ask(deadline, status=kv_pb2.TxnStatusRequest(id=txn_id))).status
+        return data.Outcome(cast(Any, kv_pb2.TxnStatusResponse.State.Name(status.state).lower()), status.timestamp, status.known_since)
+
+    async def txn(
+        self,
+        writes: Iterable[data.Put | data.Delete | data.Add],
+        conditions: Iterable[data.Equals | data.Absent],
+        gets: Iterable[data.Bytes],
+        txn_id: str | None,
+        timeout: float | None,
+    ) -> data.Result:
+        """Sends the same request until it is answered. Its ID makes the cluster apply it once."""
+        if txn_id == "":
+            raise invalid("a transaction ID cannot be empty; leave it out for a random one")
+        request = kv_pb2.TxnRequest(
+            id=txn_id or str(uuid.uuid4()),
+            writes=map(data.to_write, writes),
+            conditions=map(data.to_condition, conditions),
+            gets=to_keys(gets),
+        )
+        deadline, began, stream, doubt = self.deadline(timeout), time.time_ns(), None, False
+        while True:
+            try:
+                stream, patience = self.nodes.pick(None, stream), deadline.patience()
+                done = (await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(patience), txn=request), patience)).txn
+                return data.Result(
+                    done.id, done.timestamp, [data.row_of(row) for row in done.gets], [int(row.value) for row in done.counters]
+                )
+            except WaybillError as error:
+                if error.code in _OUTCOMES:
+                    raise
+                if leaves_doubt(error) and not doubt:
+                    # It may have been waiting its turn, and would otherwise go to the back of the queue.
+                    doubt, request.lock_owner.id, request.lock_owner.since = True, random.getrandbits(64) | 1, began
+                if not passes(error) or not await deadline.back_off():
+                    if doubt:
+                        raise unknown_outcome(request.id, error) from error
+                    raise

@@ -1,0 +1,132 @@
+"""A feed that goes on at another node, with no gap and no repeat."""
+
+import contextlib
+import hashlib
+import math
+from collections.abc import AsyncGenerator
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+
+from waybill import _data as data
+from waybill._api import kv_pb2
+from waybill._calls import Calls
+from waybill._errors import Code, WaybillError, from_grpc, invalid, no_answer, passes
+from waybill._stream import Stream
+
+
+class _Tally:
+    """Some versions, in their order."""
+
+    def __init__(self) -> None:
+        self.count, self.newest, self.hash = 0, 0, hashlib.sha256()
+
+    def add(self, version: kv_pb2.Version) -> None:
+        self.count, self.newest = self.count + 1, max(self.newest, version.timestamp)
+        self.hash.update(b"%d %d %b" % (version.timestamp, len(version.key), version.key))
+
+
+class _Position:
+    """A cursor, and what has been given since. After a failure that is read again, and must come the same."""
+
+    def __init__(self, request: kv_pb2.ChangesRequest) -> None:
+        self._request, self._resolving = request, 0
+        self._given = self._read = _Tally()
+
+    def resume(self) -> kv_pb2.ChangesRequest:
+        request = kv_pb2.ChangesRequest()
+        request.CopyFrom(self._request)
+        self._read = _Tally() if self._given.count else self._given
+        if self._given.count and request.follow:
+            # A period comes in key order, so a later end could add versions among those that were given.
+            request.follow, request.resolving = False, self._resolving or self._given.newest
+        return request
+
+    def take(self, response: kv_pb2.ChangesResponse) -> list[data.Version | data.Checkpoint]:
+        """Returns what is new."""
+        news: list[data.Version | data.Checkpoint] = []
+        self._resolving = response.resolving or self._resolving
+        for version in response.versions:
+            self._read.add(version)
+            if self._read is self._given:
+                news.append(
+                    data.Version(
+                        version.key,
+                        None if version.deleted else version.value,
+                        version.timestamp,
+                        getattr(version, "import"),
+                        version.author,
+                    )
+                )
+            elif self._read.count == self._given.count:
+                self._check(self._read.hash.digest() == self._given.hash.digest())
+                self._read = self._given
+        if response.resolved:
+            self._check(self._read is self._given)
+            self._resolving = 0
+        if self._read is self._given and (response.cursor or response.resolved):
+            self._request.cursor, self._request.since = response.cursor, 0 if response.cursor else response.resolved
+            self._given = self._read = _Tally()
+            news.append(data.Checkpoint(response.cursor, response.resolved))
+        return news
+
+    @staticmethod
+    def _check(same: bool) -> None:
+        if not same:
+            raise WaybillError(Code.NOT_COVERED, "the cluster has lost changes that it gave; build the consumer again from a scan")
+
+
+async def _responses(calls: Calls, stream: Stream, request: kv_pb2.ChangesRequest) -> AsyncGenerator[kv_pb2.ChangesResponse, None]:
+    """A node that is at work sends something each second."""
+    responses, reader = stream.changes(request), ThreadPoolExecutor(1, "waybill feed")
+    try:
+        while True:
+            response = reader.submit(next, responses, None)
+            await calls.waiter.wait(response, max(calls.node_timeout, 2))
+            if not response.done():
+                raise no_answer(f"{stream.address} has gone silent")
+            if (got := response.result()) is None:
+                return
+            yield got
+    except grpc.RpcError as failure:
+        raise from_grpc(failure, stream.address) from None
+    finally:
+        responses.cancel()
+        reader.shutdown(wait=False)
+
+
+async def changes(
+    calls: Calls,
+    span: data.Span,
+    cursor: str | None,
+    since: data.Time | None,
+    until: data.Time | None,
+    follow: bool,
+    part: tuple[int, int] | None,
+    timeout: float | None,
+) -> AsyncGenerator[list[data.Version | data.Checkpoint], None]:
+    if cursor == "":
+        raise invalid("a cursor cannot be empty")
+    request = kv_pb2.ChangesRequest(span=data.to_span(span), cursor=cursor, follow=follow)
+    request.since, request.until, (request.part, request.parts) = data.to_timestamp(since), data.to_timestamp(until), part or (0, 0)
+    deadline, stream = calls.deadline(timeout), None
+    # The present would be another time when the request is sent again.
+    if not follow and until is None:
+        request.until = await calls.now(deadline)
+    if follow and since is None and cursor is None:
+        request.since = await calls.now(deadline)
+    position = _Position(request)
+    while True:
+        try:
+            stream = calls.nodes.pick(None, stream)
+            async with contextlib.aclosing(_responses(calls, stream, position.resume())) as responses:
+                async for response in responses:
+                    if news := position.take(response):
+                        yield news
+                        # Once it has begun, a follower waits out any outage.
+                        deadline = calls.deadline(math.inf if follow else timeout)
+            if not follow:
+                return
+        except WaybillError as error:
+            if not passes(error) or not await deadline.back_off():
+                raise

@@ -1,0 +1,191 @@
+"""Makes the calls that the scenes in test/clients ask for. Its argument is blocking or asyncio."""
+
+import asyncio
+import contextlib
+import inspect
+import queue
+import random
+import sys
+import threading
+import time
+from collections.abc import AsyncIterator, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import waybill
+
+BLOCKING = sys.argv[1] == "blocking"
+clients: dict[str, Any] = {}
+output = threading.Lock()
+
+
+class Thrown(Exception):
+    """A transaction's own error."""
+
+
+async def done(result: Any) -> Any:
+    return await result if inspect.isawaitable(result) else result
+
+
+async def each(items: Any) -> AsyncIterator[Any]:
+    if BLOCKING:
+        for item in items:
+            yield item
+    else:
+        async with contextlib.aclosing(items):
+            async for item in items:
+                yield item
+
+
+def block(coroutine: Coroutine[Any, Any, Any]) -> Any:
+    with contextlib.suppress(StopIteration):
+        coroutine.send(None)
+
+
+def unhex(word: str) -> bytes:
+    return bytes.fromhex(word[1:])
+
+
+def time_of(word: str) -> int | None:
+    return None if word == "-" else int(word)
+
+
+class Talk:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.inbox: Any = queue.SimpleQueue() if BLOCKING else asyncio.Queue()
+        self.task: asyncio.Task[None] | None = None
+
+    def say(self, *words: object) -> None:
+        line = " ".join("-" if w is None else "x" + w.hex() if isinstance(w, bytes) else str(w) for w in (self.name, *words))
+        with output:
+            print(line, flush=True)
+
+    async def serve(self, op: str, *args: str) -> None:
+        try:
+            self.say("ok", *await (self.open(*args) if op == "open" else self.call(op, clients[args[0]], *args[1:])))
+        except waybill.WaybillError as error:
+            self.say("err", error.code, error.txn_id, error.message.encode())
+        except Thrown:
+            self.say("err", "thrown", None, b"")
+        except asyncio.CancelledError:
+            self.say("err", "unavailable", None, b"cancelled")
+        except Exception as error:
+            self.say("err", "crash", None, repr(error).encode())
+        finally:
+            del talks[self.name]
+
+    async def open(self, endpoints: str, timeout: str, node_timeout: str, certs: str) -> list[object]:
+        kind = waybill.Client if BLOCKING else waybill.AsyncClient
+        clients[self.name] = kind(
+            endpoints, timeout=int(timeout) / 1000, node_timeout=int(node_timeout) / 1000, certs_dir=certs[1:] or None
+        )
+        return []
+
+    async def call(self, op: str, db: Any, *args: str) -> list[Any]:
+        match op, args:
+            case "close", _:
+                db.close()
+            case "get", (key, as_of):
+                row = await done(db.get(unhex(key), as_of=time_of(as_of)))
+                return [row.value, row.timestamp] if row else [None, 0]
+            case "many", (as_of, *keys):
+                return [row and row.value for row in await done(db.get_many(map(unhex, keys), as_of=time_of(as_of)))]
+            case "count", (prefix,):
+                return [await done(db.count(waybill.Span.prefix(unhex(prefix))))]
+            case "scan", (start, end, limit, order):
+                async for row in each(
+                    db.scan(waybill.Span(unhex(start), unhex(end)), limit=int(limit) or None, reverse=order == "reverse")
+                ):
+                    self.say("item", *row)
+            case "cursor", (prefix,):
+                return list(await done(db.cursor(waybill.Span.prefix(unhex(prefix)))))
+            case "changes", (prefix, cursor, wanted):
+                left = int(wanted)
+                async for change in each(db.changes(waybill.Span.prefix(unhex(prefix)), cursor=cursor, follow=left > 0)):
+                    if isinstance(change, waybill.Version):
+                        self.say("item", change.key, change.value, change.timestamp)
+                        if (left := left - 1) == 0:
+                            break
+            case "put", (key, value):
+                return [await done(db.put(unhex(key), unhex(value)))]
+            case "add", (txn_id, key, absent, value):
+                writes = [waybill.Add(unhex(key), 1), waybill.Put(unhex(absent), unhex(value))]
+                own = None if txn_id == "-" else unhex(txn_id).decode()
+                result = await done(db.txn(writes, conditions=[waybill.Absent(unhex(absent))], id=own))
+                return [result.timestamp, *result.counters]
+            case "status", (txn_id,):
+                outcome = await done(db.txn_status(txn_id))
+                return [outcome.state, outcome.timestamp]
+            case "update" | "view", _:
+                return [(await done(getattr(db, op)((lambda tx: block(self.run(tx))) if BLOCKING else self.run))).timestamp]
+            case "time", (kind, prefix, keys, callers, seconds):
+                return await measure(db, kind, unhex(prefix), int(keys), int(callers), float(seconds))
+            case _:
+                raise ValueError(op)
+        return []
+
+    async def run(self, tx: Any) -> None:
+        self.say("run")
+        while True:
+            match await done(self.inbox.get()):
+                case "get" | "lock" as op, key:
+                    row = await done(tx.get(unhex(key), for_update=op == "lock"))
+                    self.say("got", row and row.value)
+                case "scan", start, end:
+                    self.say("got", *(row.key for row in await done(tx.scan(waybill.Span(unhex(start), unhex(end))))))
+                case "put", key, value:
+                    tx.put(unhex(key), unhex(value))
+                case "delete", key:
+                    tx.delete(unhex(key))
+                case ("throw",):
+                    raise Thrown
+                case _:
+                    return
+
+
+async def measure(db: Any, kind: str, prefix: bytes, keys: int, callers: int, seconds: float) -> list[Any]:
+    took: list[float] = []
+    end = time.monotonic() + seconds
+
+    async def caller() -> None:
+        while (began := time.monotonic()) < end:
+            key = b"%b%d" % (prefix, random.randrange(keys))
+
+            async def rewrite(tx: Any, key: bytes = key) -> None:
+                tx.put(key, (await done(tx.get(key, for_update=True))).value)
+
+            await done(db.get(key) if kind == "get" else db.update((lambda tx: block(rewrite(tx))) if BLOCKING else rewrite))
+            took.append(time.monotonic() - began)
+
+    if BLOCKING:
+        with ThreadPoolExecutor(callers) as threads:
+            list(threads.map(block, [caller() for _ in range(callers)]))
+    else:
+        await asyncio.gather(*(caller() for _ in range(callers)))
+    took.sort()
+    return [len(took), round(took[len(took) // 2] * 1e6), round(took[len(took) * 99 // 100] * 1e6)]
+
+
+talks: dict[str, Talk] = {}
+
+
+async def main() -> None:
+    lines, threads = asyncio.StreamReader(limit=1 << 26), ThreadPoolExecutor(1000)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+    async for line in lines:
+        name, mark, *words = line.decode().split()
+        talk = talks.get(name)
+        if mark == "new":
+            talk = talks[name] = Talk(name)
+            if BLOCKING:
+                threads.submit(block, talk.serve(*words))
+            else:
+                talk.task = asyncio.create_task(talk.serve(*words))
+        elif talk and talk.task and mark == "cancel":
+            talk.task.cancel()
+        elif talk:
+            talk.inbox.put_nowait([mark, *words])
+
+
+asyncio.run(main())

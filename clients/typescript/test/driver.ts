@@ -1,0 +1,126 @@
+// Makes the calls that the scenes in test/clients ask for.
+import { createInterface } from "node:readline";
+import { Client, type Transaction, WaybillError } from "../src/index.js";
+
+const clients = new Map<string, Client>();
+const talks = new Map<string, Talk>();
+const thrown = new Error("the transaction's own");
+const unhex = (word = "") => Buffer.from(word.slice(1), "hex");
+const timeOf = (word?: string) => (word === "-" ? undefined : word);
+
+class Talk {
+  readonly stop = new AbortController();
+  private readonly inbox: string[][] = [];
+  private wake = () => {};
+
+  constructor(private readonly name: string) {}
+
+  hear(words: string[]): void {
+    this.inbox.push(words);
+    this.wake();
+  }
+
+  async serve(op: string, [first, ...a]: string[]): Promise<void> {
+    try {
+      if (op === "open") {
+        clients.set(this.name, new Client(first!.split(","), { timeoutMs: +a[0]!, nodeTimeoutMs: +a[1]!, certsDir: a[2]!.slice(1) || undefined }));
+      }
+      this.say("ok", ...(await this.call(op, clients.get(first!)!, a)));
+    } catch (error) {
+      const known = error instanceof WaybillError ? error : undefined;
+      this.say("err", known?.code ?? (error === thrown ? "thrown" : "crash"), known?.id, Buffer.from(String(error)));
+    } finally {
+      talks.delete(this.name);
+    }
+  }
+
+  private say(...words: unknown[]): void {
+    console.log([this.name, ...words].map((w) => (w instanceof Uint8Array ? `x${Buffer.from(w).toString("hex")}` : (w ?? "-"))).join(" "));
+  }
+
+  private async call(op: string, db: Client, a: string[]): Promise<unknown[]> {
+    const signal = this.stop.signal;
+    switch (op) {
+      case "open":
+      case "close":
+        return [];
+      case "get": {
+        const row = await db.get(unhex(a[0]), { asOf: timeOf(a[1]), signal });
+        return [row?.valueBytes, row?.timestamp ?? 0];
+      }
+      case "many":
+        return (await db.getMany(a.slice(1).map(unhex), { asOf: timeOf(a[0]) })).map((row) => row?.valueBytes);
+      case "count":
+        return [await db.count({ prefix: unhex(a[0]) })];
+      case "scan":
+        for await (const row of db.scan({ from: unhex(a[0]), to: unhex(a[1]) }, { limit: +a[2]! || undefined, reverse: a[3] === "reverse", signal })) {
+          this.say("item", row.keyBytes, row.valueBytes, 0);
+        }
+        return [];
+      case "cursor": {
+        const { cursor, asOf } = await db.cursor({ prefix: unhex(a[0]) });
+        return [cursor, asOf];
+      }
+      case "changes": {
+        let left = +a[2]!;
+        for await (const change of db.changes({ prefix: unhex(a[0]) }, { cursor: a[1], follow: left > 0, signal })) {
+          if (!("row" in change)) continue;
+          this.say("item", change.row.keyBytes, change.deleted ? undefined : change.row.valueBytes, change.row.timestamp);
+          if (--left === 0) break;
+        }
+        return [];
+      }
+      case "put":
+        return [await db.put(unhex(a[0]), unhex(a[1]), { signal })];
+      case "add": {
+        const writes = [{ add: { key: unhex(a[1]), delta: 1 } }, { put: { key: unhex(a[2]), value: unhex(a[3]) } }];
+        const result = await db.txn({ id: timeOf(a[0]) && unhex(a[0]).toString(), if: [{ key: unhex(a[2]), absent: true }], writes });
+        return [result.timestamp, ...result.counters];
+      }
+      case "status": {
+        const outcome = await db.txnStatus(a[0]!);
+        return [outcome.state, outcome.state === "committed" ? outcome.timestamp : 0];
+      }
+      case "update":
+      case "view":
+        return [(await db.update((tx) => this.run(tx), { signal })).timestamp];
+      case "time":
+        return measure(db, a[0] === "get", unhex(a[1]).toString(), +a[2]!, +a[3]!, +a[4]!);
+    }
+    throw new Error(op);
+  }
+
+  private async run(tx: Transaction): Promise<void> {
+    for (this.say("run"); ; ) {
+      if (this.inbox.length === 0) await new Promise<void>((resolve) => (this.wake = resolve));
+      const [op, key, other] = this.inbox.shift()!;
+      if (op === "get" || op === "lock") this.say("got", (await tx.get(unhex(key)))?.valueBytes);
+      else if (op === "scan") this.say("got", ...(await tx.scan({ from: unhex(key), to: unhex(other) })).map((row) => row.keyBytes));
+      else if (op === "put") tx.put(unhex(key), unhex(other));
+      else if (op === "delete") tx.delete(unhex(key));
+      else if (op === "throw") throw thrown;
+      else return;
+    }
+  }
+}
+
+async function measure(db: Client, gets: boolean, prefix: string, keys: number, callers: number, seconds: number): Promise<number[]> {
+  const took: number[] = [];
+  const end = performance.now() + 1000 * seconds;
+  await Promise.all(Array.from({ length: callers }, async () => {
+    for (let began; (began = performance.now()) < end; took.push(Math.round(1000 * (performance.now() - began)))) {
+      const key = prefix + Math.floor(Math.random() * keys);
+      await (gets ? db.get(key) : db.update(async (tx) => tx.put(key, (await tx.get(key))!.valueBytes)));
+    }
+  }));
+  took.sort((a, b) => a - b);
+  return [took.length, took[took.length >> 1]!, took[Math.floor(took.length * 0.99)]!];
+}
+
+for await (const line of createInterface(process.stdin)) {
+  const [name, mark, ...words] = line.split(" ") as [string, string, ...string[]];
+  if (mark === "new") void talks.set(name, new Talk(name)).get(name)!.serve(words[0]!, words.slice(1));
+  else if (mark === "cancel") talks.get(name)?.stop.abort();
+  else talks.get(name)?.hear([mark, ...words]);
+}
+process.exit(0);

@@ -1,0 +1,124 @@
+//go:build clients
+
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/span"
+	goclient "github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+)
+
+// store sends the ledger's requests through a driver's client. The Go client loads the data.
+type store struct {
+	client
+	loader ledger.Store
+}
+
+func (s store) Load(ctx context.Context, rows []ledger.Row) error { return s.loader.Load(ctx, rows) }
+
+func (s store) Get(_ context.Context, key []byte) (ledger.Row, error) {
+	words, err := s.call("get", key, "-")
+	if err != nil {
+		return ledger.Row{}, err
+	}
+	return ledger.Row{Key: key, Value: unhex(words[0]), Timestamp: number(words[1])}, nil
+}
+
+func ledgerRow(item []string) ledger.Row {
+	return ledger.Row{Key: unhex(item[0]), Value: unhex(item[1]), Timestamp: number(item[2])}
+}
+
+func (s store) Last(_ context.Context, prefix []byte, n int, rows []ledger.Row) ([]ledger.Row, error) {
+	_, err := s.start("scan", prefix, span.Prefix(prefix).End, n, "reverse").end(func(item []string) { rows = append(rows, ledgerRow(item)) })
+	return rows, err
+}
+
+func (s store) Scan(_ context.Context, from, to []byte, visit func(ledger.Row)) error {
+	_, err := s.start("scan", from, to, 0, "forward").end(func(item []string) { visit(ledgerRow(item)) })
+	return err
+}
+
+func (s store) Update(_ context.Context, body func(ledger.Txn) error) (uint64, error) {
+	at, err := s.transact("update", func(r *run) error { return body(r) })
+	if f, ok := errors.AsType[*failure](err); ok && f.code == "outcome_unknown" {
+		return 0, &ledger.Unknown{Settle: func(context.Context) (bool, uint64, error) {
+			words, err := s.call("status", f.txnID)
+			if err != nil {
+				return false, 0, err
+			}
+			return words[0] == "committed", number(words[1]), nil
+		}}
+	}
+	return at, err
+}
+
+func (c *cluster) loadLedger(t *testing.T, name string, through ledger.Store, shipments uint32, ranges int) (_ *ledger.Ledger, splits []string) {
+	l := ledger.New(through, ledger.Config{Prefix: name + "/", Seed: rand.Uint64(), Shipments: shipments, Mix: ledger.Mixes()[0], Ranges: ranges})
+	for _, key := range l.SplitKeys() {
+		splits = append(splits, string(key))
+	}
+	command(t, append([]string{"range", "split", "--endpoints", c.Endpoints[0]}, splits...)...)
+	_, err := l.Load(t.Context())
+	require.NoError(t, err)
+	return l, splits
+}
+
+// The ledger's checker judges every answer, while leases move and each node in turn is paused and then killed.
+func TestLedgerUnderFaults(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var ledgers []*ledger.Ledger
+	var splits []string
+	for _, language := range languages {
+		d := startDriver(t, language)
+		l, own := c.loadLedger(t, d.name, store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db)}, 200, 8)
+		ledgers, splits = append(ledgers, l), append(splits, own...)
+	}
+	var traffic []*ledger.Traffic
+	for _, l := range ledgers {
+		traffic = append(traffic, l.Start(t.Context(), 150))
+	}
+	moveLeases := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); {
+			key, node := splits[rand.N(len(splits))], strconv.Itoa(1+rand.N(3))
+			_ = exec.Command(binary, "range", "transfer-lease", key, "--to", node, "--timeout", "1s", "--endpoints", c.Endpoints[rand.N(3)]).Run() // Its node may be down.
+		}
+	}
+	for _, node := range c.Nodes {
+		moveLeases(2 * time.Second)
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGSTOP))
+		moveLeases(2 * time.Second)
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGCONT))
+		moveLeases(time.Second)
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		moveLeases(time.Second)
+		launch(t, node.Command...)
+		require.Eventually(t, func() bool {
+			return exec.Command(binary, "status", "--endpoints", node.Address).Run() == nil
+		}, longestWait, 200*time.Millisecond)
+	}
+	for i, l := range ledgers {
+		result := traffic[i].Stop()
+		_, err := l.Settle(t.Context())
+		require.NoError(t, err)
+		audited, err := l.Audit(t.Context())
+		require.NoError(t, err)
+		count, findings := l.Violations()
+		require.Zero(t, count, "%s: %v", languages[i].name, findings)
+		t.Log(languages[i].name, fmt.Sprint(result.Calm.Requests, " requests, and ", audited, " rows audited"))
+		require.Zero(t, result.Calm.Misses, "%s: %v", languages[i].name, result.Calm.FirstMiss)
+		require.Positive(t, result.Calm.Requests)
+	}
+}
