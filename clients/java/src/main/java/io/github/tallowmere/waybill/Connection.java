@@ -2,14 +2,16 @@ package io.github.tallowmere.waybill;
 
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
-import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.protobuf.ProtoUtils;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,14 +57,23 @@ final class Connection extends ClientCall.Listener<Answers> {
   private long lastId;
   private volatile long heard = System.nanoTime();
 
-  /** It must be made on the sender's thread. */
-  Connection(String address, String expected, ChannelCredentials credentials, Executor sender) {
+  /** It must be made on the sender's thread, which also does its I/O. Without TLS, tls is null. */
+  Connection(String address, String expected, Tls tls, EventLoop sender) {
     this.address = address;
     this.sender = sender;
-    channel = Grpc.newChannelBuilder("dns:///" + address, credentials).directExecutor().maxInboundMessageSize(128 << 20).build();
+    channel = NettyChannelBuilder.forTarget("dns:///" + address).usePlaintext().eventLoopGroup(sender).channelFactory(() -> socket(tls))
+        .proxyDetector(target -> null).directExecutor().maxInboundMessageSize(128 << 20).build();
     stream = channel.newCall(STREAM, CallOptions.DEFAULT);
     stream.start(this, naming(expected));
     stream.request(Integer.MAX_VALUE);
+  }
+
+  private static NioSocketChannel socket(Tls tls) {
+    var socket = new NioSocketChannel();
+    if (tls != null) {
+      socket.pipeline().addFirst(new SslHandler(tls.newEngine()));
+    }
+    return socket;
   }
 
   static <Q extends Message, A extends Message> MethodDescriptor<Q, A> method(MethodDescriptor.MethodType type, String name, Q request, A answer) {
@@ -118,8 +130,12 @@ final class Connection extends ClientCall.Listener<Answers> {
   }
 
   private void flushSoon() {
-    if (!flushDue.getAndSet(true)) {
-      sender.execute(this::flush);
+    try {
+      if (!flushDue.getAndSet(true)) {
+        sender.execute(this::flush);
+      }
+    } catch (RejectedExecutionException stopped) {
+      close(WaybillException.noAnswer("the client was closed"));
     }
   }
 

@@ -1,21 +1,16 @@
 package io.github.tallowmere.waybill;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.netty.channel.EventLoop;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Call;
@@ -34,11 +29,7 @@ final class Nodes {
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Map<String, WaybillException> failures = new ConcurrentHashMap<>();
   private final Map<Integer, Connection> byNode = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService sender = new ScheduledThreadPoolExecutor(1, work -> {
-    var thread = new Thread(work, "waybill sender");
-    thread.setDaemon(true);
-    return thread;
-  }, new ThreadPoolExecutor.DiscardPolicy());
+  private final EventLoop sender;
   private volatile String cluster;
   private volatile Connection usual;
   private volatile boolean closed;
@@ -49,27 +40,23 @@ final class Nodes {
     this.cluster = cluster;
     this.certsDir = certsDir;
     this.nodeTimeout = nodeTimeout;
-    credentials();
+    tls();
+    sender = new NioEventLoopGroup(1, new DefaultThreadFactory("waybill", true)).next();
     endpoints.forEach(address -> sender.execute(() -> connect(address, 0)));
   }
 
-  private ChannelCredentials credentials() {
-    if (certsDir == null) {
-      return InsecureChannelCredentials.create();
-    }
-    String name = Files.exists(certsDir.resolve("client.crt")) ? "client" : "node";
-    try {
-      return TlsChannelCredentials.newBuilder().trustManager(certsDir.resolve("ca.crt").toFile())
-          .keyManager(certsDir.resolve(name + ".crt").toFile(), certsDir.resolve(name + ".key").toFile()).build();
-    } catch (IOException missing) {
-      throw WaybillException.invalid(certsDir + " needs ca.crt, client.crt and client.key: " + missing.getMessage());
-    }
+  /** Reads the files anew, so that they can be replaced while the program runs. */
+  private Tls tls() {
+    return certsDir == null ? null : new Tls(certsDir);
   }
 
   private void connect(String address, long pausedMillis) {
+    if (closed) {
+      return;
+    }
     Connection connection;
     try {
-      connection = new Connection(address, cluster, credentials(), sender);
+      connection = new Connection(address, cluster, tls(), sender);
     } catch (RuntimeException unusable) { // The certificates may be being replaced.
       connectLater(address, WaybillException.invalid("cannot connect to " + address + ": " + unusable.getMessage()), pausedMillis);
       return;
@@ -87,6 +74,9 @@ final class Nodes {
   }
 
   private void connectLater(String address, WaybillException why, long pausedMillis) {
+    if (closed) {
+      return;
+    }
     failures.put(address, why);
     long pause = Math.min(2 * pausedMillis + 50, 600);
     sender.schedule(() -> connect(address, pause), pause / 2 + ThreadLocalRandom.current().nextLong(pause), TimeUnit.MILLISECONDS);
@@ -94,8 +84,8 @@ final class Nodes {
 
   void close() {
     closed = true;
-    sender.shutdownNow();
     connections.values().forEach(connection -> connection.close(WaybillException.noAnswer("the client was closed")));
+    sender.shutdownGracefully();
   }
 
   /** Returns the connection to the key's holder, if that is known, and avoids one that has just failed. Either may be null. */

@@ -1,0 +1,94 @@
+//go:build clients
+
+package clients
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	goclient "github.com/tallowmere/waybill/internal/programs/workload/driver"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+)
+
+var (
+	seconds = flag.Int("seconds", 0, "measure each rate for so long")
+	offered = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
+)
+
+func measuring(t *testing.T) {
+	if *seconds == 0 {
+		t.Skip("it only measures; give -seconds")
+	}
+}
+
+// coreSeconds returns the CPU time that the nodes have used.
+func (c *cluster) coreSeconds(t *testing.T) (total float64) {
+	const userTicks, systemTicks, ticksPerSecond = 13, 14, 100
+	for _, node := range c.Nodes {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.PID))
+		require.NoError(t, err)
+		fields := strings.Fields(string(stat))
+		total += float64(number(fields[userTicks])+number(fields[systemTicks])) / ticksPerSecond
+	}
+	return total
+}
+
+// TestNodesCost offers the ledger mix through the Go client and through the batched stream in turn.
+func TestNodesCost(t *testing.T) {
+	measuring(t)
+	c := startCluster(t, 3)
+	direct := goclient.New(c.db)
+	l, splits := c.loadLedger(t, "cost", direct, 100_000, 150)
+	for i, key := range splits {
+		command(t, "range", "transfer-lease", key, "--to", strconv.Itoa(1+i%3), "--endpoints", c.Endpoints[0])
+	}
+	stores := []ledger.Store{direct, openStreams(t, c.Endpoints, direct)}
+	for i, rate := range append([]string{"20000"}, strings.Split(*offered, ",")...) {
+		for j, name := range []string{"go", "stream"} {
+			l.SendThrough(stores[j])
+			before, traffic := c.coreSeconds(t), l.Start(t.Context(), float64(number(rate)))
+			time.Sleep(time.Duration(*seconds) * time.Second)
+			tally := traffic.Stop().Calm
+			if i > 0 { // The first only warms up.
+				fmt.Printf("%s at %s/s: %.1f us of the nodes a request, p99 %v and %v, %d missed\n",
+					name, rate, (c.coreSeconds(t)-before)*1e6/float64(tally.Requests), tally.Read(99), tally.Txn(99), tally.Misses)
+			}
+		}
+	}
+	count, findings := l.Violations()
+	require.Zero(t, count, findings)
+}
+
+// TestClientsRates has each client's own callers read, or read and write, one of many keys at a time.
+func TestClientsRates(t *testing.T) {
+	measuring(t)
+	const keys = 20_000
+	c := startCluster(t, 3)
+	_, err := c.db.Update(t.Context(), func(tx *waybill.Tx) (err error) {
+		for i := range keys {
+			err = errors.Join(err, tx.Put([]byte(fmt.Sprint("rate/", i)), make([]byte, 200)))
+		}
+		return err
+	})
+	require.NoError(t, err)
+	for _, l := range languages {
+		db := startDriver(t, l)
+		s := &stage{T: t, client: db.open(t, c.addresses(db), patient, 5*time.Second, "")}
+		for _, kind := range []string{"get", "update"} {
+			s.ok("time", kind, []byte("rate/"), keys, 64, 1) // to warm up
+			for _, callers := range []int{1, 64} {
+				got := s.ok("time", kind, []byte("rate/"), keys, callers, *seconds)
+				fmt.Printf("%s %s x%d: %d/s, p50 %s us, p99 %s us\n", l.name, kind, callers, number(got[0])/uint64(*seconds), got[1], got[2])
+			}
+		}
+	}
+}
