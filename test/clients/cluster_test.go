@@ -62,7 +62,11 @@ func launch(t *testing.T, args ...string) *os.Process {
 
 func startCluster(t *testing.T, nodes int, flags ...string) *cluster {
 	c, dir := &cluster{}, t.TempDir()
-	launch(t, append([]string{binary, "dev", "--nodes", strconv.Itoa(nodes), "--dir", dir, "--port", "0"}, flags...)...)
+	args := append([]string{binary, "dev", "--nodes", strconv.Itoa(nodes), "--dir", dir, "--port", "0"}, flags...)
+	if *nodeCPUs != "" {
+		args = append([]string{"taskset", "-c", *nodeCPUs}, args...)
+	}
+	launch(t, args...)
 	require.Eventually(t, func() bool {
 		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
 		return err == nil && json.Unmarshal(text, c) == nil

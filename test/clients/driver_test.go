@@ -197,7 +197,9 @@ func (db client) start(op string, args ...any) *talk {
 	return db.driver.start(append([]any{op, db.id}, args...)...)
 }
 
-func (db client) call(op string, args ...any) ([]string, error) { return db.start(op, args...).end(nil) }
+func (db client) call(op string, args ...any) ([]string, error) {
+	return db.start(op, args...).end(nil)
+}
 
 // run is one run of a transaction's function. After a failed read, it is over.
 type run struct {

@@ -92,7 +92,9 @@ func (n *network) pass(l *link, request bool, from, to net.Conn) {
 	}
 }
 
-func (n *network) setFilter(filter func(l *link, request bool, data []byte) bool) { n.filter.Store(&filter) }
+func (n *network) setFilter(filter func(l *link, request bool, data []byte) bool) {
+	n.filter.Store(&filter)
+}
 
 // divert sends all connections elsewhere, until heal.
 func (n *network) divert(address string) {

@@ -20,8 +20,9 @@ import (
 )
 
 var (
-	seconds = flag.Int("seconds", 0, "measure each rate for so long")
-	offered = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
+	seconds  = flag.Int("seconds", 0, "measure each rate for so long")
+	nodeCPUs = flag.String("node-cpus", "", "keep the nodes to these CPUs, such as 0-5")
+	offered  = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
 )
 
 func measuring(t *testing.T) {
@@ -42,7 +43,7 @@ func (c *cluster) coreSeconds(t *testing.T) (total float64) {
 	return total
 }
 
-// TestNodesCost offers the ledger mix through the Go client and through the batched stream in turn.
+// TestNodesCost offers the ledger mix through the Go client and through the batched stream in turn, and prints the nodes' CPU time for a request.
 func TestNodesCost(t *testing.T) {
 	measuring(t)
 	c := startCluster(t, 3)
@@ -59,7 +60,7 @@ func TestNodesCost(t *testing.T) {
 			time.Sleep(time.Duration(*seconds) * time.Second)
 			tally := traffic.Stop().Calm
 			if i > 0 { // The first only warms up.
-				fmt.Printf("%s at %s/s: %.1f us of the nodes a request, p99 %v and %v, %d missed\n",
+				fmt.Printf("%s at %s/s: %.1f us, p99 %v and %v, %d missed\n",
 					name, rate, (c.coreSeconds(t)-before)*1e6/float64(tally.Requests), tally.Read(99), tally.Txn(99), tally.Misses)
 			}
 		}
