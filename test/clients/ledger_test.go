@@ -4,8 +4,6 @@ package clients
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os/exec"
 	"strconv"
@@ -24,6 +22,30 @@ import (
 type store struct {
 	client
 	loader ledger.Store
+	// callers has one for each request under way, so that a starved driver is not offered more than it can do.
+	callers chan struct{}
+	t       *testing.T
+}
+
+func (s store) Go(ctx context.Context, request func(context.Context)) error {
+	select {
+	case s.callers <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	go func() {
+		defer func() { <-s.callers }()
+		request(ctx)
+	}()
+	return nil
+}
+
+// checked fails the test at any failed call, since a majority of the nodes is always up.
+func (s store) checked(err error) error {
+	if err != nil {
+		s.t.Errorf("%s: %v", s.driver.name, err)
+	}
+	return err
 }
 
 func (s store) Load(ctx context.Context, rows []ledger.Row) error { return s.loader.Load(ctx, rows) }
@@ -31,7 +53,7 @@ func (s store) Load(ctx context.Context, rows []ledger.Row) error { return s.loa
 func (s store) Get(_ context.Context, key []byte) (ledger.Row, error) {
 	words, err := s.call("get", key, "-")
 	if err != nil {
-		return ledger.Row{}, err
+		return ledger.Row{}, s.checked(err)
 	}
 	return ledger.Row{Key: key, Value: unhex(words[0]), Timestamp: number(words[1])}, nil
 }
@@ -42,7 +64,7 @@ func ledgerRow(item []string) ledger.Row {
 
 func (s store) Last(_ context.Context, prefix []byte, n int, rows []ledger.Row) ([]ledger.Row, error) {
 	_, err := s.start("scan", prefix, span.Prefix(prefix).End, n, "reverse").end(func(item []string) { rows = append(rows, ledgerRow(item)) })
-	return rows, err
+	return rows, s.checked(err)
 }
 
 func (s store) Scan(_ context.Context, from, to []byte, visit func(ledger.Row)) error {
@@ -52,16 +74,7 @@ func (s store) Scan(_ context.Context, from, to []byte, visit func(ledger.Row)) 
 
 func (s store) Update(_ context.Context, body func(ledger.Txn) error) (uint64, error) {
 	at, err := s.transact("update", func(r *run) error { return body(r) })
-	if f, ok := errors.AsType[*failure](err); ok && f.code == "outcome_unknown" {
-		return 0, &ledger.Unknown{Settle: func(context.Context) (bool, uint64, error) {
-			words, err := s.call("status", f.txnID)
-			if err != nil {
-				return false, 0, err
-			}
-			return words[0] == "committed", number(words[1]), nil
-		}}
-	}
-	return at, err
+	return at, s.checked(err)
 }
 
 func (c *cluster) loadLedger(t *testing.T, name string, through ledger.Store, shipments uint32, ranges int) (_ *ledger.Ledger, splits []string) {
@@ -83,7 +96,7 @@ func TestLedgerUnderFaults(t *testing.T) {
 	var splits []string
 	for _, language := range languages {
 		d := startDriver(t, language)
-		l, own := c.loadLedger(t, d.name, store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db)}, 200, 8)
+		l, own := c.loadLedger(t, d.name, store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), t}, 200, 8)
 		ledgers, splits = append(ledgers, l), append(splits, own...)
 	}
 	var traffic []*ledger.Traffic
@@ -109,16 +122,17 @@ func TestLedgerUnderFaults(t *testing.T) {
 			return exec.Command(binary, "status", "--endpoints", node.Address).Run() == nil
 		}, longestWait, 200*time.Millisecond)
 	}
+	var results []ledger.Result
+	for _, each := range traffic {
+		results = append(results, each.Stop())
+	}
 	for i, l := range ledgers {
-		result := traffic[i].Stop()
-		_, err := l.Settle(t.Context())
-		require.NoError(t, err)
+		result := results[i]
 		audited, err := l.Audit(t.Context())
 		require.NoError(t, err)
 		count, findings := l.Violations()
 		require.Zero(t, count, "%s: %v", languages[i].name, findings)
-		t.Log(languages[i].name, fmt.Sprint(result.Calm.Requests, " requests, and ", audited, " rows audited"))
-		require.Zero(t, result.Calm.Misses, "%s: %v", languages[i].name, result.Calm.FirstMiss)
+		t.Log(languages[i].name, result.Calm.Requests, "requests,", audited, "rows audited")
 		require.Positive(t, result.Calm.Requests)
 	}
 }

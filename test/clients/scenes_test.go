@@ -49,7 +49,7 @@ func TestScenes(t *testing.T) {
 	scenes := map[string]func(*stage){
 		"reads": reads, "own IDs": ownIDs, "transactions": transactions, "own error": ownError, "busy key": busyKey,
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
-		"silent node": silentNode, "cancelled": cancelled,
+		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
 		"cut scan": cutScan, "cut feed": cutFeed, "follower's outage": followerOutage, "feed out of time": feedOutOfTime,
 	}
 	eachLanguage(t, func(t *testing.T, d *driver) {
@@ -342,6 +342,58 @@ func silentNode(s *stage) {
 	}
 }
 
+// Bug 510: every answer takes longer than the first node is given.
+func slowAnswers(s *stage) {
+	s.store("a", marked)
+	s.net.setFilter(func(_ *link, request bool, data []byte) bool {
+		if !request && isMarked(data) {
+			time.Sleep(1500 * time.Millisecond)
+		}
+		return true
+	})
+	require.Equal(s, marked, unhex(s.ok("get", s.key("a"), "-")[0]))
+}
+
+// Bugs 231 and 245: a key's queue is longer than the first node is given.
+func longQueue(s *stage) {
+	const updates = 20
+	s.store("n", []byte("0"))
+	var all errgroup.Group
+	for range updates {
+		all.Go(func() error {
+			_, err := s.transact("update", func(r *run) error {
+				value, err := r.GetForUpdate(s.key("n"))
+				if err != nil {
+					return err
+				}
+				time.Sleep(100 * time.Millisecond)
+				return r.Put(s.key("n"), strconv.AppendUint(nil, number(string(value))+1, 10))
+			})
+			return err
+		})
+	}
+	s.ok("add", "-", s.key("n"), s.key("a"), marked)
+	require.NoError(s, all.Wait())
+	require.Equal(s, strconv.Itoa(updates+1), string(s.stored("n")))
+}
+
+func large(s *stage) {
+	s.client = s.driver.open(s.T, s.net.endpoints, patient, patient, "") // A copy that timed out would leave doubt about the refusal.
+	write := func(prefix string, mebibytes int) error {
+		_, err := s.transact("update", func(r *run) error {
+			for i := range mebibytes {
+				_ = r.Put(s.key(prefix+strconv.Itoa(i)), make([]byte, 1<<20))
+			}
+			_, err := r.read("get", s.key("z"))
+			return err
+		})
+		return err
+	}
+	require.NoError(s, write("a", 15))
+	require.Equal(s, "invalid", codeOf(write("b", 17)))
+	require.Equal(s, []string{"15"}, s.ok("count", s.key("")))
+}
+
 // Bug 99. A blocking call in Python cannot be cancelled, and has only its time.
 func cancelled(s *stage) {
 	if s.driver.argument == "blocking" {
@@ -444,9 +496,10 @@ func feedOutOfTime(s *stage) {
 
 func TestTLSAndOtherClusters(t *testing.T) {
 	t.Parallel()
-	certs, reader, strange := t.TempDir(), t.TempDir(), t.TempDir()
+	certs, reader, scoped, strange := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	command(t, "cert", "create", "--certs-dir", certs)
 	command(t, "cert", "create", "--certs-dir", certs, "--role", "read", "--out", reader)
+	command(t, "cert", "create", "--certs-dir", certs, "--role", "write", "--prefix", "scoped/", "--out", scoped)
 	command(t, "cert", "create", "--certs-dir", filepath.Join(strange, "authority"), "--role", "write", "--out", strange)
 	one, other := startCluster(t, 1, "--certs-dir", certs), startCluster(t, 1, "--certs-dir", certs)
 	eachLanguage(t, func(t *testing.T, d *driver) {
@@ -461,6 +514,14 @@ func TestTLSAndOtherClusters(t *testing.T) {
 		require.Equal(t, []string{"200"}, s.ok("count", s.key("")))
 		s.fails("permission_denied", "put", s.key("a"), marked)
 		s.fails("permission_denied", "add", "-", s.key("n"), s.key("a"), marked)
+
+		s.client = d.open(t, one.addresses(d), patient, 5*time.Second, scoped)
+		s.prefix = "scoped/" + d.name
+		s.ok("put", s.key("a"), marked)
+		require.Len(t, s.ok("many", "-", s.key("a"), s.key("b")), 2)
+		s.fails("permission_denied", "many", "-", s.key("a"), []byte(d.name))
+		s.fails("permission_denied", "put", []byte(d.name), marked)
+		s.fails("permission_denied", "count", []byte{})
 
 		s.client = d.open(t, one.addresses(d), time.Second, time.Second, strange)
 		s.fails("unavailable", "count", s.key(""))

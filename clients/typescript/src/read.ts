@@ -30,7 +30,7 @@ export class Snapshot {
       let last: Uint8Array | undefined;
       try {
         const request = { ...rest.json(), as_of: this.at, limit, reverse };
-        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) {
+        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal, deadline.graceMs)) {
           this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
           if (!/^\d+$/.test(this.at ?? "")) {

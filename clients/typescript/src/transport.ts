@@ -13,7 +13,7 @@ export interface ClientOptions {
   cluster?: string;
   /** Bounds each call with all its retries, and each step of a scan. 30 s by default. */
   timeoutMs?: number;
-  /** How long a node may stay silent before the next is tried. 5 s by default. */
+  /** How long a node may stay silent before the next is tried, which gets longer. 5 s by default. */
   nodeTimeoutMs?: number;
   /** Turns on TLS, with a directory from `waybill cert create`. */
   certsDir?: string;
@@ -35,6 +35,7 @@ export class NoAnswer extends WaybillError {
 
 /** Tells a call whether to go on trying. */
 export class Deadline {
+  private readonly began = performance.now();
   private readonly end: number;
   private failures = 0;
 
@@ -47,6 +48,11 @@ export class Deadline {
 
   get leftMs(): number {
     return this.signal?.aborted ? 0 : Math.max(this.end - performance.now(), 0);
+  }
+
+  /** How much longer than the first a try may take. A program that is behind would otherwise time out on every copy, and never catch up. */
+  get graceMs(): number {
+    return this.failures > 0 ? performance.now() - this.began : 0;
   }
 
   /** Waits longer after each failure, and gives false if the time is up. */
@@ -104,13 +110,13 @@ export class Transport {
   async send(path: string, body: Json, deadline: Deadline): Promise<Json> {
     // Reading to the end keeps the connection for the next request.
     let answer: Json | undefined;
-    for await (const { line } of this.lines(path, body, deadline.leftMs, deadline.signal)) answer = line;
+    for await (const { line } of this.lines(path, body, deadline.leftMs, deadline.signal, deadline.graceMs)) answer = line;
     if (!answer) throw new NoAnswer("the answer was empty");
     return answer;
   }
 
   /** Makes a request once, and yields the answer's lines. Each may take patienceMs at most. */
-  async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal): AsyncGenerator<{ line: Json; headers: Headers }> {
+  async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal, graceMs = 0): AsyncGenerator<{ line: Json; headers: Headers }> {
     if (signal?.aborted) throw new WaybillError({ code: "unavailable", message: "the call was cancelled" });
     if (!this.cluster && this.urls.length > 1) {
       this.finding ??= findCluster(this.urls, this.fetch ?? fetch, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs), signal)
@@ -128,7 +134,7 @@ export class Transport {
     const cancel = () => stop.abort(new Error("the call was cancelled"));
     signal?.addEventListener("abort", cancel);
     if (signal?.aborted) cancel();
-    const within = <T>(step: Promise<T>, spentMs = 0) => unlessStopped(step, stop, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs - spentMs));
+    const within = <T>(step: Promise<T>, spentMs = 0) => unlessStopped(step, stop, Math.min((this.options.nodeTimeoutMs ?? 5000) + graceMs, patienceMs - spentMs));
     let reader: ReadableStreamDefaultReader<string> | undefined;
     try {
       const init: ConnectingInit = {

@@ -190,7 +190,9 @@ func TestBatchEndsAtARepeatedCallOrWithItsCaller(t *testing.T) {
 	addr := servertest.Start(t, 1).Endpoints()[0]
 	ending := func(b *batch) (err error) {
 		for err == nil {
-			_, err = b.stream.Recv()
+			var got *api.Answers
+			got, err = b.stream.Recv()
+			require.Empty(t, got.GetAnswers())
 		}
 		return err
 	}
