@@ -24,13 +24,17 @@ type fleet struct {
 	options
 	began   time.Time
 	cluster *dev.Cluster // nil if it is not the run's own
+	config  dev.Config
 	db      *waybill.DB
+	record  *record
 	// running is the nodes that should be up, and spare those that have yet to join.
 	running, spare []*dev.Node
 }
 
 func (f *fleet) logf(format string, args ...any) {
-	fmt.Printf("%6.1fs  %s\n", time.Since(f.began).Seconds(), fmt.Sprintf(format, args...))
+	line := fmt.Sprintf("%6.1fs  %s", time.Since(f.began).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Println(line)
+	f.record.add(func(r *record) { r.Log = append(r.Log, line) })
 }
 
 func (f *fleet) open(ctx context.Context) (*waybill.DB, error) {
@@ -57,8 +61,14 @@ func (f *fleet) start(ctx context.Context) (err error) {
 		os.Setenv("GOMEMLIMIT", f.memory)
 	}
 	spares := max(f.nodes/10, 2)
-	f.cluster, err = dev.Start(ctx, dev.Config{Binary: binary, Dir: f.dir, Nodes: f.nodes, Spares: spares, Port: f.port, Cache: f.cache})
-	if err != nil {
+	f.config = dev.Config{
+		Binary: binary, Dir: f.dir, Nodes: f.nodes, Spares: spares, Port: f.port, Cache: f.cache, Zones: f.zones, CPUs: f.nodeCPUs,
+		Delay: f.delay, Partitionable: f.delay > 0 || strings.Contains(f.steps, "rehearse"),
+	}
+	if f.config.Partitionable {
+		f.config.Spares = 0 // They would have no proxies.
+	}
+	if f.cluster, err = dev.Start(ctx, f.config); err != nil {
 		return err
 	}
 	f.running, f.spare = slices.Clone(f.cluster.Nodes), f.cluster.Spares

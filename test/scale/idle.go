@@ -3,11 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tallowmere/waybill"
@@ -58,23 +54,8 @@ func (f *fleet) idle(ctx context.Context) error {
 type memory struct{ resident, buffers float64 }
 
 func memoryOf(ctx context.Context, n *dev.Node) (memory, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
-	if err != nil {
-		return memory{}, err
-	}
-	reply, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return memory{}, err
-	}
-	defer reply.Body.Close()
-	text, err := io.ReadAll(reply.Body)
-	mib := func(metric string) (value float64) {
-		if match := regexp.MustCompile(`(?m)^` + metric + ` (.*)$`).FindSubmatch(text); match != nil {
-			value, _ = strconv.ParseFloat(string(match[1]), 64)
-		}
-		return value / (1 << 20)
-	}
-	return memory{mib("process_resident_memory_bytes"), mib("waybill_write_buffer_bytes")}, err
+	metric, err := scrape(ctx, n)
+	return memory{metric("process_resident_memory_bytes") / (1 << 20), metric("waybill_write_buffer_bytes") / (1 << 20)}, err
 }
 
 // restart kills a node, starts it at once, and times how soon it is ready and serves a range.

@@ -41,7 +41,7 @@ func (f *fleet) ledger(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		report, err := workload.Run(ctx, f.cluster.Open, workload.Config{
-			Mix: ledger.Mixes()[0], Seed: rand.Uint64(), Shipments: shipmentsPerRange * f.ranges, Ranges: f.ranges,
+			Mix: ledger.Mixes()[0], Seed: rand.Uint64(), Shipments: f.shipments, Ranges: f.ranges,
 			Duration: f.duration, Rate: f.rate, LeaseMoves: f.moves, BackupURL: f.cluster.BackupURL(),
 			Logf: func(format string, args ...any) {
 				if f.logf(format, args...); strings.HasPrefix(format, "sending") {

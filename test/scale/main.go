@@ -8,17 +8,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/programs/cli"
+	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
 // options describe a run.
@@ -30,15 +34,22 @@ type options struct {
 	dir, cache, steps   string
 	stormCPUs, memory   string
 	endpoints           string
+	zones, handles      int
+	shipments           int
+	delay               time.Duration
+	then                []float64
+	nodeCPUs, report    string
+	backupURL           string
+	team                team.Config
 }
 
 // remoteSteps need no process of the run's own.
-var remoteSteps = []string{"split", "level", "band", "burst", "crowd"}
+var remoteSteps = []string{"split", "level", "band", "burst", "crowd", "status", "count", "rehearse"}
 
 func main() {
 	os.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	// The program starts itself as the nodes and the blob server.
-	if len(os.Args) > 1 && slices.Contains([]string{"start", "blob"}, os.Args[1]) {
+	// The program starts itself as the nodes, the blob server and the clients.
+	if len(os.Args) > 1 && slices.Contains([]string{"start", "blob", "workload"}, os.Args[1]) {
 		os.Exit(cli.Main())
 	}
 	var o options
@@ -53,11 +64,27 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "a directory for stores and logs, which is kept (default temporary)")
 	flag.StringVar(&o.cache, "cache", "16MiB", "each node's --cache")
 	flag.StringVar(&o.memory, "memory", "", "each node's GOMEMLIMIT, such as 400MiB, where many must share the machine's memory")
-	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, band, burst, crowd, storm, idle and stay to run, as `A,B`")
+	flag.StringVar(&o.steps, "steps", "ledger,level,band,idle", "which of split, ledger, level, status, count, rehearse, loss, band, burst, crowd, storm, idle and stay to run, as `A,B`")
 	flag.StringVar(&o.stormCPUs, "storm-cpus", "", "the cores that the nodes keep from the storm on, as for taskset (default all)")
 	flag.StringVar(&o.endpoints, "endpoints", "", "a running cluster without TLS to use, as `HOST:PORT,...`, for the steps "+strings.Join(remoteSteps, ", "))
 	flag.IntVar(&o.port, "port", 0, "use ports from this one up (default free ones)")
+	flag.IntVar(&o.zones, "zones", 0, "how many zones the nodes are dealt to")
+	flag.IntVar(&o.handles, "handles", 1, "how many client handles count and rehearse have; with nodes of the run's own, each is a process")
+	flag.IntVar(&o.shipments, "shipments", 0, "how many the ledger has (default 4 for each range)")
+	flag.DurationVar(&o.delay, "delay", 0, "what a proxy adds to every round trip")
+	flag.Func("then", "another rate for count; may be repeated", func(text string) error {
+		rate, err := strconv.ParseFloat(text, 64)
+		o.then = append(o.then, rate)
+		return err
+	})
+	flag.StringVar(&o.nodeCPUs, "node-cpus", "", "the nodes' cores, as for taskset (default all)")
+	flag.StringVar(&o.report, "report", "", "a `FILE` that gets the results as JSON after each rate and step, and also if the run fails")
+	flag.StringVar(&o.backupURL, "backup-url", "", "where rehearse backs up to, with --endpoints")
+	flag.IntVar(&o.team.Index, "client", 0, "which of --machines this is, from 0")
+	flag.IntVar(&o.team.Size, "machines", 1, "how many client machines run count or rehearse together, with --endpoints")
+	flag.StringVar(&o.team.Address, "meet", "", "the `HOST:PORT` at which client 0 listens for the others, without TLS")
 	flag.Parse()
+	o.shipments = cmp.Or(o.shipments, shipmentsPerRange*o.ranges)
 	if flag.NArg() > 0 || o.nodes < 3 {
 		flag.Usage()
 		os.Exit(2)
@@ -70,11 +97,16 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, o options) error {
-	f := &fleet{options: o, began: time.Now()}
+func run(ctx context.Context, o options) (err error) {
+	f := &fleet{options: o, began: time.Now(), record: &record{path: o.report, Command: os.Args[1:]}}
+	defer func() { err = errors.Join(err, f.record.end(err)) }()
+	if err := f.record.save(); err != nil {
+		return err
+	}
 	steps := map[string]func(context.Context) error{
 		"split": f.split, "ledger": f.ledger, "level": f.level, "band": f.hotBand, "burst": f.burst, "idle": f.idle,
-		"storm": f.storm, "crowd": f.crowd, "stay": f.stay,
+		"storm": f.storm, "crowd": f.crowd, "stay": f.stay, "count": f.count, "rehearse": f.rehearse,
+		"status": f.status, "loss": f.loss,
 	}
 	names := strings.Split(o.steps, ",")
 	if i := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); i >= 0 {

@@ -35,6 +35,10 @@ type Config struct {
 	Port int
 	// Partitionable routes the traffic between nodes through proxies, for [Cluster.CutOff].
 	Partitionable bool
+	// Delay is added to each round trip through those proxies, which clients use too.
+	Delay time.Duration
+	// Zones, if not zero, is how many the nodes are dealt to in turn.
+	Zones int
 	// CPUs pins the nodes to a list of cores such as "0-11", with taskset.
 	CPUs string
 	// MemoryCap, in bytes, is set as each node's limit on data, with prlimit. A node that needs more dies.

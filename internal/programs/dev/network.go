@@ -2,6 +2,7 @@ package dev
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
+// Among a hundred nodes there are tens of thousands of connections, and most never need a large buffer.
+const firstBuffer, largestBuffer = 4 << 10, 128 << 10
+
 // network is a TCP proxy at each node's advertised address. Cutting a node off needs no root: the
 // proxies stop copying on the connections into that node, and on those that its process opened.
 type network struct {
@@ -17,6 +21,8 @@ type network struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	cut     atomic.Pointer[cut]
+	// delay is for each direction.
+	delay time.Duration
 }
 
 // cut is one period in which a node is cut off.
@@ -48,8 +54,8 @@ func (c *cut) dialled(conn net.Conn, accepted time.Time) bool {
 	return c.holds(port(conn.RemoteAddr()), port(conn.LocalAddr()))
 }
 
-func startNetwork(nodes []*Node) (*network, error) {
-	w := &network{}
+func startNetwork(nodes []*Node, roundTrip time.Duration) (*network, error) {
+	w := &network{delay: roundTrip / 2}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	for _, n := range nodes {
 		listener, err := net.Listen("tcp", n.Address)
@@ -102,15 +108,17 @@ func (w *network) connect(caller net.Conn, target *Node) {
 	for _, ends := range [][2]net.Conn{{caller, callee}, {callee, caller}} {
 		w.running.Go(func() {
 			defer hangUp()
-			w.copy(ends[0], ends[1], func(c *cut) bool { return c.node == target || c.dialled(caller, accepted) })
+			to, flush := delayed(ends[1], w.delay)
+			defer flush()
+			w.copy(ends[0], to, func(c *cut) bool { return c.node == target || c.dialled(caller, accepted) })
 		})
 	}
 	<-ctx.Done()
 }
 
 // copy passes bytes on in one direction, and holds them while a node of this connection is cut off.
-func (w *network) copy(from, to net.Conn, involves func(*cut) bool) {
-	buffer := make([]byte, 128<<10)
+func (w *network) copy(from io.Reader, to io.Writer, involves func(*cut) bool) {
+	buffer := make([]byte, firstBuffer)
 	var passed *cut // the last cut found not to concern this connection
 	for {
 		n, readErr := from.Read(buffer)
@@ -124,6 +132,9 @@ func (w *network) copy(from, to net.Conn, involves func(*cut) bool) {
 		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return
+		}
+		if n == len(buffer) && n < largestBuffer {
+			buffer = make([]byte, largestBuffer)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func echoNodes(t *testing.T, count int) (*network, []*Node) {
 		nodes = append(nodes, n)
 	}
 	nodes[0].latest.Store(&run{process: &os.Process{Pid: os.Getpid()}})
-	w, err := startNetwork(nodes)
+	w, err := startNetwork(nodes, 0)
 	require.NoError(t, err)
 	t.Cleanup(w.close)
 	return w, nodes

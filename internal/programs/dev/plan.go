@@ -136,8 +136,11 @@ func plan(config Config) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, n)
 	}
 	join := strings.Join(c.Endpoints()[:min(replicas, started)], ",")
-	for _, n := range c.Nodes {
+	for i, n := range c.Nodes {
 		n.Process = &Process{Command: n.command(config, join), Log: n.Store + ".log"}
+		if config.Zones > 0 {
+			n.Command = append(n.Command, "--zone", fmt.Sprint("zone", i%config.Zones+1))
+		}
 	}
 	c.Nodes, c.Spares = c.Nodes[:started:started], c.Nodes[started:]
 	return c, nil

@@ -51,7 +51,7 @@ func (c *Cluster) start(ctx context.Context, config Config) (err error) {
 	}
 	c.leaveOutDecommissioned()
 	if config.Partitionable {
-		if c.network, err = startNetwork(c.Nodes); err != nil {
+		if c.network, err = startNetwork(c.Nodes, config.Delay); err != nil {
 			return err
 		}
 	}

@@ -65,6 +65,9 @@ type Config struct {
 	Record string
 	// Team places this process among the run's clients.
 	Team team.Config
+	// Timed, if set, is called as each rate's traffic begins, and what it returns once that has ended, even by an error.
+	// Those figures have not passed the checks yet.
+	Timed func() (ended func(Figures)) `json:"-"`
 	// Logf is told of each step.
 	Logf func(format string, args ...any) `json:"-"`
 }

@@ -42,6 +42,11 @@ func RunLocal(ctx context.Context, nodes dev.Config, config Config) (Report, err
 		return Report{}, err
 	}
 	defer cluster.Close()
+	return RunOn(ctx, cluster, nodes, config)
+}
+
+// RunOn is [RunLocal] on a cluster that has been started from nodes. Unless the run is quiet, that must be partitionable.
+func RunOn(ctx context.Context, cluster *dev.Cluster, nodes dev.Config, config Config) (Report, error) {
 	db, err := cluster.Open(ctx)
 	if err != nil {
 		return Report{}, err

@@ -110,6 +110,10 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 		return 0, err
 	}
 	defer background(ctx, r.cpu.keepSampling)()
+	ended := func(Figures) {}
+	if r.Timed != nil {
+		ended = r.Timed()
+	}
 	var started time.Time
 	var moves moveCounts
 	var probes *Probes
@@ -132,12 +136,17 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 		return err
 	})
 	if err != nil {
+		if result.Duration > 0 {
+			r.report.measured(rate, started, result, cpuSeconds{})
+			ended(*r.report.Figures)
+		}
 		return 0, err
 	}
 	cpu, err := r.cpu.total(ctx)
 	r.report.LeaseMoves, r.report.LeaseMovesFailed, r.report.LeaseMovesRefused = moves.done, moves.failed, moves.refused
 	r.report.measured(rate, started, result, cpu)
 	r.report.Probes = probes
+	ended(*r.report.Figures)
 	r.Logf("%.0f requests/s on %.1f cores of nodes, %.0f lease moves/s: %v", r.report.RequestsPerSecond,
 		cpu.nodes/r.report.Seconds, r.report.LeaseMovesPerSecond, r.report.Service)
 	return result.Calm.Verdict(), err

@@ -1,0 +1,25 @@
+package dev
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDelayedWritesOverlapAndKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var got bytes.Buffer
+		began, buffer := time.Now(), make([]byte, 1)
+		to, flush := delayed(&got, time.Second)
+		for _, buffer[0] = range []byte("abc") {
+			_, err := to.Write(buffer)
+			require.NoError(t, err)
+		}
+		flush()
+		require.Equal(t, "abc", got.String())
+		require.Equal(t, time.Second, time.Since(began))
+	})
+}
