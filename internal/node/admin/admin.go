@@ -33,7 +33,8 @@ type Config struct {
 	// Places returns where new ranges should go.
 	Places func() splitmerge.Places
 	// Held returns the ranges that this node serves.
-	Held func() []*wire.Descriptor
+	Held   func() []*wire.Descriptor
+	Census *Census
 	// Absent returns the stores that this node's replicas wait for, and those that they need for a majority.
 	Absent func() (awaited, needed []wire.StoreID)
 	// Vouched reports whether this node has a replica of a range, and that is vouched for.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
 // A replica is current if its range could go on with it, were another node taken away (R11). The status, a drain
@@ -76,9 +77,18 @@ func (all roster) apart(stores []wire.StoreID) []uint32 {
 	return nil
 }
 
+// sound reports whether a range is served, has all its voters, and each is current and in touch with all its peers. That is
+// true of nearly all, so it allocates nothing.
+func (all roster) sound(r *wire.Route) bool {
+	return r.Holder != 0 && len(r.Range.Replicas) == balance.Replicas && !slices.ContainsFunc(r.Range.Replicas, func(replica *wire.Replica) bool {
+		n := all[replica.Store]
+		return replica.Role != wire.Replica_VOTER || !n.GetLive() || n.Unvouched || len(n.UnheardNodes) > 0 || !holderCounts(r, replica.Store)
+	})
+}
+
 // doubtful reports whether a range is served, and has live voters that it could not go on with.
 func (all roster) doubtful(r *wire.Route) bool {
-	return r.Holder != 0 && (len(all.lagging(r)) > 0 || all.apart(all.current(r)) != nil)
+	return r.Holder != 0 && !all.sound(r) && (len(all.lagging(r)) > 0 || all.apart(all.current(r)) != nil)
 }
 
 // needs reports whether a range would stop without a node, though it has enough voters to spare one.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,11 +55,11 @@ func (s *Service) describeOr(ctx context.Context, key []byte, hint *wire.Descrip
 	return &wire.Route{Range: hint}
 }
 
-// inquiry is a question to the range that the directory lists. done is closed once route is set.
+// inquiry is a question to the ranges that the directory lists for some keys. Each route is set once its range has answered.
 type inquiry struct {
-	hint  *wire.Descriptor
-	route *wire.Route
-	done  chan struct{}
+	hints  []*wire.Descriptor
+	routes []*wire.Route
+	open   sync.WaitGroup
 }
 
 // visitRanges visits the ranges that overlap a span, in key order. An unavailable one has no holder.
@@ -69,63 +70,79 @@ func (s *Service) visitRanges(ctx context.Context, in span.Span, visit func(*wir
 			return visit(r)
 		}
 	}
-	return s.visitSomeRanges(ctx, in, func(*wire.Descriptor) bool { return true }, visit)
+	var counted census
+	if in.Covers(keys.Users) {
+		counted = s.takeCensus(ctx)
+	}
+	return s.visitUnknownRanges(ctx, in, counted.route, visit)
 }
 
 // visitSomeRanges is visitRanges, but asks only the ranges whose descriptors in the directory matter. The others are
 // visited as those have them, with no holder.
 func (s *Service) visitSomeRanges(ctx context.Context, in span.Span, matters func(*wire.Descriptor) bool, visit func(*wire.Route) error) error {
-	rest, inquiries := in, make(chan *inquiry, rangesAhead)
+	return s.visitUnknownRanges(ctx, in, func(d *wire.Descriptor) *wire.Route {
+		if matters(d) {
+			return nil
+		}
+		return &wire.Route{Range: d}
+	}, visit)
+}
+
+// visitUnknownRanges is visitRanges, but asks only the ranges for which known has no route.
+func (s *Service) visitUnknownRanges(ctx context.Context, in span.Span, known func(*wire.Descriptor) *wire.Route, visit func(*wire.Route) error) error {
+	rest, inquiries := in, make(chan *inquiry, rangesAhead/rangesAtOnce)
 	ctx, cancel := context.WithCancel(ctx)
 	var asking errgroup.Group
-	asking.Go(func() error { return s.inquire(ctx, in, matters, inquiries) })
+	asking.Go(func() error { return s.inquire(ctx, in, known, inquiries) })
 	defer func() {
 		cancel()
 		_ = asking.Wait()
 	}()
 	for q := range inquiries {
-		<-q.done
-		// A hint may have split since, or have been covered by the range before it.
-		for r := q.route; !rest.Empty() && bytes.Compare(rest.Start, q.hint.End) < 0; rest.Start = r.Range.End {
-			if !r.Range.Span().Contains(rest.Start) {
-				r = s.describeOr(ctx, rest.Start, q.hint)
-			}
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := visit(r); err != nil {
-				return err
+		q.open.Wait()
+		for i, hint := range q.hints {
+			// A hint may have split since, or have been covered by the range before it.
+			for r := q.routes[i]; !rest.Empty() && bytes.Compare(rest.Start, hint.End) < 0; rest.Start = r.Range.End {
+				if !r.Range.Span().Contains(rest.Start) {
+					r = s.describeOr(ctx, rest.Start, hint)
+				}
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				if err := visit(r); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return asking.Wait()
 }
 
-// inquire asks each range that the directory lists in a span and that matters, and closes inquiries once all have answered.
-func (s *Service) inquire(ctx context.Context, rest span.Span, matters func(*wire.Descriptor) bool, inquiries chan<- *inquiry) error {
+// inquire asks each range that the directory lists in a span and that is not known, and closes inquiries once all have answered.
+func (s *Service) inquire(ctx context.Context, rest span.Span, known func(*wire.Descriptor) *wire.Route, inquiries chan<- *inquiry) error {
 	defer close(inquiries)
 	var asked errgroup.Group
 	asked.SetLimit(rangesAtOnce)
 	defer func() { _ = asked.Wait() }()
 	for !rest.Empty() {
-		for _, hint := range s.hints(ctx, rest) {
-			q, key := &inquiry{hint: hint, done: make(chan struct{})}, rest.Start
-			if matters(hint) {
+		q := &inquiry{hints: s.hints(ctx, rest)}
+		q.routes = make([]*wire.Route, len(q.hints))
+		for i, hint := range q.hints {
+			if q.routes[i] = known(hint); q.routes[i] == nil {
+				key := rest.Start
+				q.open.Add(1)
 				asked.Go(func() error {
-					defer close(q.done)
-					q.route = s.describeOr(ctx, key, hint)
+					defer q.open.Done()
+					q.routes[i] = s.describeOr(ctx, key, hint)
 					return nil
 				})
-			} else {
-				q.route = &wire.Route{Range: hint}
-				close(q.done)
-			}
-			select {
-			case inquiries <- q:
-			case <-ctx.Done():
-				return ctx.Err()
 			}
 			rest.Start = hint.End
+		}
+		select {
+		case inquiries <- q:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -171,6 +171,9 @@ func (f findings) judgeRanges(r report) {
 	all, want := rosterOf(f.nodes), min(balance.Replicas, len(f.nodes))
 	var unavailable, short []*wire.Descriptor
 	for _, route := range f.ranges {
+		if all.sound(route) {
+			continue
+		}
 		working, _ := LiveVoters(route.Range, live)
 		if route.Holder == 0 {
 			unavailable = append(unavailable, route.Range)
