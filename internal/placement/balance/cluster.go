@@ -105,8 +105,10 @@ func (s *store) cramped(room, bytes float64) bool { return s.Room != 0 && s.Room
 type cell struct {
 	stores []*store
 	// open counts the stores that take replicas, and mean is their replicas over their strength.
-	open int
-	mean float64
+	open           int
+	mean, strength float64
+	// narrow says that one zone has too few of the stores. Only part of the others' strength then counts.
+	narrow bool
 }
 
 // Cluster is a view of all stores. It does not change, and can be shared.
@@ -115,7 +117,9 @@ type Cluster struct {
 	byNode map[uint32]*store
 	cells  []*cell
 	// zones is how many zones a range can be spread over.
-	zones     int
+	zones int
+	// cellMean is the mean that every cell would have if they were level.
+	cellMean  float64
 	lostZones map[string]bool
 	// fill is that of the stores that are in use.
 	fill                          float64
@@ -146,12 +150,17 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 		func(s *store) (float64, int) { return s.Bytes, s.Replicas })
 	c.writes = newScale(filter(c.all.stores, (*store).takesReplicas), writesTolerance, limits.SplitLoad/2,
 		func(s *store) (float64, int) { return s.Writes, s.Replicas })
+	replicas, strength := 0.0, 0.0
 	for _, cell := range c.cells {
-		cell.measure()
+		if cell.measure(); len(c.cells) > 1 {
+			cell.allowForZones()
+		}
+		replicas, strength = replicas+cell.mean*cell.strength, strength+cell.strength
 		for _, s := range cell.stores {
 			s.cell = cell
 		}
 	}
+	c.cellMean = replicas / cmp.Or(strength, 1)
 	return c
 }
 
@@ -276,7 +285,7 @@ func (c *cell) measure() {
 			replicas, strength = replicas+s.Replicas, strength+s.strength
 		}
 	}
-	c.mean = float64(replicas) / cmp.Or(strength, 1)
+	c.mean, c.strength = float64(replicas)/cmp.Or(strength, 1), strength
 }
 
 // find returns a store. One that is not listed is silent, and gone if its node has a later life.

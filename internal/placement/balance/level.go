@@ -121,7 +121,7 @@ func (r *planning) leaseFor(to *store) *candidate {
 
 // passRanges levels cells, by moving the first replica of some ranges to a lighter cell.
 func (r *planning) passRanges() {
-	own, l := r.self.cell, level{mean: r.cluster.all.mean, lowest: math.Inf(1), tolerance: cellTolerance}
+	own, l := r.self.cell, level{mean: r.cluster.cellMean, lowest: math.Inf(1), tolerance: cellTolerance}
 	for _, c := range r.cluster.cells {
 		if c.open >= Replicas {
 			l.lowest = min(l.lowest, c.mean)
@@ -133,7 +133,7 @@ func (r *planning) passRanges() {
 	// No store knows its cell's count exactly. So each passes on half of its part of the surplus,
 	// and then waits for gossip to show the result.
 	if r.now >= r.passesEnd {
-		r.passes = int((own.mean-l.mean)/Replicas/2 + r.rand.Float64())
+		r.passes = int((own.mean-l.mean)*own.share()/Replicas/2 + r.rand.Float64())
 		r.passesEnd = r.now + 2*r.cluster.lag()
 	}
 	for i := 0; i < len(r.idle) && r.passes > 0 && r.mayMoveReplica(); i++ {
@@ -146,7 +146,7 @@ func (r *planning) passRanges() {
 			if other.open < Replicas {
 				return 0
 			}
-			return (l.mean - other.mean) * float64(other.open)
+			return (l.mean - other.mean) * other.strength
 		})
 		if to := r.replacement(lighter, c, r.self); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: r.self.ID, Why: "this cell has more than its share of ranges"})

@@ -13,13 +13,18 @@ const (
 	maxReplicaMoves = 8
 	maxLeaseMoves   = 32
 	// However small a replica, its move costs both stores a flush, which holds up their writes. So once
-	// the stores' mean load is above pacedLoad, each starts at most pacedMoves a second, and the stores of
-	// a cell together give one about pacedGifts a second.
+	// the stores' mean load is above pacedLoad, or their sum above pacedTotal, each starts at most pacedMoves a second,
+	// and the stores of a cell together give one about pacedGifts a second.
 	pacedLoad  = 20
+	pacedTotal = 500
 	pacedMoves = 5
 	pacedGifts = 16
-	// A range that lacks a replica gets it at repairHaste times that pace, unless its holder's store is strained.
+	// A range that lacks a replica gets it at up to repairHaste times that pace, unless its holder's store is strained.
 	repairHaste = 10
+	// A paced move that begins more than lateStart after its time shows that requests wait for the CPU too.
+	// It takes a fifth off the haste, and each one that is in time adds hasteStep.
+	lateStart = 3 * time.Millisecond
+	hasteStep = 0.1
 	// maxTries is how many ranges a store that has a surplus but nowhere to put it looks at in one plan.
 	maxTries = 8 * maxReplicaMoves
 	// failureRest is how long a range is left alone after a move of it failed.
@@ -85,6 +90,8 @@ type Planner struct {
 	finished []timedMove
 	// paced is the replica moves that began within the last second.
 	paced []timedMove
+	// haste is from 1 to repairHaste.
+	haste float64
 	// passes is how many ranges may still be sent to other cells before passesEnd.
 	passes    int
 	passesEnd time.Duration
@@ -112,7 +119,7 @@ type timedMove struct {
 func NewPlanner(self wire.StoreID, rand *rand.Rand) *Planner {
 	return &Planner{
 		self: self, rand: rand, moving: map[uint64]Move{}, resting: map[uint64]time.Duration{}, slowUntil: map[wire.StoreID]time.Duration{},
-		shunned: map[wire.StoreID]time.Duration{},
+		shunned: map[wire.StoreID]time.Duration{}, haste: repairHaste,
 	}
 }
 
@@ -158,6 +165,15 @@ func (p *Planner) growing(now time.Duration, c *Cluster) bool {
 		p.grownTo = min(p.grownTo, mean)
 	}
 	return c.all.open > LargeCluster && now-p.grewAt < c.lag()
+}
+
+// Began is told how long after its Delay a move began.
+func (p *Planner) Began(late time.Duration) {
+	if late > lateStart {
+		p.haste = max(p.haste*4/5, 1)
+	} else {
+		p.haste = min(p.haste+hasteStep, repairHaste)
+	}
 }
 
 // Done ends a move.

@@ -175,7 +175,7 @@ func (r *planning) mayMoveReplica() bool {
 
 func (r *planning) hastened(pace int) int {
 	if r.hasty {
-		return repairHaste * pace
+		return int(r.haste * float64(pace))
 	}
 	return pace
 }
@@ -208,7 +208,7 @@ func (r *planning) start(c *candidate, m Move) {
 
 // pace reports whether a replica move may begin now, and if so counts it.
 func (r *planning) pace(m *Move) bool {
-	if r.cluster.requests.mean <= pacedLoad {
+	if mean := r.cluster.requests.mean; mean <= pacedLoad && mean*float64(r.cluster.all.open) <= pacedTotal {
 		return true
 	}
 	gifts := 0

@@ -133,9 +133,10 @@ func (r *planning) fitness(s *store, c *candidate) fitness {
 
 // bestPlace returns a store to join the voters that are kept. Its fitness counts for more than zones, and those for more than cells.
 func (r *planning) bestPlace(c *candidate, kept []*store) *store {
+	first := r.refuge(c, kept)
 	for need := ample; need >= shunned; need-- {
 		for sharing := range len(kept) + 1 {
-			for _, among := range []*cell{c.home, &r.cluster.all} {
+			for _, among := range []*cell{first, c.home, &r.cluster.all} {
 				if to := r.placeIn(among, c, kept, sharing, need); to != nil {
 					return to
 				}

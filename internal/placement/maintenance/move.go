@@ -59,7 +59,9 @@ type runningMove struct {
 
 type endedMove struct {
 	balance.Move
-	err error
+	// late is how long after its delay it began.
+	late time.Duration
+	err  error
 }
 
 func newMover(k *Maintainer) *mover {
@@ -157,14 +159,16 @@ func (m *mover) start(ctx context.Context, move balance.Move) {
 	m.running[move.Range.Id] = runningMove{move, cancel}
 	go func() {
 		defer cancel()
-		m.ended <- endedMove{move, m.carryOut(ctx, move)}
+		due := time.Now().Add(move.Delay)
+		ended := endedMove{Move: move, err: pace.Wait(ctx, move.Delay)}
+		if ended.late = time.Since(due); ended.err == nil {
+			ended.err = m.carryOut(ctx, move)
+		}
+		m.ended <- ended
 	}()
 }
 
 func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
-	if err := pace.Wait(ctx, move.Delay); err != nil {
-		return err
-	}
 	if err := m.lend(ctx, move.Range, move.Via); err != nil {
 		return err
 	}
@@ -197,7 +201,9 @@ func (m *mover) lend(ctx context.Context, d *wire.Descriptor, to wire.StoreID) (
 }
 
 func (m *mover) end(move endedMove) {
-	delete(m.running, move.Range.Id)
+	if delete(m.running, move.Range.Id); move.Delay > 0 {
+		m.planner.Began(move.late)
+	}
 	m.planner.Done(time.Since(m.started), move.Move, move.err == nil)
 	// Moves are many, and failures usual: any other change of the range refuses them.
 	m.Logger.LogAttrs(context.Background(), slog.LevelDebug, "move ended",
