@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
@@ -44,6 +45,10 @@ func (f *fleet) loss(ctx context.Context) error {
 	if _, err := f.db.SetSetting(ctx, "dead_after", deadAfter); err != nil {
 		return err
 	}
+	status, err := f.db.Status(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	var traffic sync.WaitGroup
 	defer traffic.Wait()
@@ -70,7 +75,7 @@ func (f *fleet) loss(ctx context.Context) error {
 		if last = counts; window == 1 {
 			killed = time.Now()
 			f.logf("killed %d nodes for good", f.loseMachine())
-		} else if window > 1 && changed == 0 && total >= 3*f.ranges {
+		} else if window > 1 && changed == 0 && total >= balance.Replicas*status.Ranges {
 			f.logf("settled %.0f s after the loss, with dead_after at %s", time.Since(killed).Seconds(), deadAfter)
 			return f.status(ctx)
 		}
