@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
@@ -49,13 +51,21 @@ func (r reading) since(earlier reading, requests float64) (sum costs) {
 
 func readCosts(ctx context.Context, nodes []*dev.Node) (reading, error) {
 	r, own := reading{}, map[float64]bool{}
-	for _, n := range nodes {
-		own[float64(n.PID())] = true
-		metric, err := scrape(ctx, n)
-		if err != nil {
-			return nil, err
-		}
-		r[n.Store] = costs{Syncs: metric("waybill_log_syncs_total")}
+	// What the nodes do while they are read counts too, so all are asked at once.
+	syncs := make([]float64, len(nodes))
+	var scrapes errgroup.Group
+	for i, n := range nodes {
+		scrapes.Go(func() error {
+			metric, err := scrape(ctx, n)
+			syncs[i] = metric("waybill_log_syncs_total")
+			return err
+		})
+	}
+	if err := scrapes.Wait(); err != nil {
+		return nil, err
+	}
+	for i, n := range nodes {
+		own[float64(n.PID())], r[n.Store] = true, costs{Syncs: syncs[i]}
 		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID())) // the pattern is well formed
 		for _, thread := range threads {
 			if text, err := os.ReadFile(thread); err == nil {

@@ -103,6 +103,10 @@ func (r *run) send(ctx context.Context, start starter, rate float64, meanwhile f
 // measure runs the timed traffic and its events.
 func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict, err error) {
 	r.Logf("sending %.0f requests/s for %v", rate, r.Duration)
+	ended := func(Figures) {}
+	if r.Timed != nil {
+		ended = r.Timed()
+	}
 	if err := r.team.Wait(ctx); err != nil {
 		return 0, err
 	}
@@ -110,10 +114,6 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 		return 0, err
 	}
 	defer background(ctx, r.cpu.keepSampling)()
-	ended := func(Figures) {}
-	if r.Timed != nil {
-		ended = r.Timed()
-	}
 	var started time.Time
 	var moves moveCounts
 	var probes *Probes
