@@ -2,9 +2,7 @@ package balance
 
 import (
 	"cmp"
-	"os"
 	"slices"
-	"strconv"
 
 	"github.com/tallowmere/waybill/api/wire"
 )
@@ -47,8 +45,7 @@ func (c *Cluster) Deal(n int, bytes uint64) (homes [][]wire.StoreID) {
 		for len(voters) < Replicas {
 			others := filter(takers[holder.cell], func(s *store) bool { return !slices.Contains(voters, s) })
 			next := slices.MinFunc(others, func(a, b *store) int {
-				return cmp.Or(cmp.Compare(inZone(voters, a.Zone), inZone(voters, b.Zone)),
-					cmp.Compare(apart(holder, a), apart(holder, b)), emptier(a, b),
+				return cmp.Or(cmp.Compare(inZone(voters, a.Zone), inZone(voters, b.Zone)), emptier(a, b),
 					cmp.Compare(shared[[2]*store{holder, a}], shared[[2]*store{holder, b}]), cmp.Compare(a.ID-holder.ID, b.ID-holder.ID))
 			})
 			voters, home = append(voters, next), append(home, next.ID)
@@ -67,19 +64,4 @@ func (c *Cluster) lacksRoom(bytes float64) bool {
 	stores := filter(c.all.stores, (*store).mayTakeReplicas)
 	return !slices.ContainsFunc(stores, func(s *store) bool { return s.Room == 0 }) &&
 		slices.ContainsFunc(stores, func(s *store) bool { return !s.Slow && s.Room < share })
-}
-
-// teams is how many parts of a cell keep their new ranges to themselves. It is an experiment.
-var teams, _ = strconv.Atoi(os.Getenv("WAYBILL_TEAMS"))
-
-// apart is 1 for stores of different teams, and otherwise 0.
-func apart(a, b *store) int {
-	team := func(s *store) int {
-		zone := filter(s.cell.stores, func(other *store) bool { return other.Zone == s.Zone })
-		return slices.Index(zone, s) * teams / len(zone)
-	}
-	if team(a) != team(b) {
-		return 1
-	}
-	return 0
 }
