@@ -3,14 +3,15 @@ package dev
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestDelayedWritesOverlapAndKeepTheirOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var got bytes.Buffer
 		began, buffer := time.Now(), make([]byte, 1)
 		to, flush := delayed(&got, time.Second)
