@@ -35,3 +35,15 @@ These are from a machine that was shared with about eight times more work than i
 |---|---|---|
 | Offered 20,000 a second | 35.9 µs | 50.9 µs |
 | Offered 80,000, which was more than the machine could do | 20.9 µs | 34.7 µs |
+
+So at the same load the stream got 60 to 71% of the Go client's rate from a core of the nodes. The aim was half with each at its top rate, which this machine could not reach.
+The stream's load came from a small client in Go that makes the same calls as the Python and Java ones.
+
+Each client's own rate, in one process with 64 callers, on 20,000 keys of 200 bytes in one range; one run of 2 s each, with about five times more work than cores:
+
+| Client | Gets a second | p50, p99 in ms | Read-and-write transactions a second | p50, p99 in ms |
+|---|---|---|---|---|
+| Java | 9,599 | 3.0, 35 | 2,150 | 28, 84 |
+| Python, asyncio | 6,141 | 8.4, 28 | 922 | 63, 191 |
+| Python, threads | 1,446 | 35, 139 | 633 | 100, 149 |
+| TypeScript, over HTTP | 214 | 321, 486 | 188 | 348, 504 |

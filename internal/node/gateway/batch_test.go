@@ -226,3 +226,30 @@ func TestGetManyAndCountOverHTTP(t *testing.T) {
 	require.JSONEq(t, `{"rows":2}`, h.post("/v1/count", `{"as_of":"`+first+`"}`, http.StatusOK).Body.String())
 	require.JSONEq(t, `{"rows":0}`, h.post("/v1/count", `{"prefix":"a"}`, http.StatusOK).Body.String())
 }
+
+func TestOpenTransactionsAreBoundedAndEndWithTheirStream(t *testing.T) {
+	t.Parallel()
+	addr := servertest.Start(t, 1).Endpoints()[0]
+	// fill leaves transactions open, each with a large write, until one is refused.
+	fill := func(b *batch) (open int) {
+		for ; open < 2000; open++ {
+			step := &api.Step{Writes: put("a", make([]byte, api.MaxValueBytes)), Name: []byte("a")}
+			if refusal := b.all(&api.Call{Step: step, TimeoutMs: 600_000})[0].Error; refusal != nil {
+				require.Equal(t, api.Code_OVERLOADED, refusal.Code)
+				return open
+			}
+		}
+		require.Fail(t, "the node keeps 2 GB for one connection")
+		return open
+	}
+	greedy := openBatch(t, addr)
+	open := fill(greedy)
+	other := openBatch(t, addr)
+	other.step(&api.Step{Transaction: other.step(&api.Step{Keys: list("a"), ForUpdate: true}).Id, Writes: put("a", nil), Commit: true})
+
+	require.NoError(t, greedy.stream.CloseSend())
+	for _, err := greedy.stream.Recv(); err == nil; {
+		_, err = greedy.stream.Recv()
+	}
+	require.GreaterOrEqual(t, fill(other), open-1)
+}
