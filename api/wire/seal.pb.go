@@ -557,7 +557,10 @@ type SealNote struct {
 	Relied  *Seal `protobuf:"bytes,2,opt,name=relied,proto3" json:"relied,omitempty"`
 	Cleared bool  `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// SEAL and SEALED: the seal in question.
-	Offered       *Seal `protobuf:"bytes,4,opt,name=offered,proto3" json:"offered,omitempty"`
+	Offered *Seal `protobuf:"bytes,4,opt,name=offered,proto3" json:"offered,omitempty"`
+	// With relied: where the sender's log ends.
+	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +623,20 @@ func (x *SealNote) GetOffered() *Seal {
 	return nil
 }
 
+func (x *SealNote) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *SealNote) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_api_wire_seal_proto protoreflect.FileDescriptor
 
 const file_api_wire_seal_proto_rawDesc = "" +
@@ -663,12 +680,15 @@ const file_api_wire_seal_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x03(\rR\bpromised\x12+\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x13.waybill.wire.LeaveR\x06leaves\"\x1f\n" +
 	"\x05Leave\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\rR\x06stores\"\x8e\x01\n" +
+	"\x06stores\x18\x01 \x03(\rR\x06stores\"\xca\x01\n" +
 	"\bSealNote\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12*\n" +
 	"\x06relied\x18\x02 \x01(\v2\x12.waybill.wire.SealR\x06relied\x12\x18\n" +
 	"\acleared\x18\x03 \x01(\bR\acleared\x12,\n" +
-	"\aoffered\x18\x04 \x01(\v2\x12.waybill.wire.SealR\aoffered2C\n" +
+	"\aoffered\x18\x04 \x01(\v2\x12.waybill.wire.SealR\aoffered\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex2C\n" +
 	"\x05Seals\x12:\n" +
 	"\x03Ask\x12\x19.waybill.wire.SealRequest\x1a\x18.waybill.wire.SealAnswerB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 

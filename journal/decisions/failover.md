@@ -91,7 +91,7 @@ An election costs about 0.2 ms, so a failover grows with a node's leases. With 5
 | 2,000 | 2.9 | 8.2 |
 
 Two more runs with 1,000 took 2.0 s after the loss. The wait after the return is for CPU: on simulated time, with 999 ranges, it was at most 0.15 s.
-Putting off a returning node's check of its readiness, which asks all its ranges, left 3.0 s against 3.8 in one run each, and was not kept.
+Those runs are from before [its causes](../bugs/470-return-stalls-requests.md) were found.
 
 A failover and the first write take 32 messages, of which the poll and the vote are six. So polling or voting for a pair of stores at once could save little, and was not built.
 Asking about the last holder in the first claim, in place of a lease record that is bound to fail, left 28. But the 600 ranges of `TestAllRangesOfADenseStoreServeWithinThreeSeconds` then took 8.1 s, against 7.6, so that was dropped.

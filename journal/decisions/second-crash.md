@@ -73,15 +73,16 @@ The model has one range, no leases and no changes of replicas.
 | Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
 | The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |
 | Late requests to a keeper | The keeper issues a ticket before the seal exists, so to lift is to forget | The model's record of ended seals, which could never be dropped |
-| Messages that reach a later run | A farewell counts only for the incarnation that it names | |
+| Messages that reach a later run | A farewell counts only for the incarnation that it names. A vote says where its sender's log ends, since the candidate that asked may have had more | |
 
-A stop waits up to a second for its farewell to make seals. It costs no message while all nodes are there, and two atomic loads for each range message.
+A stop waits up to 2 s for its farewell to make seals. It costs no message while all nodes are there, and two atomic loads for each range message.
 
 ## What still waits
 
 | Case | Why |
 |---|---|
 | A crashes before the seal is made, or A and C are both in doubt | Nobody relies on a seal |
+| B was stopped with leases that it could not hand on, and A crashes before those ranges have elected | Only a holder offers a seal |
 | A crashes between the two steps of a change of voters | The joint configuration was not modelled |
 | B is silent, and under two keepers have stayed up | Nobody can be asked |
 | B was stopped while A was silent, or while an earlier promise still bound it | It makes no promise to A, since it would then need A's leave. Keepers may still do |

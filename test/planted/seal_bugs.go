@@ -36,6 +36,11 @@ var sealBugs = []bug{
 		storeTests, "TestFollowerReliesOnNoSeal.*/ceilings",
 	},
 	{
+		"R14", "a vote that was given to an earlier run counts for this one",
+		[]edit{{"internal/ranges/replica/seal.go", "vote.Seal.LastIndex)) >= 0", "vote.Seal.LastIndex)) >= -1"}},
+		storeTests, "TestVoteForALongerLogClearsNobody",
+	},
+	{
 		"R15", "one keeper is enough to lift a seal",
 		[]edit{{"internal/ranges/seal/duty.go", "len(s.Tickets)-len(d.forgotten) < confirmations && ", ""}},
 		storeTests, oldDiskUnderSeal + "one_keeper",

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -12,8 +13,8 @@ import (
 // Every run from that disk which could have forgotten something is then known to the voucher. If the voucher passes
 // the very next run, there was no other.
 
-// rollTime is how long a store that is about to stop waits to hear from its peers.
-const rollTime = Tick
+// rollTime is how long a store that is about to stop waits to hear from its peers, and lateRollTime how long for those that are only slow.
+const rollTime, lateRollTime = Tick, Period
 
 var probeResumed = probe.New("restart_vouched_for_by_voucher")
 
@@ -111,17 +112,27 @@ func (m *machine) roll(since time.Duration) (present []wire.StoreID, incomplete 
 	return present, incomplete
 }
 
+// late reports whether a peer that has not answered the roll has been heard since it was called, and so is only slow.
+func (m *machine) late(since time.Duration) bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return p.wanted && p.session.answered && p.session.lastAnswered < since && p.session.receivedAt > since
+	})
+}
+
 // CallRoll is for a store that is about to stop. It returns the peers that answer and, if another is silent, one of them as the voucher.
 func (t *Table) CallRoll() (present []wire.StoreID, voucher wire.StoreID) {
 	began := t.Mono()
 	t.step(t.machine.callRoll)
 	for {
-		var incomplete bool
-		t.step(func(instant) { present, incomplete = t.machine.roll(began) })
+		var incomplete, late bool
+		t.step(func(instant) {
+			present, incomplete = t.machine.roll(began)
+			late = t.machine.late(began)
+		})
 		switch {
 		case !incomplete:
 			return present, 0
-		case t.Mono() <= began+rollTime:
+		case t.Mono() <= began+rollTime, late && t.Mono() <= began+lateRollTime:
 			time.Sleep(time.Millisecond)
 		case len(present) == 0:
 			return nil, 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -176,6 +177,7 @@ func (r *Replica) carrySeal(to wire.StoreID, m *wire.RangeMessage) {
 	}
 	if s, cleared := r.standingSeal(to); s != nil {
 		m.Seal = &wire.SealNote{To: cleared, Relied: s, Cleared: cleared != 0, Offered: m.Seal.GetOffered()}
+		m.Seal.LastTerm, m.Seal.LastIndex = r.logEnd()
 	}
 	if m.Seal != nil {
 		r.env.Seals.Address(m.Seal, to)
@@ -194,6 +196,17 @@ func (r *Replica) clearsThisRun(note *wire.SealNote) bool {
 
 // sealedWith reports whether a store's vote and this replica's own are decisive, because one of the two clears the other.
 func (r *Replica) sealedWith(voter wire.StoreID, vote *wire.RangeMessage) bool {
-	_, cleared := r.standingSeal(voter)
-	return cleared != 0 || r.clearsThisRun(vote.Seal)
+	if _, cleared := r.standingSeal(voter); cleared != 0 || !r.clearsThisRun(vote.Seal) {
+		return cleared != 0
+	}
+	// The vote may answer an earlier run, whose log was longer.
+	term, index := r.logEnd()
+	return cmp.Or(cmp.Compare(term, vote.Seal.LastTerm), cmp.Compare(index, vote.Seal.LastIndex)) >= 0
+}
+
+func (r *Replica) logEnd() (term, index uint64) {
+	log := r.env.Log.Group(r.id)
+	index = log.LastIndex()
+	term, _ = log.Term(index) // The last entry's is always known.
+	return term, index
 }

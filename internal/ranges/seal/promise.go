@@ -16,7 +16,7 @@ var (
 )
 
 // FarewellTime is how long a store that has stopped stays for its farewell to make seals.
-const FarewellTime = time.Second
+const FarewellTime = 2 * time.Second
 
 // leavesAtOnce bounds the tries at getting leave. They overlap, so that one which waits for a silent store holds up no other.
 const leavesAtOnce = 4

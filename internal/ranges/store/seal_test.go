@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
@@ -88,6 +89,22 @@ func TestRangeServesAfterACrashBesideAnAbsentStore(t *testing.T) {
 			require.Equal(c.T, last, Value(c.Must(Get("k", 0))))
 		})
 	}
+}
+
+// R16: answers take longer than a stop waits for a silent peer.
+func TestStopBesideSlowPeersStillMakesSeals(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "acknowledged"))
+		c.Transfer("k", 2)
+		c.Delay(200 * time.Millisecond)
+		time.Sleep(3*time.Second + 100*time.Millisecond)
+		c.Stop(1)
+		c.Delay(0)
+		time.Sleep(time.Second)
+		c.Crash(2)
+		c.Restart(2)
+		requireAcknowledged(c)
+	})
 }
 
 // R15.
@@ -254,6 +271,27 @@ func TestLeaveTakesTwoRounds(t *testing.T) {
 		close(slow)
 		time.Sleep(time.Second)
 		goOnUnseen(c, 1)
+	})
+}
+
+// R14: store 3's votes are made to look as if they had been given to an earlier run of store 2, which had a longer log.
+func TestVoteForALongerLogClearsNobody(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "acknowledged"))
+		c.Stop(1)
+		time.Sleep(sealTime)
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 3 && consensus.GrantsVote(m) && m.Seal != nil {
+				m.Seal.LastIndex++
+			}
+			return from != 2 || !consensus.GrantsVote(m)
+		})
+		c.Crash(2)
+		c.Restart(2)
+		_, err := c.Do(Get("k", 0))
+		require.Error(t, err)
+		c.SetFilter(nil)
+		requireAcknowledged(c)
 	})
 }
 

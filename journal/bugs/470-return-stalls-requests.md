@@ -1,0 +1,19 @@
+# 470. A zone's return stalled requests for longer than its loss
+
+**How it showed.** With 3,700 replicas a node, requests waited 2.7 to 8.2 s after a lost zone had started again.
+
+**Causes.** All were work that came at once, and that requests queued behind.
+
+| Cause | Fix |
+|---|---|
+| A group becomes steady only in a poll with nothing to do. An idle range had none after its election, so its absent follower was never set aside, and came back unpaced | Its leader is polled again |
+| Recalls were paced by entries, which let 3,000 idle ranges a second begin. Each costs some 20 messages and a Raft node | A recall also takes one of 32 turns, until its follower has caught up. That slows down as the cores do |
+| A range that waited for its recall, or for an answer to its claim, had a tick every 25 ms, and probed its other follower | It sleeps until its turn or its next claim |
+| To learn whether it was ready, a starting node asked 2,048 ranges at once, and began again whenever one had not caught up | It asks 64 at a time, and each only until that one has |
+
+**What each gains.** In the test below, on simulated time, the slowest write took 1.5 to 1.7 s before. The second and third fixes alone left 1.5 to 1.8 s, since its ranges are idle, and the first then made it 0.3 to 0.5 s.
+The fourth was a quarter of a returning node's CPU in one profile, and was not timed by itself.
+
+**Wrong guess.** That the pace was too high. Counting messages by kind showed that most ranges were not paced at all.
+
+**Test.** `TestWritesDoNotWaitForAReturnedStoreToCatchUp`.
