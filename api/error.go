@@ -91,6 +91,7 @@ var grpcCodes = map[Code]codes.Code{
 	Code_DAMAGED:           codes.DataLoss,
 	Code_PERMISSION_DENIED: codes.PermissionDenied,
 	Code_REFUSED:           codes.FailedPrecondition,
+	Code_READ_ONLY:         codes.FailedPrecondition,
 }
 
 // Portable returns the error as it is sent. Messages quote users' keys, and protobuf strings must be UTF-8.

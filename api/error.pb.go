@@ -54,6 +54,8 @@ const (
 	Code_PERMISSION_DENIED Code = 16
 	// The request is well formed, but the cluster's state does not allow it.
 	Code_REFUSED Code = 17
+	// The cluster is a standby, which takes no writes until it is promoted.
+	Code_READ_ONLY Code = 18
 )
 
 // Enum value maps for Code.
@@ -77,6 +79,7 @@ var (
 		15: "DAMAGED",
 		16: "PERMISSION_DENIED",
 		17: "REFUSED",
+		18: "READ_ONLY",
 	}
 	Code_value = map[string]int32{
 		"INTERNAL":          0,
@@ -97,6 +100,7 @@ var (
 		"DAMAGED":           15,
 		"PERMISSION_DENIED": 16,
 		"REFUSED":           17,
+		"READ_ONLY":         18,
 	}
 )
 
@@ -254,7 +258,7 @@ const file_api_error_proto_rawDesc = "" +
 	"\awindows\x18\x03 \x03(\v2\x12.waybill.v1.WindowR\awindows\"0\n" +
 	"\x06Window\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x06R\x03end*\xa7\x02\n" +
+	"\x03end\x18\x02 \x01(\x06R\x03end*\xb6\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -275,7 +279,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\tID_REUSED\x10\x0e\x12\v\n" +
 	"\aDAMAGED\x10\x0f\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\x10\x12\v\n" +
-	"\aREFUSED\x10\x11B#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"\aREFUSED\x10\x11\x12\r\n" +
+	"\tREAD_ONLY\x10\x12B#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_error_proto_rawDescOnce sync.Once

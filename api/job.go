@@ -39,6 +39,9 @@ const PhaseBlocked = "blocked: "
 // KindImport is the Job.Kind of imports.
 const KindImport = "import"
 
+// KindStandby is that of the job with which a standby follows its backup.
+const KindStandby = "standby"
+
 // CheckKind refuses a job of any other kind.
 func (j *Job) CheckKind(kind string) error {
 	if j.Kind != kind {

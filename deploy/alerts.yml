@@ -32,7 +32,7 @@ groups:
           summary: "The backup at {{ $labels.url }} is {{ $value | humanizeDuration }} old."
 
       - alert: WaybillNoBackup
-        expr: max by (job) (waybill_tables_readable) == 1 unless on (job) waybill_backup_age_seconds
+        expr: max by (job) (waybill_tables_readable) == 1 unless on (job) (waybill_backup_age_seconds or waybill_standby_stopped)
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -43,6 +43,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A backup failed in the last hour. Run `waybill job list`.
+
+      # Set this to a few times the interval of the primary's backups.
+      - alert: WaybillStandbyBehind
+        expr: min by (job) (waybill_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind. Run `waybill standby status`, and check the primary's backups."
+
+      - alert: WaybillStandbyStopped
+        expr: max by (job) (waybill_standby_stopped) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The standby cannot go on. Run `waybill standby status`.
 
       - alert: WaybillImportUndecided
         expr: max by (job) (waybill_jobs{kind="import", state="held"}) > 0

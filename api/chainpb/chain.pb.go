@@ -1114,7 +1114,9 @@ type Pin struct {
 	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	Until uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
 	// The job depends on no base of this number or a higher one having appeared.
-	Link          uint32 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	Link uint32 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	// The job also needs all links of all later chains.
+	Onward        bool `protobuf:"varint,4,opt,name=onward,proto3" json:"onward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1170,13 @@ func (x *Pin) GetLink() uint32 {
 		return x.Link
 	}
 	return 0
+}
+
+func (x *Pin) GetOnward() bool {
+	if x != nil {
+		return x.Onward
+	}
+	return false
 }
 
 // Outcome is one import's entry in the status table.
@@ -1836,11 +1845,12 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12'\n" +
 	"\x04span\x18\x02 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12!\n" +
-	"\fnewest_chain\x18\x04 \x01(\rR\vnewestChain\"E\n" +
+	"\fnewest_chain\x18\x04 \x01(\rR\vnewestChain\"]\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\rR\x04link\"\xd9\x01\n" +
+	"\x04link\x18\x03 \x01(\rR\x04link\x12\x16\n" +
+	"\x06onward\x18\x04 \x01(\bR\x06onward\"\xd9\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\x12\x1d\n" +

@@ -838,7 +838,8 @@ type RestoreUnitRequest struct {
 	// The import that takes the rows. Zero reads and checks them, and writes nothing.
 	Import uint64 `protobuf:"fixed64,4,opt,name=import,proto3" json:"import,omitempty"`
 	// The answer is to have an original.
-	SumOriginal   bool `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
+	SumOriginal   bool    `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
+	Replay        *Replay `protobuf:"bytes,40,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +907,13 @@ func (x *RestoreUnitRequest) GetSumOriginal() bool {
 		return x.SumOriginal
 	}
 	return false
+}
+
+func (x *RestoreUnitRequest) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
 }
 
 // RestoreSum is a fingerprint.Sum.
@@ -994,7 +1002,9 @@ type RestoreCheckpoint struct {
 	Expected *chainpb.Fingerprint `protobuf:"bytes,11,opt,name=expected,proto3" json:"expected,omitempty"`
 	Setup    *chainpb.Setup       `protobuf:"bytes,12,opt,name=setup,proto3" json:"setup,omitempty"`
 	// For a restore that replaces its target, how many deletions it has staged, once it has them all.
-	Deletions     *uint64 `protobuf:"varint,20,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	Deletions *uint64 `protobuf:"varint,20,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// For a standby, once its ranges have been found empty. The other fields are then of the stretch that it is at.
+	Standby       *StandbyCheckpoint `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1100,13 @@ func (x *RestoreCheckpoint) GetDeletions() uint64 {
 		return *x.Deletions
 	}
 	return 0
+}
+
+func (x *RestoreCheckpoint) GetStandby() *StandbyCheckpoint {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
 }
 
 // Protection is a row of the system table of chains: a URL's newest link, and so the history that the next
@@ -1396,7 +1413,7 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\";\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\x1a\x16api/wire/standby.proto\";\n" +
 	"\x11TryStorageRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\"\x14\n" +
@@ -1469,20 +1486,21 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"introduced\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\n" +
 	"introduced\x12&\n" +
 	"\x04refs\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04refs\x12\x16\n" +
-	"\x06inline\x18\x04 \x01(\fR\x06inline\"\xab\x01\n" +
+	"\x06inline\x18\x04 \x01(\fR\x06inline\"\xd9\x01\n" +
 	"\x12RestoreUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x1f\n" +
 	"\vinto_prefix\x18\x03 \x01(\fR\n" +
 	"intoPrefix\x12\x16\n" +
 	"\x06import\x18\x04 \x01(\x06R\x06import\x12!\n" +
-	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\"~\n" +
+	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\x12,\n" +
+	"\x06replay\x18( \x01(\v2\x14.waybill.wire.ReplayR\x06replay\"~\n" +
 	"\n" +
 	"RestoreSum\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x03 \x01(\x06R\x03low\x126\n" +
-	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xf7\x02\n" +
+	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xb2\x03\n" +
 	"\x11RestoreCheckpoint\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
@@ -1493,7 +1511,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	" \x01(\v2\x12.waybill.chain.PinR\x03pin\x126\n" +
 	"\bexpected\x18\v \x01(\v2\x1a.waybill.chain.FingerprintR\bexpected\x12*\n" +
 	"\x05setup\x18\f \x01(\v2\x14.waybill.chain.SetupR\x05setup\x12!\n" +
-	"\tdeletions\x18\x14 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\tdeletions\x18\x14 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x129\n" +
+	"\astandby\x18( \x01(\v2\x1f.waybill.wire.StandbyCheckpointR\astandbyB\f\n" +
 	"\n" +
 	"_deletions\"\x8c\x03\n" +
 	"\n" +
@@ -1574,9 +1593,11 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*api.BackupSchedule)(nil),  // 24: waybill.v1.BackupSchedule
 	(*api.Job)(nil),             // 25: waybill.v1.Job
 	(*chainpb.Ref)(nil),         // 26: waybill.chain.Ref
-	(*chainpb.Pin)(nil),         // 27: waybill.chain.Pin
-	(*chainpb.Setup)(nil),       // 28: waybill.chain.Setup
-	(*chainpb.Tip)(nil),         // 29: waybill.chain.Tip
+	(*Replay)(nil),              // 27: waybill.wire.Replay
+	(*chainpb.Pin)(nil),         // 28: waybill.chain.Pin
+	(*chainpb.Setup)(nil),       // 29: waybill.chain.Setup
+	(*StandbyCheckpoint)(nil),   // 30: waybill.wire.StandbyCheckpoint
+	(*chainpb.Tip)(nil),         // 31: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
@@ -1597,31 +1618,33 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	20, // 15: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
 	26, // 16: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
 	23, // 17: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	21, // 18: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
-	20, // 19: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	20, // 20: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	12, // 21: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	27, // 22: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	21, // 23: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
-	28, // 24: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
-	20, // 25: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	16, // 26: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	29, // 27: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	2,  // 28: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	7,  // 29: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	7,  // 30: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	0,  // 31: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
-	11, // 32: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	4,  // 33: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 34: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 35: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	1,  // 36: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
-	12, // 37: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	33, // [33:38] is the sub-list for method output_type
-	28, // [28:33] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // 18: waybill.wire.RestoreUnitRequest.replay:type_name -> waybill.wire.Replay
+	21, // 19: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
+	20, // 20: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	20, // 21: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	12, // 22: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	28, // 23: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	21, // 24: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
+	29, // 25: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
+	30, // 26: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
+	20, // 27: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	16, // 28: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	31, // 29: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 30: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 31: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 32: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 33: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	11, // 34: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 35: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 36: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 37: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 38: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	12, // 39: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1629,6 +1652,7 @@ func file_api_wire_backup_proto_init() {
 	if File_api_wire_backup_proto != nil {
 		return
 	}
+	file_api_wire_standby_proto_init()
 	file_api_wire_backup_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -234,6 +234,7 @@ type Policy struct {
 	// The cluster version: the newest protocol version that every member has. It never falls. Zero is the first.
 	ClusterVersion uint32            `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Revocations    []*api.Revocation `protobuf:"bytes,20,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Standby        *StandbyPolicy    `protobuf:"bytes,30,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -306,6 +307,13 @@ func (x *Policy) GetClusterVersion() uint32 {
 func (x *Policy) GetRevocations() []*api.Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *Policy) GetStandby() *StandbyPolicy {
+	if x != nil {
+		return x.Standby
 	}
 	return nil
 }
@@ -1187,19 +1195,20 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/standby.proto\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x82\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
 	"\bsettings\x18\x03 \x03(\v2\".waybill.wire.Policy.SettingsEntryR\bsettings\x12+\n" +
 	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x128\n" +
-	"\vrevocations\x18\x14 \x03(\v2\x16.waybill.v1.RevocationR\vrevocations\x1a;\n" +
+	"\vrevocations\x18\x14 \x03(\v2\x16.waybill.v1.RevocationR\vrevocations\x125\n" +
+	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1329,31 +1338,33 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Identity)(nil),         // 13: waybill.wire.Identity
 	nil,                      // 14: waybill.wire.Policy.SettingsEntry
 	(*api.Revocation)(nil),   // 15: waybill.v1.Revocation
-	(*LogPosition)(nil),      // 16: waybill.wire.LogPosition
+	(*StandbyPolicy)(nil),    // 16: waybill.wire.StandbyPolicy
+	(*LogPosition)(nil),      // 17: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
 	15, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
-	0,  // 3: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
-	1,  // 4: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	16, // 5: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
-	6,  // 6: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 7: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	7,  // 8: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 9: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	8,  // 10: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	10, // 11: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 12: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 13: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	9,  // 14: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	11, // 15: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 16: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
+	0,  // 4: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 5: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	17, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 7: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 8: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	7,  // 9: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 10: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	8,  // 11: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	10, // 12: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 13: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 14: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	9,  // 15: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	11, // 16: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 17: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1362,6 +1373,7 @@ func file_api_wire_member_proto_init() {
 		return
 	}
 	file_api_wire_liveness_proto_init()
+	file_api_wire_standby_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

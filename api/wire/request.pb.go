@@ -99,21 +99,42 @@ const (
 	// At any time: gives the import's Stage in Response.stage. With a timestamp, any answer but
 	// SHOWN is confirmed through the log.
 	ImportStep_INQUIRE ImportStep_Step = 8
+	// Refuses writes from now on. It fails with ALREADY_EXISTS if the range stores any version.
+	ImportStep_FOLLOW ImportStep_Step = 20
+	// Stores the versions of block, none of which lies after timestamp, under their own timestamps.
+	ImportStep_REPLAY ImportStep_Step = 21
+	// Says that all ranges have every version up to timestamp, so reads may name times up to there.
+	ImportStep_SEAL ImportStep_Step = 22
+	// Makes timestamp the range's present.
+	ImportStep_SHOW ImportStep_Step = 23
+	// Refuses REPLAY for good, and removes the versions after timestamp.
+	ImportStep_REWIND ImportStep_Step = 24
+	// Lets reads name any time.
+	ImportStep_RELEASE ImportStep_Step = 25
+	// Takes writes again. Without a timestamp, it undoes FOLLOW.
+	ImportStep_END ImportStep_Step = 26
 )
 
 // Enum value maps for ImportStep_Step.
 var (
 	ImportStep_Step_name = map[int32]string{
-		0: "BEGIN",
-		1: "INGEST",
-		9: "DELETE",
-		6: "RECONCILE",
-		2: "PROMISE",
-		3: "COMMIT",
-		4: "FENCE",
-		5: "CLEAR",
-		7: "COUNT",
-		8: "INQUIRE",
+		0:  "BEGIN",
+		1:  "INGEST",
+		9:  "DELETE",
+		6:  "RECONCILE",
+		2:  "PROMISE",
+		3:  "COMMIT",
+		4:  "FENCE",
+		5:  "CLEAR",
+		7:  "COUNT",
+		8:  "INQUIRE",
+		20: "FOLLOW",
+		21: "REPLAY",
+		22: "SEAL",
+		23: "SHOW",
+		24: "REWIND",
+		25: "RELEASE",
+		26: "END",
 	}
 	ImportStep_Step_value = map[string]int32{
 		"BEGIN":     0,
@@ -126,6 +147,13 @@ var (
 		"CLEAR":     5,
 		"COUNT":     7,
 		"INQUIRE":   8,
+		"FOLLOW":    20,
+		"REPLAY":    21,
+		"SEAL":      22,
+		"SHOW":      23,
+		"REWIND":    24,
+		"RELEASE":   25,
+		"END":       26,
 	}
 )
 
@@ -757,7 +785,9 @@ type Response struct {
 	VoteUntil uint64 `protobuf:"fixed64,38,opt,name=vote_until,json=voteUntil,proto3" json:"vote_until,omitempty"`
 	// With an error: nothing was done, because the values that were asked for take this many bytes, which is more
 	// than the request's room.
-	WantsRoom     uint32 `protobuf:"varint,50,opt,name=wants_room,json=wantsRoom,proto3" json:"wants_room,omitempty"`
+	WantsRoom uint32 `protobuf:"varint,50,opt,name=wants_room,json=wantsRoom,proto3" json:"wants_room,omitempty"`
+	// Observe: the range is a standby's, so timestamp is the time that it shows.
+	Standby       bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1086,13 @@ func (x *Response) GetWantsRoom() uint32 {
 		return x.WantsRoom
 	}
 	return 0
+}
+
+func (x *Response) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // Row is one version of a key.
@@ -2821,7 +2858,10 @@ type ImportStep struct {
 	StatusTime uint64 `protobuf:"fixed64,10,opt,name=status_time,json=statusTime,proto3" json:"status_time,omitempty"`
 	// INGEST: stands for a large block, which the holder's node fetches once it has room. The step fails with
 	// NOT_FOUND if it cannot.
-	Offer         *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
+	Offer *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
+	// For a standby's steps: when its job began. For SEAL: the time that the last SEAL had, or zero.
+	Created       uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
+	Sealed        uint64 `protobuf:"fixed64,41,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2924,6 +2964,20 @@ func (x *ImportStep) GetOffer() *Offer {
 		return x.Offer
 	}
 	return nil
+}
+
+func (x *ImportStep) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *ImportStep) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
 }
 
 // Offer names a block of rows that a store keeps ready.
@@ -3447,7 +3501,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xff\b\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x99\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3492,7 +3546,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x1d\n" +
 	"\n" +
-	"wants_room\x182 \x01(\rR\twantsRoom\"\x95\x01\n" +
+	"wants_room\x182 \x01(\rR\twantsRoom\x12\x18\n" +
+	"\astandby\x18_ \x01(\bR\astandby\"\x95\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -3638,7 +3693,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x94\x05\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x95\x06\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3653,7 +3708,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vstatus_time\x18\n" +
 	" \x01(\x06R\n" +
 	"statusTime\x12)\n" +
-	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\"\x7f\n" +
+	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\x12\x18\n" +
+	"\acreated\x18( \x01(\x06R\acreated\x12\x16\n" +
+	"\x06sealed\x18) \x01(\x06R\x06sealed\"\xcd\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -3667,7 +3724,17 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05FENCE\x10\x04\x12\t\n" +
 	"\x05CLEAR\x10\x05\x12\t\n" +
 	"\x05COUNT\x10\a\x12\v\n" +
-	"\aINQUIRE\x10\b\"F\n" +
+	"\aINQUIRE\x10\b\x12\n" +
+	"\n" +
+	"\x06FOLLOW\x10\x14\x12\n" +
+	"\n" +
+	"\x06REPLAY\x10\x15\x12\b\n" +
+	"\x04SEAL\x10\x16\x12\b\n" +
+	"\x04SHOW\x10\x17\x12\n" +
+	"\n" +
+	"\x06REWIND\x10\x18\x12\v\n" +
+	"\aRELEASE\x10\x19\x12\a\n" +
+	"\x03END\x10\x1a\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\v\n" +
 	"\aSTAGING\x10\x01\x12\f\n" +

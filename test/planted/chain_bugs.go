@@ -60,7 +60,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "an expiry takes a chain that a job has pinned",
-		[]edit{{"internal/backups/archive/pin.go", "inUse = append(inUse, chain.ID{Chain: pin.Chain, Link: pin.Link})", ""}},
+		[]edit{{"internal/backups/archive/pin.go", "inUse = append(inUse, pinned{chain.ID{Chain: pin.Chain, Link: pin.Link}, pin.Onward})", ""}},
 		"./internal/jobs/restore", "TestExpirySparesWhatARestoreInAnotherClusterOrABackupIsUsing",
 	},
 	{

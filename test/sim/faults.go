@@ -180,7 +180,7 @@ func (f fault) loseDisk() {
 
 // holdsReplicas reads a copy of one of the target's disks, since opening a store changes it.
 func (f fault) holdsReplicas(disk *crashfs.FS) bool {
-	copied := &machine{world: f.world, disk: disk.CrashClone(vfs.CrashCloneCfg{})}
+	copied := &machine{world: f.world, disk: disk.CrashClone(vfs.CrashCloneCfg{}), mayRejoin: f.target.mayRejoin}
 	replicas, err := copied.readReplicas()
 	if err != nil {
 		f.fail("reading a disk of %s after its crash: %v", f.target.address, err)

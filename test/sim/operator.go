@@ -52,6 +52,9 @@ func (o operator) act(ctx context.Context) {
 			o.logf("replica of range %d from store %d to %d: %v", d.Id, remove, add, moveReplica(ctx, router, d, add, remove))
 		}
 	case 3:
+		if o.backsUpAll && keys.Txns.Contains(d.Start) {
+			return
+		}
 		o.logf("collection in range %d: %v", d.Id, collect(ctx, router, d))
 	default:
 		o.logf("merge into range %d: %v", d.Id, merge(ctx, router, d))

@@ -64,6 +64,10 @@ type world struct {
 	// wildClocks allows clocks beyond the bound that reads across ranges rely on.
 	wildClocks bool
 	harsh      bool
+	// bare leaves the cluster without a workload, and so empty.
+	bare bool
+	// backsUpAll keeps the operator from collecting own IDs, which it does with no regard for the backups.
+	backsUpAll bool
 
 	load    *load.Load
 	moments map[load.Step]chan load.Moment
@@ -217,6 +221,9 @@ func (w *world) found(d dice) error {
 		if _, err := w.clients[0].SetSetting(ctx, name, value); err != nil {
 			return err
 		}
+	}
+	if w.bare {
+		return nil
 	}
 	kept, _ := time.ParseDuration(settings["history"]) // zero if not set
 	w.load = w.newLoad(d, kept)

@@ -3,7 +3,7 @@ import type { Timestamp } from "./data.js";
 const codes = [
   "aborted", "already_exists", "condition_failed", "conflict", "damaged", "disk_full", "id_reused",
   "internal", "invalid", "not_covered", "not_found", "outcome_unknown", "overloaded",
-  "permission_denied", "refused", "span_busy", "too_old", "unavailable",
+  "permission_denied", "read_only", "refused", "span_busy", "too_old", "unavailable",
 ] as const;
 
 /** Why a call failed. A write that fails with any code but `outcome_unknown` or `too_old` applied nothing. */

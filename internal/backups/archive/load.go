@@ -32,6 +32,14 @@ func LoadPinned(ctx context.Context, store blob.Store, from chain.ID) (chain.Cat
 	return s.catalog, err
 }
 
+// LoadOnward is LoadPinned for a pin that holds all later chains too.
+func LoadOnward(ctx context.Context, store blob.Store, from chain.ID) (chain.Catalog, error) {
+	s, err := readChains(ctx, store, from.Chain, false, func(f chain.File) bool {
+		return f.Prefix == chain.ExpiredPrefix || f.Prefix == chain.BasesPrefix && (f.Chain > from.Chain || f.Last >= from.Link)
+	})
+	return s.catalog, err
+}
+
 // LoadAll is Load for one who will delete objects. It also reads the manifests that others have replaced.
 func LoadAll(ctx context.Context, store blob.Store) (chain.Catalog, error) {
 	s, err := readInventory(ctx, store, true)

@@ -35,10 +35,19 @@ func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
 // It is renewed until stop is called, which must be done even after an error. It then stays, for the
 // job's next owner, until it lapses or [Unpin] is called.
 func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
+	return pin(ctx, store, job, pinned{ID: from}, now)
+}
+
+// PinOnward is [Pin] for a standby, which will need all later chains too.
+func PinOnward(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
+	return pin(ctx, store, job, pinned{from, true}, now)
+}
+
+func pin(ctx context.Context, store blob.Store, job uint64, from pinned, now hlc.Timestamp) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	began := time.Now()
 	write := func() error {
-		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Until: hlc.Add(now, time.Since(began)+pinFor)}))
+		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Onward: from.onward, Until: hlc.Add(now, time.Since(began)+pinFor)}))
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
@@ -53,7 +62,7 @@ func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now h
 	if err = write(); err != nil {
 		err = fmt.Errorf("storing %s: %w", pinName(job), err)
 	}
-	return stop, cmp.Or(checkKept(ctx, store, from), err)
+	return stop, cmp.Or(checkKept(ctx, store, from.ID), err)
 }
 
 // checkKept follows a pin. An expiry writes its base or marker and then looks for pins, so one of the two
@@ -86,11 +95,18 @@ func Unpin(ctx context.Context, store blob.Store, job uint64) {
 }
 
 // pins is what running jobs have passed to [Pin].
-type pins []chain.ID
+type pins []pinned
+
+type pinned struct {
+	chain.ID
+	onward bool
+}
 
 // holds reports whether a job needs any of a chain up to a link.
 func (p pins) holds(number, through uint32) bool {
-	return slices.ContainsFunc(p, func(from chain.ID) bool { return from.Chain == number && from.Link <= through })
+	return slices.ContainsFunc(p, func(from pinned) bool {
+		return from.Chain == number && from.Link <= through || from.onward && from.Chain < number
+	})
 }
 
 func (p pins) holdsAny(number uint32) bool { return p.holds(number, math.MaxUint32) }
@@ -102,8 +118,12 @@ type Held func(context.Context) ([]chain.ID, error)
 // readPins also returns the names of the pins that have lapsed.
 func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp, held Held) (inUse pins, lapsed map[string]bool, err error) {
 	if held != nil {
-		if inUse, err = held(ctx); err != nil {
+		own, err := held(ctx)
+		if err != nil {
 			return nil, nil, err
+		}
+		for _, from := range own {
+			inUse = append(inUse, pinned{ID: from})
 		}
 	}
 	var jobs []uint64
@@ -130,7 +150,7 @@ func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp, held Hel
 		case pin.Until < now:
 			lapsed[name] = true
 		default:
-			inUse = append(inUse, chain.ID{Chain: pin.Chain, Link: pin.Link})
+			inUse = append(inUse, pinned{chain.ID{Chain: pin.Chain, Link: pin.Link}, pin.Onward})
 		}
 	}
 	return inUse, lapsed, nil

@@ -54,3 +54,6 @@ const Authors Feature = V5
 
 // Revocations has every node refuse the certificates that the policy lists.
 const Revocations Feature = V5
+
+// Standby lets a cluster follow another's chain. An earlier holder would take writes, and show half of a link.
+const Standby Feature = V5

@@ -148,7 +148,7 @@ func (s *Service) startDue(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	list, err := s.ListPurgeSchedules(ctx, nil)
-	if err != nil || len(list.Schedules) == 0 {
+	if err != nil || len(list.Schedules) == 0 || s.cfg.Standby != nil && s.cfg.Standby() {
 		return err
 	}
 	now, err := systable.Now(ctx, s.cfg.DB)

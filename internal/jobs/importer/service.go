@@ -64,6 +64,8 @@ type Config struct {
 	Has func(context.Context, protocol.Feature) (bool, error)
 	// InTurn is for an operator's call that has just arrived, and returns what runs its change unless a later one has overtaken it.
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
+	// Standby, if it is set, reports whether the cluster is a standby, which runs no schedule.
+	Standby func() bool
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }

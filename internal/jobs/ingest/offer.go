@@ -71,8 +71,7 @@ func (o *offer) withdraw() {
 }
 
 // ingest gives a block to the range of its first key. Nothing refers to the block afterwards.
-func (p *Protocol) ingest(ctx context.Context, id uint64, s span.Span, block []byte) (resp *wire.Response, err error) {
-	step := &wire.ImportStep{Import: id, Step: wire.ImportStep_INGEST}
+func (p *Protocol) ingest(ctx context.Context, step *wire.ImportStep, s span.Span, block []byte) (resp *wire.Response, err error) {
 	req := &wire.Request{Key: s.Start, End: s.End, ImportStep: step}
 	if p.offers == nil || len(block) < offeredBytes {
 		step.Block = bytes.Clone(block) // A request that was given up may still be queued.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/protocol"
@@ -59,6 +60,8 @@ type Writer struct {
 	progress func(rows uint64)
 	// keepsAuthors is not set during an upgrade, when some nodes could not read them.
 	keepsAuthors bool
+	// until, unless zero, makes the rows a standby's versions up to that time.
+	until hlc.Timestamp
 
 	block    []byte
 	added    uint64
@@ -109,7 +112,7 @@ func (w *Writer) add(row rows.Entry) error {
 	if w.keepsAuthors {
 		row.Author = w.Author
 	}
-	if bytes.Compare(key, w.last) <= 0 {
+	if order := bytes.Compare(key, w.last); order < 0 || order == 0 && w.until == 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
 	}
 	if len(w.block) >= w.p.limits.BlockBytes || bytes.Compare(key, w.rangeEnd) >= 0 {
@@ -237,7 +240,7 @@ func (w *Writer) sendPiece(block, end []byte, gently bool) (*wire.Response, []by
 		count, _, _ := dropBelow(block, end) // The range finds any damage.
 		w.p.Throttle.Pay(w.ctx, price(len(block), count, gently))
 	}
-	resp, err := w.p.ingest(w.ctx, w.id, span.Span{Start: bytes.Clone(first.Key), End: end}, block)
+	resp, err := w.p.ingest(w.ctx, w.step(), span.Span{Start: bytes.Clone(first.Key), End: end}, block)
 	return resp, end, err
 }
 

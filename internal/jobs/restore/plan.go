@@ -89,7 +89,11 @@ func (r *run) checkExpected(catalog chain.Catalog) error {
 	if r.planned() {
 		return nil
 	}
-	for _, text := range r.req.Expect {
+	return vouchFor(catalog, r.req.Expect)
+}
+
+func vouchFor(catalog chain.Catalog, heads []string) error {
+	for _, text := range heads {
 		head, err := chain.ParseHead(text)
 		if err != nil {
 			return err

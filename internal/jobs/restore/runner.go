@@ -27,6 +27,8 @@ type run struct {
 	saved  *wire.RestoreCheckpoint
 	// linkLacksOwnIDs says that the plan's layers have no outcomes, though the restore replaces those.
 	linkLacksOwnIDs bool
+	// stretch is set in a standby.
+	stretch *chain.Stretch
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {

@@ -4,6 +4,9 @@
 // cleared if it fails. The node that owns the job plans it and cuts the plan into units. All nodes take
 // units, each of which is one merge over every link that counts there, straight into the ranges.
 // Finished units are checkpointed, so a new owner does only the rest.
+//
+// A standby is a restore that never ends. It merges one stretch of the chain after another in the same way, but stores each
+// version under its own timestamp, and the ranges hide what lies after the time that all of them have.
 package restore
 
 import (
@@ -51,25 +54,34 @@ type Config struct {
 	Spool    *spool.Spool
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
+	// ReadPolicy and EditPolicy reach the cluster's policy, which names its standby.
+	ReadPolicy func(context.Context) (*wire.Policy, error)
+	EditPolicy func(context.Context, func(*wire.Policy) error) error
 }
 
-// Service is one node's api.RestoresServer and wire.RestoreWorkerServer.
+// Service is one node's api.RestoresServer, api.StandbyServer and wire.RestoreWorkerServer.
 type Service struct {
 	api.UnimplementedRestoresServer
+	api.UnimplementedStandbyServer
 	wire.UnimplementedRestoreWorkerServer
 
 	cfg   Config
 	slots *semaphore.Weighted
 	whole wholeRestore
+	// awaited gets the standby's job while its promotion is waited for.
+	awaited chan uint64
 }
 
-// New returns the service, and registers its runner with cfg.Jobs.
+// New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
 	cfg.Limits.Merges = cmp.Or(cfg.Limits.Merges, 4)
 	cfg.Limits.SaveEvery = cmp.Or(cfg.Limits.SaveEvery, time.Second)
 	cfg.Limits.DropTime = cmp.Or(cfg.Limits.DropTime, time.Hour)
 	cfg.Jobs.Register(kind, runner{cfg})
-	return &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges))}
+	cfg.Jobs.Register(api.KindStandby, standbyRunner{cfg})
+	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges)), awaited: make(chan uint64, 1)}
+	cfg.Jobs.Press(s.awaited)
+	return s
 }
 
 // StartRestore implements api.RestoresServer.

@@ -49,6 +49,8 @@ type Config struct {
 	Backups func(context.Context) ([]*backup.Health, error)
 	// Purges returns a sentence for each schedule of purges that fails or is suspended.
 	Purges func(context.Context) ([]string, error)
+	// Standby returns how far the cluster has followed another's backup, or nil if it is no standby.
+	Standby func(context.Context) (*api.StandbyStatus, error)
 }
 
 // Service serves api.Admin.

@@ -28,6 +28,7 @@ type findings struct {
 	backups    []*backup.Health
 	mismatches []string
 	purges     []string
+	standby    *api.StandbyStatus
 	tablesErr  error
 	now        hlc.Timestamp
 	settings   policy.Values
@@ -54,6 +55,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		}
 		if f.tablesErr == nil {
 			f.purges, f.tablesErr = s.cfg.Purges(ctx)
+		}
+		if f.tablesErr == nil && slices.ContainsFunc(f.jobs, func(j *api.Job) bool { return j.Kind == api.KindStandby }) {
+			f.standby, f.tablesErr = s.cfg.Standby(ctx)
 		}
 	})
 	f.rangesErr = s.visitRanges(ctx, keys.All, func(r *wire.Route) error {
@@ -100,6 +104,7 @@ func (f findings) judge() *api.StatusResponse {
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	r.Problems = append(r.Problems, f.purges...)
+	f.judgeStandby(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
 }
@@ -204,6 +209,7 @@ func (f findings) judgeJobs(r report) {
 	}
 	for _, j := range f.jobs {
 		switch why, blocked := strings.CutPrefix(j.Progress.GetPhase(), api.PhaseBlocked); {
+		case j.Id == f.standby.GetJob():
 		case blocked:
 			r.problem("Job %d (%s) holds up its keys and all backups: %s.", j.Id, j.Kind, why)
 		case j.State == api.Job_HELD:

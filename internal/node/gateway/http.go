@@ -98,7 +98,7 @@ func httpStatus(err error) int {
 		return http.StatusNotFound
 	case api.Code_CONDITION_FAILED:
 		return http.StatusPreconditionFailed
-	case api.Code_CONFLICT, api.Code_ABORTED, api.Code_ID_REUSED, api.Code_SPAN_BUSY, api.Code_ALREADY_EXISTS, api.Code_REFUSED:
+	case api.Code_CONFLICT, api.Code_ABORTED, api.Code_ID_REUSED, api.Code_SPAN_BUSY, api.Code_ALREADY_EXISTS, api.Code_REFUSED, api.Code_READ_ONLY:
 		return http.StatusConflict
 	case api.Code_TOO_OLD:
 		return http.StatusGone

@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -84,6 +85,8 @@ type Config struct {
 	Disk  *diskspace.Disk
 	// CheckOpen says why the node takes no clients yet. Nil means that it always does.
 	CheckOpen func() error
+	// MayBeStandby is a hint that the cluster is a standby. Nil means never.
+	MayBeStandby func() bool
 	// Meter may be nil.
 	Meter Meter
 }
@@ -99,17 +102,18 @@ type Meter interface {
 // Server serves requests from streams and from the node's own router.
 type Server struct {
 	*directory.Directory
-	store       Store
-	router      *route.Router
-	reactor     *reactor.Reactor
-	node        *route.NodeConfig
-	clockOK     func() bool
-	takesLeases func(wire.StoreID) bool
-	checkOpen   func() error
-	meter       Meter
-	coordinator *coordinate.Coordinator
-	tasks       *route.Tasks
-	started     time.Time
+	store        Store
+	router       *route.Router
+	reactor      *reactor.Reactor
+	node         *route.NodeConfig
+	clockOK      func() bool
+	takesLeases  func(wire.StoreID) bool
+	checkOpen    func() error
+	mayBeStandby func() bool
+	meter        Meter
+	coordinator  *coordinate.Coordinator
+	tasks        *route.Tasks
+	started      time.Time
 
 	peekers       sync.Pool
 	gaps          gapMeter
@@ -127,14 +131,15 @@ func Start(config Config) *Server {
 	s := &Server{
 		Directory: directory.Start(config.Store, config.Router, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))),
 		store:     config.Store, router: config.Router, node: config.Router.Node(), clockOK: config.ClockOK, meter: config.Meter,
-		coordinator: coordinate.New(config.Router, config.Store),
-		tasks:       route.NewTasks(),
-		reactor:     cmp.Or(config.Reactor, reactor.New()),
-		started:     time.Now(),
-		takesLeases: config.TakesLeases,
-		checkOpen:   config.CheckOpen,
-		admission:   config.Admission,
-		offers:      offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
+		coordinator:  coordinate.New(config.Router, config.Store),
+		tasks:        route.NewTasks(),
+		reactor:      cmp.Or(config.Reactor, reactor.New()),
+		started:      time.Now(),
+		takesLeases:  config.TakesLeases,
+		checkOpen:    config.CheckOpen,
+		mayBeStandby: config.MayBeStandby,
+		admission:    config.Admission,
+		offers:       offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
 	}
 	s.turns.init(config.Admission)
 	available := cores.Available()
@@ -247,6 +252,12 @@ func (s *Server) commit(req *wire.Request, waited time.Duration, to submitter, d
 func (s *Server) Settled(ctx context.Context) (hlc.Timestamp, error) {
 	if s.clockOK != nil && !s.clockOK() {
 		return 0, api.Errorf(api.Code_UNAVAILABLE, "the clock of node %d disagrees with its peers'", wire.NodeOf(s.node.Self))
+	}
+	// A standby's present is the time that it shows. No range takes a write before this one has stopped saying so.
+	if s.mayBeStandby != nil && s.mayBeStandby() {
+		if resp, err := s.router.Do(ctx, &wire.Request{Key: keys.BackedUp.Start, Observe: &wire.Observe{}}); err != nil || resp.Standby {
+			return resp.GetTimestamp(), err
+		}
 	}
 	return s.node.Clock.Settled(ctx)
 }

@@ -81,6 +81,10 @@ var rules = map[string]rule{
 	api.Backups_GetLastLink_FullMethodName:     inspecting,
 	api.Backups_ListSchedules_FullMethodName:   inspecting,
 	api.Restores_StartRestore_FullMethodName:   ordering,
+
+	api.Standby_StartStandby_FullMethodName:   ordering,
+	api.Standby_PromoteStandby_FullMethodName: ordering,
+	api.Standby_GetStandby_FullMethodName:     watching,
 }
 
 // ruleFor returns a gRPC method's rule. A new one is closed to all but administrators or nodes.

@@ -34,7 +34,7 @@ func (inc *incarnation) startServices(n *Node) {
 		return inc.admin.InTurn(next)
 	}
 	imports := importer.New(importer.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.mayBeStandby,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
@@ -52,8 +52,12 @@ func (inc *incarnation) startServices(n *Node) {
 	})
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
-	restores := restore.New(restore.Config{DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool})
+	restores := restore.New(restore.Config{
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
+		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
+	})
 	inc.restores = restores
+	api.RegisterStandbyServer(inc.server, restores)
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)
 
@@ -75,7 +79,7 @@ func (inc *incarnation) startServices(n *Node) {
 		DB:     inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
 		Mismatches: inc.startChecks().Problems,
-		Backups:    backups.Health, Purges: imports.ScheduleProblems, Vouched: inc.store.Vouched, Describe: inc.describe,
+		Backups:    backups.Health, Purges: imports.ScheduleProblems, Vouched: inc.store.Vouched, Describe: inc.describe, Standby: inc.standby,
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
 	api.RegisterCertificatesServer(inc.server, admin.Certificates{Admin: inc.admin, Has: inc.has})

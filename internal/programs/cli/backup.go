@@ -26,7 +26,7 @@ A copy in a directory is listed, verified and queried as file:///PATH.`,
 	backup.AddCommand(backupCreateCommand(a), backupListCommand(a), backupWindowsCommand(a), backupVerifyCommand(a))
 	backup.AddCommand(archiveCommands(a)...)
 	backup.AddCommand(upkeepCommands(a)...)
-	return []*cobra.Command{backup, restoreCommand(a)}
+	return []*cobra.Command{backup, restoreCommand(a), standbyCommand(a)}
 }
 
 func backupCreateCommand(a *app) *cobra.Command {

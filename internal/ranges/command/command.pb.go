@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Standby_Phase int32
+
+const (
+	// Versions may be replayed.
+	Standby_FOLLOWING Standby_Phase = 0
+	// Those after sealed are being removed.
+	Standby_REWINDING Standby_Phase = 1
+	// No range has one left.
+	Standby_RELEASED Standby_Phase = 2
+	// The range is an ordinary one.
+	Standby_ENDED Standby_Phase = 3
+)
+
+// Enum value maps for Standby_Phase.
+var (
+	Standby_Phase_name = map[int32]string{
+		0: "FOLLOWING",
+		1: "REWINDING",
+		2: "RELEASED",
+		3: "ENDED",
+	}
+	Standby_Phase_value = map[string]int32{
+		"FOLLOWING": 0,
+		"REWINDING": 1,
+		"RELEASED":  2,
+		"ENDED":     3,
+	}
+)
+
+func (x Standby_Phase) Enum() *Standby_Phase {
+	p := new(Standby_Phase)
+	*p = x
+	return p
+}
+
+func (x Standby_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standby_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_ranges_command_command_proto_enumTypes[0].Descriptor()
+}
+
+func (Standby_Phase) Type() protoreflect.EnumType {
+	return &file_internal_ranges_command_command_proto_enumTypes[0]
+}
+
+func (x Standby_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standby_Phase.Descriptor instead.
+func (Standby_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Import_Phase int32
 
 const (
@@ -65,11 +121,11 @@ func (x Import_Phase) String() string {
 }
 
 func (Import_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_ranges_command_command_proto_enumTypes[0].Descriptor()
+	return file_internal_ranges_command_command_proto_enumTypes[1].Descriptor()
 }
 
 func (Import_Phase) Type() protoreflect.EnumType {
-	return &file_internal_ranges_command_command_proto_enumTypes[0]
+	return &file_internal_ranges_command_command_proto_enumTypes[1]
 }
 
 func (x Import_Phase) Number() protoreflect.EnumNumber {
@@ -78,7 +134,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -109,7 +165,9 @@ type State struct {
 	// At or above Import.decided of every import that the range has forgotten.
 	ImportsForgotten uint64 `protobuf:"fixed64,31,opt,name=imports_forgotten,json=importsForgotten,proto3" json:"imports_forgotten,omitempty"`
 	// The backups' links whose history the range has, newest first.
-	Witnessed     []*Witnessed `protobuf:"bytes,20,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed []*Witnessed `protobuf:"bytes,20,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// Set once a job has made the range a standby's, or has tried to.
+	Standby       *Standby `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +293,91 @@ func (x *State) GetWitnessed() []*Witnessed {
 	return nil
 }
 
+func (x *State) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// Standby is what a range knows of the job that follows another cluster's chain.
+type Standby struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Created uint64                 `protobuf:"fixed64,2,opt,name=created,proto3" json:"created,omitempty"`
+	Phase   Standby_Phase          `protobuf:"varint,3,opt,name=phase,proto3,enum=waybill.command.Standby_Phase" json:"phase,omitempty"`
+	// All ranges have every version up to sealed, and know that of shown. Both are zero during the first load.
+	Sealed        uint64 `protobuf:"fixed64,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Shown         uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Standby) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Standby) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Standby) GetPhase() Standby_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Standby_FOLLOWING
+}
+
+func (x *Standby) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Standby) GetShown() uint64 {
+	if x != nil {
+		return x.Shown
+	}
+	return 0
+}
+
 // Witnessed records that all versions of some keys up to a link's end lie earlier in the log.
 type Witnessed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -249,7 +392,7 @@ type Witnessed struct {
 
 func (x *Witnessed) Reset() {
 	*x = Witnessed{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +404,7 @@ func (x *Witnessed) String() string {
 func (*Witnessed) ProtoMessage() {}
 
 func (x *Witnessed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +417,7 @@ func (x *Witnessed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnessed.ProtoReflect.Descriptor instead.
 func (*Witnessed) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Witnessed) GetEnd() uint64 {
@@ -316,7 +459,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +471,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +484,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Depth) GetSpan() *wire.Span {
@@ -369,7 +512,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +524,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +537,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -443,7 +586,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +598,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +611,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Import) GetId() uint64 {
@@ -587,7 +730,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +742,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +755,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -722,7 +865,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +877,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +890,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -902,7 +1045,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1057,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1070,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Version) GetKey() []byte {
@@ -964,7 +1107,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1119,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1132,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -1026,14 +1169,16 @@ type Ingest struct {
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// A block of rows, compressed with S2, unless the command has a table.
-	Packed        []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	// The rows are a standby's versions instead, which are stored untagged and under their own timestamps.
+	Replayed      bool `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1190,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1203,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -1082,21 +1227,30 @@ func (x *Ingest) GetPacked() []byte {
 	return nil
 }
 
+func (x *Ingest) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
 // Clear physically removes an import's rows: all of them or, if it has committed, the dormant ones.
 type Clear struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Import uint64                 `protobuf:"fixed64,1,opt,name=import,proto3" json:"import,omitempty"`
 	Span   *wire.Span             `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Unless search is set, this block names the rows, and replicas need not look for them.
-	Keys          []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	Search        bool   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`
+	Keys   []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Search bool   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`
+	// The keys name a standby's versions instead.
+	Replayed      bool `protobuf:"varint,5,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1262,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1275,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -1152,6 +1306,13 @@ func (x *Clear) GetSearch() bool {
 	return false
 }
 
+func (x *Clear) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
 // Locks go with a handoff. They only save retries, and no state keeps them.
 type Locks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1323,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1335,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1348,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Locks) GetHeld() []*HeldLocks {
@@ -1213,7 +1374,7 @@ type HeldLocks struct {
 
 func (x *HeldLocks) Reset() {
 	*x = HeldLocks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1386,7 @@ func (x *HeldLocks) String() string {
 func (*HeldLocks) ProtoMessage() {}
 
 func (x *HeldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1399,7 @@ func (x *HeldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLocks.ProtoReflect.Descriptor instead.
 func (*HeldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldLocks) GetOwner() uint64 {
@@ -1289,7 +1450,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1462,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1475,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1349,7 +1510,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1522,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1535,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1433,7 +1594,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1606,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1619,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1528,7 +1689,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x03\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x9d\x04\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1545,7 +1706,19 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
 	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
-	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\"o\n" +
+	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xd9\x01\n" +
+	"\aStandby\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x1e.waybill.command.Standby.PhaseR\x05phase\x12\x16\n" +
+	"\x06sealed\x18\x04 \x01(\x06R\x06sealed\x12\x14\n" +
+	"\x05shown\x18\x05 \x01(\x06R\x05shown\">\n" +
+	"\x05Phase\x12\r\n" +
+	"\tFOLLOWING\x10\x00\x12\r\n" +
+	"\tREWINDING\x10\x01\x12\f\n" +
+	"\bRELEASED\x10\x02\x12\t\n" +
+	"\x05ENDED\x10\x03\"o\n" +
 	"\tWitnessed\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\x06R\x03url\x12\x14\n" +
@@ -1623,16 +1796,18 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"`\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"|\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\fR\x06packed\"s\n" +
+	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x1a\n" +
+	"\breplayed\x18\x04 \x01(\bR\breplayed\"\x8f\x01\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x16\n" +
-	"\x06search\x18\x04 \x01(\bR\x06search\"7\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\x12\x1a\n" +
+	"\breplayed\x18\x05 \x01(\bR\breplayed\"7\n" +
 	"\x05Locks\x12.\n" +
 	"\x04held\x18\x01 \x03(\v2\x1a.waybill.command.HeldLocksR\x04held\"\x98\x01\n" +
 	"\tHeldLocks\x12\x14\n" +
@@ -1674,73 +1849,77 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 	return file_internal_ranges_command_command_proto_rawDescData
 }
 
-var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_ranges_command_command_proto_goTypes = []any{
-	(Import_Phase)(0),               // 0: waybill.command.Import.Phase
-	(*State)(nil),                   // 1: waybill.command.State
-	(*Witnessed)(nil),               // 2: waybill.command.Witnessed
-	(*Depth)(nil),                   // 3: waybill.command.Depth
-	(*Merge)(nil),                   // 4: waybill.command.Merge
-	(*Import)(nil),                  // 5: waybill.command.Import
-	(*Progress)(nil),                // 6: waybill.command.Progress
-	(*Command)(nil),                 // 7: waybill.command.Command
-	(*Version)(nil),                 // 8: waybill.command.Version
-	(*Record)(nil),                  // 9: waybill.command.Record
-	(*Ingest)(nil),                  // 10: waybill.command.Ingest
-	(*Clear)(nil),                   // 11: waybill.command.Clear
-	(*Locks)(nil),                   // 12: waybill.command.Locks
-	(*HeldLocks)(nil),               // 13: waybill.command.HeldLocks
-	(*Acquire)(nil),                 // 14: waybill.command.Acquire
-	(*Outcome)(nil),                 // 15: waybill.command.Outcome
-	(*Part)(nil),                    // 16: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 17: waybill.wire.Descriptor
-	(*wire.Span)(nil),               // 18: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 19: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 20: waybill.v1.Error
-	(*wire.Row)(nil),                // 21: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 22: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 23: waybill.wire.Attempt
+	(Standby_Phase)(0),              // 0: waybill.command.Standby.Phase
+	(Import_Phase)(0),               // 1: waybill.command.Import.Phase
+	(*State)(nil),                   // 2: waybill.command.State
+	(*Standby)(nil),                 // 3: waybill.command.Standby
+	(*Witnessed)(nil),               // 4: waybill.command.Witnessed
+	(*Depth)(nil),                   // 5: waybill.command.Depth
+	(*Merge)(nil),                   // 6: waybill.command.Merge
+	(*Import)(nil),                  // 7: waybill.command.Import
+	(*Progress)(nil),                // 8: waybill.command.Progress
+	(*Command)(nil),                 // 9: waybill.command.Command
+	(*Version)(nil),                 // 10: waybill.command.Version
+	(*Record)(nil),                  // 11: waybill.command.Record
+	(*Ingest)(nil),                  // 12: waybill.command.Ingest
+	(*Clear)(nil),                   // 13: waybill.command.Clear
+	(*Locks)(nil),                   // 14: waybill.command.Locks
+	(*HeldLocks)(nil),               // 15: waybill.command.HeldLocks
+	(*Acquire)(nil),                 // 16: waybill.command.Acquire
+	(*Outcome)(nil),                 // 17: waybill.command.Outcome
+	(*Part)(nil),                    // 18: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 19: waybill.wire.Descriptor
+	(*wire.Span)(nil),               // 20: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 21: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 22: waybill.v1.Error
+	(*wire.Row)(nil),                // 23: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 24: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 25: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	17, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	5,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	4,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	3,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	2,  // 4: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	18, // 5: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	18, // 6: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	17, // 7: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	0,  // 8: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	18, // 9: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	18, // 10: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	19, // 11: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	8,  // 12: waybill.command.Command.writes:type_name -> waybill.command.Version
-	9,  // 13: waybill.command.Command.records:type_name -> waybill.command.Record
-	1,  // 14: waybill.command.Command.state:type_name -> waybill.command.State
-	1,  // 15: waybill.command.Command.right:type_name -> waybill.command.State
-	10, // 16: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	11, // 17: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	14, // 18: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	12, // 19: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	18, // 20: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	18, // 21: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	18, // 22: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	13, // 23: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	18, // 24: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	20, // 25: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	21, // 26: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	22, // 27: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	23, // 28: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	18, // 29: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	8,  // 30: waybill.command.Part.writes:type_name -> waybill.command.Version
-	21, // 31: waybill.command.Part.results:type_name -> waybill.wire.Row
-	8,  // 32: waybill.command.Part.adds:type_name -> waybill.command.Version
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	7,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	6,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	5,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
+	4,  // 4: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	3,  // 5: waybill.command.State.standby:type_name -> waybill.command.Standby
+	0,  // 6: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	20, // 7: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	20, // 8: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	19, // 9: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 10: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	20, // 11: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	20, // 12: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	21, // 13: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	10, // 14: waybill.command.Command.writes:type_name -> waybill.command.Version
+	11, // 15: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 16: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 17: waybill.command.Command.right:type_name -> waybill.command.State
+	12, // 18: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	13, // 19: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	16, // 20: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 21: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	20, // 22: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	20, // 23: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	20, // 24: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	15, // 25: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	20, // 26: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	22, // 27: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	23, // 28: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	24, // 29: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	25, // 30: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	20, // 31: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	10, // 32: waybill.command.Part.writes:type_name -> waybill.command.Version
+	23, // 33: waybill.command.Part.results:type_name -> waybill.wire.Row
+	10, // 34: waybill.command.Part.adds:type_name -> waybill.command.Version
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -1753,8 +1932,8 @@ func file_internal_ranges_command_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,5 +49,5 @@ func (s *State) CanAbsorb(right *State) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(s.Imports, (*Import).Undecided)
+	return s.Standby.agrees(right.Standby) && !slices.ContainsFunc(s.Imports, (*Import).Undecided)
 }

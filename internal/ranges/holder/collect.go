@@ -56,6 +56,9 @@ func (h *collector) collect(c *Call) Wait {
 		if len(req.End) == 0 || oldest > now {
 			return refuse(api.Errorf(api.Code_INVALID, "a collection needs a span, and a time in the past"))
 		}
+		if h.standby != nil {
+			oldest = min(oldest, h.standby.Shown) // However long it stands still, it can be read and promoted there (S6).
+		}
 		if oldest > h.state.Oldest || len(h.state.Deeper) > 0 {
 			// The caller has asked what the backups need, but only of the keys and the time that it names (B8).
 			if oldest < h.state.Oldest || h.state.Merged != 0 && !req.Span().Covers(h.state.Range.Span()) {

@@ -55,6 +55,9 @@ func (h *core) admitted(c *Call, run step) verdict {
 		}
 		return waitFor(wait)
 	}
+	if h.standby != nil && changesKeys(c.Request) {
+		return refuse(errReadOnly)
+	}
 	if req, next := c.Request, h.highWater.Next(now); (req.Commit != nil || req.Prepare != nil || req.ImportStep != nil) && !h.env.Clock.Foreseen(next) {
 		return waitFor(waitForClock(h.env.Clock.Wall(), next)) // T2
 	}

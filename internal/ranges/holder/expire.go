@@ -63,8 +63,9 @@ func (h *collector) expire(ctx context.Context, ask Ask, horizon hlc.Timestamp) 
 func (h *collector) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Timestamp) error {
 	h.mu.Lock()
 	rest := h.state.Range.Span().Intersect(keys.Txns)
+	standby := h.standby != nil // It gets the primary's deletions.
 	h.mu.Unlock()
-	for len(rest.Start) > 0 && !rest.Empty() {
+	for !standby && len(rest.Start) > 0 && !rest.Empty() {
 		page, err := ask(ctx, &wire.Request{Key: rest.Start, End: rest.End, Scan: &wire.Scan{Limit: expiryPage}})
 		if err != nil {
 			return err

@@ -31,6 +31,8 @@ type gate struct {
 	// frozen, promised and merged are as in the state.
 	frozen, promised bool
 	merged           uint64
+	// standby is the state's, until that has ended.
+	standby *command.Standby
 	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
 	start     hlc.Timestamp
 	cover     lease.Cover
@@ -53,7 +55,7 @@ type gate struct {
 func (g *gate) open(state *command.State, backers Backers) {
 	g.state, g.backers, g.cover = state, backers, lease.Cover{}
 	g.frozen, g.promised, g.merged = state.FrozenFor != 0, state.HasPromised(), state.Merged
-	g.stores = g.storesRoom[:0]
+	g.standby, g.stores = state.AsStandby(), g.storesRoom[:0]
 	for _, r := range state.Range.Replicas {
 		g.stores = append(g.stores, r.Store)
 	}
@@ -128,6 +130,9 @@ func (g *gate) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
 	oldest := g.state.Oldest
 	if ts < oldest {
 		oldest = g.state.OldestIn(req.Span())
+	}
+	if g.standby != nil && (ts < oldest || !g.standby.Serves(ts)) {
+		return refuse(notApplied(ts, oldest, g.standby.Sealed))
 	}
 	if ts < oldest || ts > hlc.Add(g.highWater.Present(now), hlc.MaxOffset) {
 		return refuse(notCovered(ts, oldest, now))

@@ -52,7 +52,7 @@ func (h *importer) importStep(c *Call) Wait {
 	case wire.ImportStep_COUNT, wire.ImportStep_CLEAR:
 		return h.sweep(c)
 	default:
-		return c.fail(api.Errorf(api.Code_INVALID, "unknown import step %d", req.ImportStep.Step))
+		return h.standbyStep(c)
 	}
 }
 

@@ -92,6 +92,9 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 		}
 		return r, h.track(c, r, min(until, h.arrived(c)))
 	}
+	if h.standby != nil {
+		return h.shown(c, r)
+	}
 	// An earlier part or import may commit above the high-water mark, so the present is known only after it.
 	if h.awaits(c, r.span.Start, r.span.End, hlc.Max) {
 		return r, waitFor(soon)

@@ -1,0 +1,338 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+// A standby is a restore that never ends. This file has the life of its job: the start, the orders that it heeds, and the promotion.
+
+const (
+	// pollEvery spaces a standby's looks for its next link, and for an order.
+	pollEvery = 250 * time.Millisecond
+	// retryAfter spaces its tries after a failure.
+	retryAfter = 2 * time.Second
+)
+
+var errOrdered = errors.New("a promotion has been ordered")
+
+// standbyRunner is the job.Runner for standbys.
+type standbyRunner struct{ Config }
+
+// standby is one owner's work on a standby. Its run restores one stretch of the chain after another.
+type standby struct {
+	*run
+	// published says that all ranges show the checkpoint's complete time.
+	published bool
+	// careful makes stretches one link long after a failure, so that the standby stops at the last good time.
+	careful bool
+	savedAt time.Time
+}
+
+func (r standbyRunner) open(h *job.Handle) (*standby, error) {
+	var req api.StartStandbyRequest
+	saved := &wire.RestoreCheckpoint{}
+	err := errors.Join(req.UnmarshalVT(h.Spec()), saved.UnmarshalVT(h.Checkpoint()))
+	return &standby{run: &run{Config: r.Config, handle: h, req: &api.StartRestoreRequest{Url: req.Url}, saved: saved}}, err
+}
+
+func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	s, err := r.open(h)
+	if err == nil && s.saved.Standby == nil {
+		err = s.begin(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// From here on the job has taken effect, so it waits out any failure.
+	for !s.saved.Standby.Promoting {
+		if err := s.heed(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		if err = s.promote(ctx); err == nil {
+			return nil, nil
+		}
+		if s.note(ctx, err) != nil || !pace.Sleep(ctx, pollEvery) {
+			return nil, err
+		}
+	}
+}
+
+// Undo gives the ranges back if none has a version yet.
+func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
+	s, err := r.open(h)
+	if err != nil {
+		return err
+	}
+	if s.saved.Standby != nil {
+		return job.ErrTookEffect
+	}
+	var claimed bool
+	if err := r.EditPolicy(ctx, func(p *wire.Policy) error {
+		if claimed = p.GetStandby().GetJob() == h.ID() && Following(p); s.mayClaim(p) {
+			p.Standby = &wire.StandbyPolicy{Job: h.ID(), Created: h.Created(), Ended: true} // A claim may still be on its way.
+		}
+		return nil
+	}); err != nil || !claimed {
+		return err
+	}
+	return s.end(ctx, 0)
+}
+
+// begin takes the cluster for the job, if it is empty and the backup can be followed.
+func (s *standby) begin(ctx context.Context) error {
+	_, catalog, err := s.readCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := catalog.FirstStretch(chain.Latest); err != nil {
+		return err
+	}
+	if err := s.claim(ctx); err != nil {
+		return err
+	}
+	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_FOLLOW}); err != nil {
+		return err
+	}
+	s.saved.Standby = &wire.StandbyCheckpoint{}
+	return s.checkpoint(ctx)
+}
+
+// claim names the job in the policy. FOLLOW is the check that counts: the one here keeps a start by mistake from refusing live writes.
+func (s *standby) claim(ctx context.Context) error {
+	p, err := s.ReadPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	if !Following(p) {
+		for row, err := range s.DB.Scan(ctx, keys.Users, kv.ScanOptions{Limit: 1, KeysOnly: true}) {
+			if err != nil {
+				return err
+			}
+			return api.Errorf(api.Code_ALREADY_EXISTS, "a standby needs an empty cluster, and this one has the key %q", keys.Bare(row.Key))
+		}
+	}
+	return s.EditPolicy(ctx, func(p *wire.Policy) error {
+		if s.mayClaim(p) {
+			p.Standby = &wire.StandbyPolicy{Job: s.handle.ID(), Created: s.handle.Created(), Url: s.req.Url}
+		} else if p.Standby.Job != s.handle.ID() || p.Standby.Ended {
+			return api.Errorf(api.Code_ALREADY_EXISTS, "job %d has made this cluster a standby already: see 'waybill standby status'", p.Standby.Job)
+		}
+		return nil
+	})
+}
+
+// mayClaim reports whether all jobs that the policy has named came before this one, and were undone.
+func (s *standby) mayClaim(p *wire.Policy) bool {
+	return p.Standby == nil || p.Standby.Ended && p.Standby.Promoted == 0 && p.Standby.Created < s.handle.Created()
+}
+
+// heed goes one stretch further, or decides the promotion. It fails only if the job is no longer this owner's.
+func (s *standby) heed(ctx context.Context) error {
+	order, err := s.pendingOrder(ctx)
+	var decided bool
+	if err == nil {
+		err = s.unlessOrdered(ctx, order, func(ctx context.Context) (err error) {
+			if order != nil {
+				decided, err = s.approach(ctx, order)
+			} else {
+				err = s.keepUp(ctx)
+			}
+			return err
+		})
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errors.Is(err, errOrdered):
+		return nil
+	case decided:
+		s.saved.Standby.Promoting, s.saved.Standby.Problem = true, nil
+		return s.checkpoint(ctx)
+	case err != nil && order != nil:
+		s.refuse(ctx, order, err)
+		return nil
+	}
+	if failure := s.note(ctx, err); failure != nil || err == nil {
+		return failure
+	}
+	_ = s.unlessOrdered(ctx, nil, func(ctx context.Context) error {
+		pace.Sleep(ctx, retryAfter)
+		return nil
+	})
+	return nil
+}
+
+// pendingOrder returns the order to promote that has had no answer, or nil.
+func (s *standby) pendingOrder(ctx context.Context) (*api.PromoteStandbyRequest, error) {
+	p, err := s.ReadPolicy(ctx)
+	if p.GetStandby().GetRefusal() != nil {
+		return nil, err
+	}
+	return p.GetStandby().GetOrder(), err
+}
+
+// unlessOrdered does some work, but breaks off with errOrdered once there is another order than the known one.
+func (s *standby) unlessOrdered(ctx context.Context, known *api.PromoteStandbyRequest, work func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		for pace.Sleep(ctx, pollEvery) {
+			if order, _ := s.pendingOrder(ctx); order != nil && order.Order != known.GetOrder() {
+				cancel(errOrdered)
+			}
+		}
+	})
+	if err := work(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// approach does the next thing that an order needs, and reports whether the standby may now take over at its applied time.
+func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest) (ready bool, err error) {
+	if order.AsApplied {
+		// A range that refuses the last stretch may still have all before it.
+		if err := s.publish(ctx); err != nil && !api.HasCode(err, api.Code_REFUSED) {
+			return false, err
+		}
+		if s.saved.Standby.Applied == 0 {
+			return false, api.Errorf(api.Code_REFUSED, "the standby is still loading its backup, and has no time to take over at")
+		}
+		return true, nil
+	}
+	// The order was read before the catalog is, so this end has every link that was published by then.
+	moved, err := s.advance(ctx)
+	if err != nil {
+		return false, api.Errorf(api.Code_REFUSED, "the backup cannot be applied to its end: %v. To take over without the rest, use --as-applied", err)
+	}
+	if moved || len(order.Expect) == 0 {
+		return !moved, nil
+	}
+	err = s.checkHeads(ctx, order.Expect)
+	return err == nil, err
+}
+
+// checkHeads fails unless the standby has applied the links with some heads (B13).
+func (s *standby) checkHeads(ctx context.Context, heads []string) error {
+	store, err := s.Blobs(ctx, s.req.Url)
+	if err != nil {
+		return err
+	}
+	catalog, err := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) { return archive.Load(ctx, store) })
+	if err != nil {
+		return err
+	}
+	if err := vouchFor(catalog, heads); err != nil {
+		return err
+	}
+	for _, link := range catalog.Links() {
+		for _, head := range heads {
+			if link.End > s.saved.Standby.Applied && chain.FormatHead(link.Hash, link.Key) == head {
+				return api.Errorf(api.Code_REFUSED, "%v has only just appeared: order the promotion again", link.ID())
+			}
+		}
+	}
+	return nil
+}
+
+// refuse answers an order. If that fails, the order is tried again.
+func (s *standby) refuse(ctx context.Context, order *api.PromoteStandbyRequest, why error) {
+	_ = s.EditPolicy(ctx, func(p *wire.Policy) error {
+		if p.GetStandby().GetOrder().GetOrder() == order.Order {
+			if p.Standby.Refusal = storable(why); p.Standby.Refusal.Code != api.Code_DAMAGED {
+				p.Standby.Refusal.Code = api.Code_REFUSED // A caller would take UNAVAILABLE for no answer.
+			}
+		}
+		return nil
+	})
+}
+
+// note keeps the outcome of the last try for users to see. It also saves now and then, which shows that the job ends no nodes.
+func (s *standby) note(ctx context.Context, failure error) error {
+	problem := storable(failure)
+	if problem.GetMessage() == s.saved.Standby.Problem.GetMessage() && time.Since(s.savedAt) < time.Minute {
+		return nil
+	}
+	s.saved.Standby.Problem = problem
+	return s.checkpoint(ctx)
+}
+
+func (s *standby) checkpoint(ctx context.Context) error {
+	s.savedAt = time.Now()
+	return s.save(ctx, s.saved)
+}
+
+// promote makes the ranges ordinary ones at the applied time. No range serves a later time while another has half of a
+// stretch, and none takes a write while another would refuse to be read at its time (S5).
+func (s *standby) promote(ctx context.Context) error {
+	s.handle.Report("promoting", 0, 0, "")
+	at := s.saved.Standby.Applied
+	for _, step := range []wire.ImportStep_Step{wire.ImportStep_REWIND, wire.ImportStep_RELEASE} {
+		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: step, Timestamp: at}); err != nil {
+			return err
+		}
+	}
+	return s.end(ctx, at)
+}
+
+// end lets the ranges take writes again. The range that tells nodes whether they are a standby's comes first.
+func (s *standby) end(ctx context.Context, promoted uint64) error {
+	for _, part := range []span.Span{span.Key(keys.BackedUp.Start), keys.BackedUp} {
+		if err := s.tell(ctx, part, &wire.ImportStep{Step: wire.ImportStep_END, Timestamp: promoted}); err != nil {
+			return err
+		}
+	}
+	err := s.EditPolicy(ctx, func(p *wire.Policy) error {
+		if p.GetStandby().GetJob() == s.handle.ID() {
+			p.Standby.Ended, p.Standby.Promoted = true, promoted
+		}
+		return nil
+	})
+	if store, failure := s.Blobs(ctx, s.req.Url); err == nil && failure == nil {
+		archive.Unpin(ctx, store, s.handle.ID())
+	}
+	return err
+}
+
+func (s *standby) tell(ctx context.Context, part span.Span, step *wire.ImportStep) error {
+	step.Import, step.Created = s.handle.ID(), s.handle.Created()
+	return s.Protocol.Tell(ctx, part, step)
+}
+
+// follower returns how far the standby has come, as package chain needs it.
+func (s *standby) follower() chain.Follower {
+	at := s.saved.Standby
+	return chain.Follower{At: at.Complete, Scope: chainpb.Set(at.Scope), Cluster: at.Cluster, Key: at.Key, Reached: at.Reached}
+}
+
+// readCatalog reads the chains that the standby may still need.
+func (s *standby) readCatalog(ctx context.Context) (blob.Store, chain.Catalog, error) {
+	store, err := s.Blobs(ctx, s.req.Url)
+	if err != nil {
+		return nil, nil, err
+	}
+	catalog, err := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) {
+		return archive.LoadFrom(ctx, store, s.saved.Standby.GetChain())
+	})
+	return store, catalog, err
+}

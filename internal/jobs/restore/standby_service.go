@@ -1,0 +1,127 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+var errNoStandby = api.Errorf(api.Code_NOT_FOUND, "this cluster is no standby: see 'waybill standby start --help'")
+
+// Following reports whether a policy says that the cluster is a standby, and has not been promoted.
+func Following(p *wire.Policy) bool { return p.GetStandby() != nil && !p.Standby.Ended }
+
+// storable returns an error as a row can hold it, or nil.
+func storable(err error) *api.Error {
+	if err == nil {
+		return nil
+	}
+	e := api.AsError(err)
+	return &api.Error{Code: e.Code, Message: strings.ToValidUTF8(e.Message, "\uFFFD")}
+}
+
+// StartStandby implements api.StandbyServer.
+func (s *Service) StartStandby(ctx context.Context, req *api.StartStandbyRequest) (*api.Job, error) {
+	location, err := blob.ParseURL(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	if has, err := s.cfg.Has(ctx, protocol.Standby); !has {
+		return nil, cmp.Or(err, error(api.Errorf(api.Code_REFUSED, "not all nodes of this cluster can be a standby's: finish their upgrade first")))
+	}
+	spec, err := req.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: api.KindStandby, Description: "following " + location.String(), Spec: spec})
+}
+
+// GetStandby implements api.StandbyServer.
+func (s *Service) GetStandby(ctx context.Context, _ *api.GetStandbyRequest) (*api.StandbyStatus, error) {
+	status, _, err := s.standing(ctx)
+	return status, err
+}
+
+// standing reads the job before the policy, which names the promotion before the job's end drops its checkpoint.
+func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.StandbyPolicy, error) {
+	p, err := s.cfg.ReadPolicy(ctx)
+	var record *wire.JobRecord
+	if err == nil && Following(p) {
+		if record, err = job.Record(ctx, s.cfg.DB, p.Standby.Job); err == nil && record.Job.State.Finished() {
+			p, err = s.cfg.ReadPolicy(ctx)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	named := p.GetStandby()
+	status := &api.StandbyStatus{Job: named.GetJob(), Url: named.GetUrl()}
+	if !Following(p) {
+		if status.State, status.Applied = api.StandbyStatus_PROMOTED, named.GetPromoted(); status.Applied == 0 {
+			return nil, nil, errNoStandby
+		}
+		return status, named, nil
+	}
+	var saved wire.RestoreCheckpoint
+	if err := saved.UnmarshalVT(record.Checkpoint); err != nil {
+		return nil, nil, err
+	}
+	at := saved.Standby
+	switch status.Applied, status.Problem = at.GetApplied(), at.GetProblem(); {
+	case at.GetPromoting():
+		status.State = api.StandbyStatus_PROMOTING
+	case status.Applied != 0:
+		status.State = api.StandbyStatus_FOLLOWING
+	case at != nil:
+		status.State = api.StandbyStatus_LOADING
+	}
+	if record.Job.Parked {
+		status.Problem = api.Errorf(api.Code_INTERNAL, "%s", record.Job.ParkedNote())
+	}
+	status.Lag = max(int64(s.cfg.DB.Router().Time())-int64(cmp.Or(status.Applied, named.Created)), 0)
+	return status, named, nil
+}
+
+// PromoteStandby implements api.StandbyServer.
+func (s *Service) PromoteStandby(ctx context.Context, req *api.PromoteStandbyRequest) (*api.StandbyStatus, error) {
+	if req.Order == 0 || req.AsApplied && len(req.Expect) > 0 {
+		return nil, api.Errorf(api.Code_INVALID, "a promotion needs a number, and one as applied reads no heads to expect")
+	}
+	for _, head := range req.Expect {
+		if _, err := chain.ParseHead(head); err != nil {
+			return nil, err
+		}
+	}
+	status, named, err := s.standing(ctx)
+	if err != nil || status.State == api.StandbyStatus_PROMOTED {
+		return status, err
+	}
+	switch pending := named.Order.GetOrder(); {
+	case pending == req.Order && named.Refusal != nil:
+		return nil, named.Refusal
+	// A caller whose order has given way goes by the outcome of the later one, and gets its own turn if that is refused.
+	case pending < req.Order || named.Refusal != nil:
+		err = s.cfg.EditPolicy(ctx, func(p *wire.Policy) error {
+			if p.GetStandby().GetOrder().GetOrder() == pending && Following(p) {
+				p.Standby.Order, p.Standby.Refusal = req, nil
+			}
+			return nil
+		})
+		if record, failure := job.Record(ctx, s.cfg.DB, named.Job); failure == nil && record.Job.Parked {
+			_, _ = s.cfg.Jobs.Cancel(ctx, named.Job) // That gives a parked job another owner.
+		}
+	}
+	// Writers wait for the job, so a node that has died gives it up at once.
+	select {
+	case s.awaited <- named.Job:
+	default:
+	}
+	return status, err
+}

@@ -1,0 +1,227 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/systable"
+)
+
+// This file has how a standby's owner applies one stretch of the chain.
+
+const (
+	// linksAtOnce bounds a stretch, so that a standby which is far behind still shows its progress.
+	linksAtOnce = 32
+	// listEvery spaces the readings of the whole backup while the chain gets no link. They find a new chain.
+	listEvery = 2 * time.Second
+	// listWithin is how long storage that does not answer is waited for, before that is a problem.
+	listWithin = 20 * time.Second
+	// mostAhead is how far a link's end may lie ahead of the standby's clocks, which it then waits for.
+	mostAhead = 5 * time.Second
+)
+
+var probeFollowedPinned = probe.New("standby_read_expired_links")
+
+func loadInTime(ctx context.Context, load func(context.Context) (chain.Catalog, error)) (chain.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, listWithin)
+	defer cancel()
+	return load(ctx)
+}
+
+// keepUp applies the next stretch or, if there is none, waits a while for one.
+func (s *standby) keepUp(ctx context.Context) error {
+	if moved, err := s.advance(ctx); moved || err != nil {
+		return err
+	}
+	s.handle.Report("waiting for a link", 0, 0, "")
+	store, err := s.Blobs(ctx, s.req.Url)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listEvery)
+	defer cancel()
+	next := chain.ID{Chain: s.saved.Standby.Chain, Link: s.saved.Standby.Link + 1}
+	for pace.Sleep(ctx, pollEvery) {
+		if _, err := store.Get(ctx, next.ManifestName()); err == nil {
+			break
+		}
+	}
+	return nil
+}
+
+// advance applies the next stretch, and reports whether there was one.
+func (s *standby) advance(ctx context.Context) (moved bool, err error) {
+	if err := s.publish(ctx); err != nil {
+		return false, err
+	}
+	store, catalog, err := s.readCatalog(ctx)
+	if err != nil {
+		return false, err
+	}
+	next, failure := s.nextStretch(ctx, store, catalog)
+	// It needs its links most while it stands still.
+	stopRenewing, err := s.pinNeeded(ctx, store, catalog, next)
+	if err != nil {
+		return false, err
+	}
+	defer stopRenewing()
+	if next == nil || failure != nil {
+		return false, failure
+	}
+	if err := s.apply(ctx, store, next); err != nil {
+		archive.TraceFlaws(ctx, store, next.Link.Chain, err)
+		again := !s.careful && next.Since != 0 && len(next.Plan.Layers) > 1 && api.HasCode(err, api.Code_DAMAGED)
+		if s.careful = s.careful || again; again {
+			return s.advance(ctx)
+		}
+		return false, err
+	}
+	s.careful = false
+	return true, s.publish(ctx)
+}
+
+// nextStretch returns nil at the backup's end. An expiry may have given up links, and kept their files for the standby.
+func (s *standby) nextStretch(ctx context.Context, store blob.Store, catalog chain.Catalog) (*chain.Stretch, error) {
+	next, err := s.stretchIn(catalog)
+	if pin := s.saved.Pin; err != nil && pin != nil {
+		pinned, _ := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) {
+			return archive.LoadOnward(ctx, store, chain.ID{Chain: pin.Chain, Link: pin.Link})
+		})
+		if kept, failure := s.stretchIn(pinned); kept != nil && failure == nil {
+			probeFollowedPinned.Hit()
+			return kept, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (s *standby) stretchIn(catalog chain.Catalog) (*chain.Stretch, error) {
+	switch at := s.saved.Standby; {
+	case at.Complete != 0 && s.careful:
+		return catalog.NextStretch(s.follower(), 1)
+	case at.Complete != 0:
+		return catalog.NextStretch(s.follower(), linksAtOnce)
+	case at.Reached == nil:
+		return catalog.FirstStretch(chain.Latest)
+	case !catalog.Holds(at.Reached.Hash):
+		return nil, api.Errorf(api.Code_DAMAGED, "the backup no longer has the link that the standby was loading")
+	default:
+		return catalog.FirstStretch(at.Reached.End) // The state of another time would lack the deletions in between.
+	}
+}
+
+// pinNeeded keeps the links from the standby's own on from expiring (B9), if the storage lets it write. The pin moves on only
+// to a link that no base has passed, since the links behind a base can be found only from a pin that came before it.
+func (s *standby) pinNeeded(ctx context.Context, store blob.Store, catalog chain.Catalog, next *chain.Stretch) (stopRenewing func(), err error) {
+	at := s.saved.Standby
+	from := chain.ID{Chain: at.Chain, Link: at.Link}
+	if at.Complete == 0 && next != nil {
+		from = chain.ID{Chain: next.Link.Chain}
+	}
+	if c := catalog.Find(from.Chain); c != nil && len(c.Links) > 0 {
+		switch base := c.NextBase(); {
+		case at.Complete == 0 && s.saved.Pin == nil:
+			s.saved.Pin = &chainpb.Pin{Chain: base.Chain, Link: base.Link}
+		case at.Complete != 0 && c.Links[0].Start <= at.Complete:
+			s.saved.Pin = &chainpb.Pin{Chain: from.Chain, Link: max(from.Link, base.Link)}
+		}
+	}
+	now, err := systable.Now(ctx, s.DB)
+	if err != nil || s.saved.Pin == nil {
+		return func() {}, err
+	}
+	stopRenewing, err = archive.PinOnward(ctx, store, s.handle.ID(), chain.ID{Chain: s.saved.Pin.Chain, Link: s.saved.Pin.Link}, now)
+	if at.Reached == nil && (api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS)) {
+		stopRenewing()
+		s.saved.Pin = nil // Nothing is loaded yet, so the next try may choose other links.
+		return nil, err
+	}
+	return stopRenewing, nil
+}
+
+// apply stores all of a stretch's versions, where no read sees them yet.
+func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stretch) error {
+	plan := next.Plan
+	if ahead := hlc.Time(plan.AsOf).Sub(hlc.Time(s.DB.Router().Time())); ahead > mostAhead {
+		return api.Errorf(api.Code_REFUSED, "%v ends at %s, which is still to come by this cluster's clocks: set the clocks of both clusters", next.Link.ID(), hlc.Format(plan.AsOf))
+	} else if !pace.Sleep(ctx, max(ahead, 0)) {
+		return ctx.Err()
+	}
+	if err := s.aimAt(ctx, next); err != nil {
+		return err
+	}
+	sections, err := archive.Sections(ctx, store, plan, s.unitBytes(plan, archive.Weight(plan.Layers)))
+	if err != nil {
+		return err
+	}
+	if err := s.presplit(ctx, sections, 0); err != nil {
+		return err
+	}
+	s.stretch = next
+	if err := s.mergeAll(ctx, store, plan, sections); err != nil {
+		return err
+	}
+	if !s.ingested() {
+		return api.Errorf(api.Code_INTERNAL, "the standby's units left keys out")
+	}
+	if plan.Fingerprint != nil && !proto.Equal(plan.Fingerprint, chainpb.NewFingerprint(decodeSum(s.saved.Sum))) {
+		return api.Errorf(api.Code_DAMAGED, "the rows of %v do not come to the fingerprint that the primary recorded", next.Link.ID()) // B15
+	}
+	at := s.saved.Standby
+	at.Complete, at.Scope, at.Chain, at.Link, at.Problem = plan.AsOf, plan.Spans, next.Link.Chain, next.Link.Link, nil
+	s.saved, s.published = &wire.RestoreCheckpoint{Standby: at, Pin: s.saved.Pin}, false
+	return nil
+}
+
+// aimAt records a stretch before any of its versions is stored. The units that are done count only for the very same one.
+func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
+	at, link := s.saved.Standby, next.Link
+	if s.saved.AsOf != next.Plan.AsOf || !bytes.Equal(s.saved.Plan, link.Hash) {
+		s.saved = &wire.RestoreCheckpoint{Standby: at, Pin: s.saved.Pin, AsOf: next.Plan.AsOf, Spans: next.Plan.Spans, Plan: link.Hash}
+	}
+	if at.Reached == nil {
+		at.Cluster, at.Key = link.Cluster, link.Key
+	}
+	if next.Plan.AsOf >= at.Reached.GetEnd() || link.Chain > at.Reached.Chain {
+		at.Reached = &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: next.Plan.AsOf}
+	}
+	return s.checkpoint(ctx)
+}
+
+// publish shows the time up to which the ranges have every version. All learn that they may serve it before any calls it the
+// present, since a reader takes that to other ranges (S2).
+func (s *standby) publish(ctx context.Context) error {
+	at := s.saved.Standby
+	if s.published || at.Complete == 0 {
+		return nil
+	}
+	if err := s.checkpoint(ctx); err != nil {
+		return err
+	}
+	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_SEAL, Timestamp: at.Complete, Sealed: at.Applied}); err != nil {
+		return err
+	}
+	at.Applied = at.Complete
+	if err := s.checkpoint(ctx); err != nil {
+		return err
+	}
+	err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_SHOW, Timestamp: at.Applied})
+	s.published = err == nil
+	return err
+}

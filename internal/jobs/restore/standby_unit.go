@@ -1,0 +1,119 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+var probeIntroductionDeleted = probe.New("standby_deleted_what_an_introduction_lacks")
+
+// replayOf returns what makes a unit a standby's, or nil for a restore's.
+func replayOf(stretch *chain.Stretch, unit span.Span) *wire.Replay {
+	if stretch == nil {
+		return nil
+	}
+	replay := &wire.Replay{Since: stretch.Since}
+	if stretch.Introduced != nil {
+		replay.Introduced = chain.Clip(stretch.Introduced, unit)
+	}
+	return replay
+}
+
+// replayUnit is RestoreUnit for a standby. Its sum is that of the first load's rows.
+func (s *Service) replayUnit(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest) (*wire.RestoreSum, error) {
+	var sum fingerprint.Sum
+	store := func(versions iter.Seq2[rows.Entry, error]) (err error) {
+		w := s.cfg.Protocol.NewReplayer(ctx, req.Import, req.Plan.AsOf)
+		for v, failure := range versions {
+			if err = failure; err == nil {
+				err = w.Replay(v)
+			}
+			if err != nil {
+				break
+			}
+			if req.Replay.Since == 0 && keys.Users.Contains(v.Key) {
+				sum.Add(keys.Bare(v.Key), v.Value)
+			}
+		}
+		_, closeErr := w.Close()
+		return cmp.Or(err, closeErr)
+	}
+	versions := liveRows(ctx, src, req.Plan)
+	if req.Replay.Since != 0 {
+		versions = archive.VersionsAfter(ctx, src, req.Plan, req.Replay.Since)
+	}
+	for _, introduced := range chainpb.Set(req.Replay.Introduced.GetSpans()) {
+		own := s.cfg.DB.Scan(ctx, introduced, kv.ScanOptions{At: req.Replay.Since})
+		if err := store(corrections(own, liveRows(ctx, src, chain.Clip(req.Replay.Introduced, introduced)), req.Replay.Since+1)); err != nil {
+			return nil, err
+		}
+	}
+	err := store(versions)
+	return encodeSum(sum), err
+}
+
+// liveRows is a plan's state without the outcomes that a restore in the primary has ended (X6).
+func liveRows(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
+	return func(yield func(rows.Entry, error) bool) {
+		replaced := lastReplacement(plan)
+		for e, err := range archive.State(ctx, src, plan) {
+			if (err != nil || e.Timestamp >= replaced || !keys.Txns.Contains(e.Key)) && !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+// corrections yields the versions at a time that turn a standby's own rows into the wanted ones. An introduction holds no
+// earlier deletions, so a key that it lacks must be deleted, while the versions that the standby has stay (S4).
+func corrections(own iter.Seq2[*wire.Row, error], wanted iter.Seq2[rows.Entry, error], at uint64) iter.Seq2[rows.Entry, error] {
+	return func(yield func(rows.Entry, error) bool) {
+		next, stop := iter.Pull2(own)
+		defer stop()
+		row, ownErr, more := next()
+		// deleteBefore deletes the standby's rows before a key or, if that is nil, all that are left.
+		deleteBefore := func(key []byte) bool {
+			for ; more && (ownErr != nil || key == nil || bytes.Compare(row.Key, key) < 0); row, ownErr, more = next() {
+				if ownErr != nil {
+					yield(rows.Entry{}, ownErr)
+					return false
+				}
+				if probeIntroductionDeleted.Hit(); !yield(rows.Entry{Key: row.Key, Timestamp: at, Deleted: true}, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for e, err := range wanted {
+			if err != nil {
+				yield(e, err)
+				return
+			}
+			if !deleteBefore(e.Key) {
+				return
+			}
+			has := more && bytes.Equal(row.Key, e.Key)
+			if e.Timestamp = at; (!has || !bytes.Equal(row.Value, e.Value)) && !yield(e, nil) {
+				return
+			}
+			if has {
+				row, ownErr, more = next()
+			}
+		}
+		deleteBefore(nil)
+	}
+}

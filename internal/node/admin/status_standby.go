@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// judgeStandby leaves it to an alert to say what lag is too much, since that goes by the primary's schedule.
+func (f findings) judgeStandby(r report) {
+	s := f.standby
+	if s == nil || s.State == api.StandbyStatus_PROMOTED {
+		return
+	}
+	lag := time.Duration(s.Lag).Round(100 * time.Millisecond)
+	switch {
+	case s.State == api.StandbyStatus_PROMOTING:
+		r.note("This standby is being promoted as of %s.", hlc.Format(s.Applied))
+	case s.Applied == 0:
+		r.note("This cluster is a standby of %s. It has been loading for %v, and can be neither read nor written yet.", s.Url, lag)
+	default:
+		r.note("This cluster is a standby of %s, and takes no writes. It has applied up to %s, and is %v behind.", s.Url, hlc.Format(s.Applied), lag)
+	}
+	if s.Problem != nil {
+		r.problem("The standby cannot go on: %s. It keeps trying. If that cannot be mended, start a new standby, or take over "+
+			"where it stands with 'waybill standby promote --as-applied'.", s.Problem.Message)
+	}
+}

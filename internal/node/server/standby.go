@@ -1,0 +1,46 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/jobs/restore"
+)
+
+func (inc *incarnation) editPolicy(ctx context.Context, edit func(*wire.Policy) error) error {
+	p, err := policy.Update(ctx, inc.db, inc.members, edit)
+	if err == nil {
+		inc.members.SetPolicy(p)
+	}
+	return err
+}
+
+// mayBeStandby goes by gossip, so it may be a moment out of date.
+func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.members.Policy()) }
+
+// standby returns nil if the cluster is none.
+func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error) {
+	status, err := inc.restores.GetStandby(ctx, nil)
+	if api.HasCode(err, api.Code_NOT_FOUND) || status.GetState() == api.StandbyStatus_PROMOTED {
+		return nil, nil
+	}
+	return status, err
+}
+
+func (s scrape) standby(ctx context.Context, inc *incarnation) error {
+	if !inc.mayBeStandby() {
+		return nil
+	}
+	status, err := inc.standby(ctx)
+	if status == nil {
+		return err
+	}
+	if status.Applied != 0 {
+		s.gauge("standby_lag_seconds", "Time since the last moment that the standby has applied.", time.Duration(status.Lag).Seconds())
+	}
+	s.gauge("standby_stopped", "1 if the standby's last try to go on has failed.", oneIf(status.Problem != nil))
+	return nil
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/client/apijson"
+)
+
+func standbyCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "standby", Short: "Follow another cluster's backup, and take over from it"}
+	cmd.AddCommand(standbyStartCommand(a), standbyStatusCommand(a), standbyPromoteCommand(a))
+	return cmd
+}
+
+func standbyStartCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "start URL",
+		Short: "Make this empty cluster follow a backup",
+		Long: `Make this cluster, which must have no rows, load the latest state of a backup and then apply each new link.
+It serves reads up to the time that it has applied, and refuses writes with read_only. Only "standby promote" ends that.
+The command returns once the load has begun.`,
+		Example: "  waybill standby start s3://backups/ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+			id, err := db.StartStandby(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(apijson.Object{}.With("job", id), "job %d follows the backup: see 'waybill standby status'", id)
+		}),
+	}
+}
+
+func standbyStatusCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show how far the standby has come",
+		Example: "  waybill standby status",
+		Args:    cobra.NoArgs,
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
+			s, err := db.Standby(ctx)
+			if err != nil {
+				return err
+			}
+			lag := s.Lag.Round(time.Millisecond)
+			object := apijson.Object{}.With("job", s.Job).With("url", s.URL).With("state", s.State).Time("applied", uint64(s.Applied)).With("lag_s", lag.Seconds())
+			text := fmt.Sprintf("%s %s; applied up to %s, %v behind", s.State, s.URL, showTime(s.Applied), lag)
+			switch {
+			case s.State == "promoted":
+				text = "promoted as of " + showTime(s.Applied)
+			case s.Applied == 0:
+				text = fmt.Sprintf("%s %s for %v; nothing can be read yet", s.State, s.URL, lag)
+			}
+			if s.Problem != nil {
+				object, text = object.With("problem", s.Problem.Error()), text+"\ncannot go on: "+s.Problem.Error()
+			}
+			return a.print(object, "%s", text)
+		}),
+	}
+}
+
+func standbyPromoteCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote",
+		Short: "Make the standby a primary",
+		Long: `Apply the backup to its end, and return once writes are taken. The cluster is then exactly the old primary as of the time
+that is printed. This cannot be undone, and it does not stop the old primary: keep clients away from that first.
+
+If the backup's end cannot be read, the order is refused and the standby goes on, unless --as-applied is given.`,
+		Example: `  waybill standby promote
+  waybill standby promote --as-applied`,
+		Args: cobra.NoArgs,
+	}
+	expect := cmd.Flags().StringArray("expect", nil, "fail unless the link with this `HEAD` is applied")
+	asApplied := cmd.Flags().Bool("as-applied", false, "take over at the applied time, and read no more of the backup")
+	cmd.MarkFlagsMutuallyExclusive("expect", "as-applied")
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+		at, err := db.PromoteStandby(ctx, waybill.PromoteOptions{Expect: *expect, AsApplied: *asApplied})
+		if err != nil {
+			return err
+		}
+		return a.print(apijson.Object{}.Time("as_of", uint64(at)), "promoted as of %s; this cluster has no backups of its own yet", showTime(at))
+	})
+	return cmd
+}

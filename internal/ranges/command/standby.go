@@ -1,0 +1,26 @@
+package command
+
+import "github.com/tallowmere/waybill/internal/base/hlc"
+
+// AsStandby returns the range's standing as part of a standby, or nil if it takes writes.
+func (s *State) AsStandby() *Standby {
+	if s.Standby.GetPhase() == Standby_ENDED {
+		return nil
+	}
+	return s.Standby
+}
+
+// WithStandby returns a copy of the state in which change was made to its Standby, which it must have.
+func (s *State) WithStandby(change func(*Standby)) *State {
+	next := s.CloneVT()
+	change(next.Standby)
+	return next
+}
+
+// Serves reports whether a read at ts would see a state that the primary had, or the one at the promotion (S2).
+func (s *Standby) Serves(ts hlc.Timestamp) bool { return ts <= s.Sealed || s.Phase == Standby_RELEASED }
+
+// agrees reports whether two ranges have come equally far, as they must have to merge. Either may be nil.
+func (s *Standby) agrees(other *Standby) bool {
+	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetSealed() == other.GetSealed() && s.GetShown() == other.GetShown()
+}

@@ -1,0 +1,100 @@
+package waybill
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
+)
+
+// standbyPoll spaces the questions of a call that waits for a standby.
+const standbyPoll = 50 * time.Millisecond
+
+// StandbyStatus says how far a standby has followed its backup.
+type StandbyStatus struct {
+	Job JobID
+	URL string
+	// State is "starting", "loading", "following", "promoting" or "promoted".
+	State string
+	// Applied is the latest time of the primary's that can be read, or zero. Once promoted, it is the time of the takeover.
+	Applied Timestamp
+	// Lag is how long ago that was or, while it is zero, the standby began. It is zero once promoted.
+	Lag time.Duration
+	// Problem is why the last try to go on failed, or nil. The standby keeps trying.
+	Problem error
+}
+
+// PromoteOptions say where a standby may take over.
+type PromoteOptions struct {
+	// Expect is the [Link.Head] of links that must have been applied.
+	Expect []string
+	// AsApplied takes over at the applied time, and gives up whatever the backup has beyond that.
+	AsApplied bool
+}
+
+func callStandby[Req, Resp any](ctx context.Context, db *DB, method func(api.StandbyClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		resp, err = method(api.NewStandbyClient(conn), ctx, req)
+		return err
+	})
+	return resp, err
+}
+
+// StartStandby makes an empty cluster follow the backup at a URL. It returns once the load has begun. From then on, writes fail
+// with [ErrReadOnly], and reads see the primary as it was at the applied time. Only [DB.PromoteStandby] ends that.
+func (db *DB) StartStandby(ctx context.Context, url string) (JobID, error) {
+	id := JobID(api.NewJobID())
+	_, err := callStandby(ctx, db, api.StandbyClient.StartStandby, &api.StartStandbyRequest{Job: uint64(id), Url: url})
+	for err == nil {
+		var job Job
+		if job, err = db.Job(ctx, id); err != nil || job.State != JobRunning {
+			break
+		}
+		if status, _ := callStandby(ctx, db, api.StandbyClient.GetStandby, &api.GetStandbyRequest{}); status.GetJob() == uint64(id) && status.State != api.StandbyStatus_STARTING {
+			return id, nil
+		}
+		pace.Sleep(ctx, standbyPoll)
+	}
+	if err != nil {
+		return id, unknownIfUnanswered(id, err)
+	}
+	return id, db.jobResult(ctx, id, nil, &api.StandbyStatus{})
+}
+
+// Standby returns how far the cluster has followed its backup. It fails with [ErrNotFound] if it never was a standby.
+func (db *DB) Standby(ctx context.Context) (StandbyStatus, error) {
+	s, err := callStandby(ctx, db, api.StandbyClient.GetStandby, &api.GetStandbyRequest{})
+	if err != nil {
+		return StandbyStatus{}, err
+	}
+	status := StandbyStatus{Job: JobID(s.Job), URL: s.Url, State: strings.ToLower(s.State.String()), Applied: Timestamp(s.Applied), Lag: time.Duration(s.Lag)}
+	if s.Problem != nil {
+		status.Problem = s.Problem
+	}
+	return status, nil
+}
+
+// PromoteStandby applies the backup to its end, and returns once the cluster takes writes. The cluster is then exactly the
+// primary as of the time that is returned. It fails with [ErrRefused] if that end cannot be read, and the standby goes on.
+// After [ErrOutcomeUnknown] the order may stand. A repeat is safe, and gives the same time.
+//
+// Nothing stops the old primary from taking writes.
+func (db *DB) PromoteStandby(ctx context.Context, o PromoteOptions) (Timestamp, error) {
+	req := &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect}
+	for {
+		status, err := callStandby(ctx, db, api.StandbyClient.PromoteStandby, req)
+		switch {
+		case api.HasCode(err, api.Code_UNAVAILABLE):
+			return 0, api.Errorf(api.Code_OUTCOME_UNKNOWN, "the promotion may still take place: see `waybill standby status`, or order it again (the wait ended with: %v)", err)
+		case err != nil:
+			return 0, err
+		case status.State == api.StandbyStatus_PROMOTED:
+			return Timestamp(status.Applied), nil
+		}
+		pace.Sleep(ctx, standbyPoll)
+	}
+}
