@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
@@ -77,6 +78,10 @@ func (s stage) promote(o waybill.PromoteOptions) waybill.Timestamp {
 	return at
 }
 
+type noGossip struct{}
+
+func (noGossip) Policy() *wire.Policy { return nil }
+
 // S1, S2, X6, X7.
 func TestStandbyReadsItsPastRefusesWritesAndKnowsCallersIDs(t *testing.T) {
 	onTwoSites(t, func(primary, site stage) {
@@ -88,9 +93,17 @@ func TestStandbyReadsItsPastRefusesWritesAndKnowsCallersIDs(t *testing.T) {
 		site.awaitApplied(first)
 		second, followed := primary.fillRows("second"), primary.write(counted("followed"))
 		primary.fillRows("")
+		_, err := policy.Update(primary.within(patience), primary.node(1).node.Load().KV(), noGossip{}, func(p *wire.Policy) error {
+			p.Revocations = append(p.Revocations, &api.Revocation{Serial: "5eed", Name: "billing"}) // The command needs TLS.
+			return nil
+		})
+		require.NoError(t, err)
 		last := primary.link(waybill.BackupOptions{})
 		primary.write(counted("lost"))
 		site.awaitApplied(last.End)
+		revoked, err := site.db.Revocations(site.within(patience))
+		require.NoError(t, err)
+		require.Equal(t, []waybill.Revocation{{Serial: "5eed", Name: "billing"}}, revoked)
 
 		for _, at := range []waybill.Timestamp{first, second - 1, second, last.End} {
 			require.Equal(t, primary.fingerprint(at), site.fingerprint(at))

@@ -43,8 +43,8 @@ func hasChanges(call *wire.ExportSpansResponse) bool {
 	return slices.ContainsFunc(call.Receipts, func(r *wire.ExportReceipt) bool { return len(r.Refs)+len(r.Inline)+len(r.Introduced) > 0 })
 }
 
-func (c Config) setup(ctx context.Context) (*chainpb.Setup, error) {
-	policy, err := c.ReadPolicy(ctx)
+func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {
+	policy, err := a.ReadPolicy(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,12 @@ func (c Config) setup(ctx context.Context) (*chainpb.Setup, error) {
 	for _, name := range slices.Sorted(maps.Keys(policy.Settings)) {
 		setup.Settings = append(setup.Settings, &chainpb.Setting{Name: name, Value: policy.Settings[name]})
 	}
-	for stored, err := range c.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
+	if len(chainpb.Set(a.link.Scope).Gaps(keys.Users)) == 0 {
+		for _, r := range policy.Revocations {
+			setup.Revocations = append(setup.Revocations, &chainpb.Revocation{Serial: r.Serial, Name: r.Name, Timestamp: r.Timestamp, Author: r.Author})
+		}
+	}
+	for stored, err := range a.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
 		row, err := systable.Decode[wire.ScheduleRow](stored, err, scheduleVersion)
 		if err != nil {
 			return nil, err

@@ -166,6 +166,9 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 	if err := s.aimAt(ctx, next); err != nil {
 		return err
 	}
+	if err := s.revoke(ctx, next.Link.Setup.GetRevocations()); err != nil {
+		return err
+	}
 	sections, err := archive.Sections(ctx, store, plan, s.unitBytes(plan, archive.Weight(plan.Layers)))
 	if err != nil {
 		return err
@@ -187,6 +190,32 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 	at.Complete, at.Scope, at.Chain, at.Link, at.Problem = plan.AsOf, plan.Spans, next.Link.Chain, next.Link.Link, nil
 	s.saved, s.published = &wire.RestoreCheckpoint{Standby: at, Pin: s.saved.Pin}, false
 	return nil
+}
+
+// revoke shuts out the certificates that the primary has, before the standby shows a later time.
+func (s *standby) revoke(ctx context.Context, theirs []*chainpb.Revocation) error {
+	if len(theirs) == 0 {
+		return nil
+	}
+	addTo := func(p *wire.Policy) (added bool) {
+		known := map[string]bool{}
+		for _, r := range p.Revocations {
+			known[r.Serial] = true
+		}
+		for _, r := range theirs {
+			if !known[r.Serial] {
+				p.Revocations, added = append(p.Revocations, &api.Revocation{Serial: r.Serial, Name: r.Name, Timestamp: r.Timestamp, Author: r.Author}), true
+			}
+		}
+		return added
+	}
+	if p, err := s.ReadPolicy(ctx); err != nil || !addTo(p) {
+		return err
+	}
+	return s.EditPolicy(ctx, func(p *wire.Policy) error {
+		addTo(p)
+		return nil
+	})
 }
 
 // aimAt records a stretch before any of its versions is stored. The units that are done count only for the very same one.
