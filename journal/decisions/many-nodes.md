@@ -43,6 +43,8 @@ By arithmetic, a node with its share of the target's rate, 14,400 requests a sec
 A starved node fills its packets, and the teams' last run had the only quiet host. At 24 nodes no gain can be told from the noise. At 120 there may be a fifth, from one run against two, at a load
 that no real cluster has. Teams would double the leases that each peer takes over from a lost node, and the balancer would need rules to keep them. So they are not worth it on this evidence.
 
+The delay of 2 ms has run only on a busy shared machine. With it, 12 nodes passed `rehearse`, and six sent 2.3 packets for each of 1,500 requests a second. 24 fell behind, and 120 were not tried.
+
 ### The question for real machines
 
 **With a core or more for each node and a real network card, do 120 nodes at 14,400 requests a second each cost under 1.4 times what six do?** One machine cannot give them that load, and loopback has
@@ -88,6 +90,8 @@ That is the last pair, in which the new code had the quieter host, and its p99 w
 | 6 at random | 1,800 | 610, 438 | 2,505; 3,658 | 33, 55 |
 
 Ranges get their third replica within 2 s of when they did, but up to twice as many replicas move afterwards. We chose that over a node with up to four times its work, and a disk that fills.
+
+With 1,008 nodes and 50,400 ranges, losing the first 56 of a zone takes that zone from 14 whole cells, which dissolve. Old and new then do the same: 8,400 replicas are lost, 32,981 move, and none after 114 s.
 
 **A range that changes cells takes three moves,** and those after the first go at 5 a second on each node. So settling takes minutes by design, and 180 s could not have shown it. Letting such ranges straddle
 two cells would save those moves, but nothing would then bound the peers. Not built.
