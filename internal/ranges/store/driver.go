@@ -18,9 +18,10 @@ const (
 	stepBytes = 8 << 20
 )
 
-// driver is the memory that a loop works with.
+// driver is the memory that an iteration works with.
 type driver struct {
 	store    *Store
+	loops    []*loop
 	events   []event
 	polled   []*replica.Replica
 	outgoing replica.Outgoing
@@ -31,67 +32,113 @@ func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.
 
 func (d *driver) close() { d.batch.Close() }
 
-// drive handles the events that a loop has now, and any urgent ones that come meanwhile.
+// drive handles the events that some loops have now, and any urgent ones that come meanwhile.
 // It works in short steps, so that those are never behind much else.
-func (d *driver) drive(l *loop) {
-	l.inbox.admit()
+func (d *driver) drive(loops ...*loop) {
+	d.loops = append(d.loops[:0], loops...)
+	for _, l := range loops {
+		l.inbox.admit()
+	}
 	for steps, more := 1, true; more; steps++ {
-		d.step(l, 0, false)
-		more = d.step(l, stepEvents, steps%stepsPerSync == 0)
+		d.step(0, false)
+		more = d.step(stepEvents, steps%stepsPerSync == 0)
 	}
 }
 
-// step handles a loop's urgent events and up to limit others, and brings their replicas to rest. It reports whether the loop has more.
-func (d *driver) step(l *loop, limit int, prompt bool) (more bool) {
+// step handles the urgent events and up to limit others, and brings their replicas to rest. It reports whether there are more.
+func (d *driver) step(limit int, prompt bool) (more bool) {
 	if d.store.ctx.Err() != nil {
 		return false // If a write failed, the replicas are ahead of their groups and of the engine.
 	}
-	defer d.stopAtDamage(l)
-	var urgent bool
-	d.events, urgent, more = l.inbox.take(d.events, limit)
-	for rest := l.handle(d.events); len(rest) > 0 && d.store.ctx.Err() == nil; {
-		if d.settle(l, true); d.store.ctx.Err() == nil {
-			rest = l.handle(rest)
+	defer d.stopAtDamage()
+	d.events = d.events[:0]
+	for _, l := range d.loops {
+		var urgent, left bool
+		d.events, urgent, left = l.inbox.take(d.events, max(limit-len(d.events), 0))
+		prompt, more = prompt || urgent, more || left
+	}
+	for rest := d.handle(d.events); len(rest) > 0 && d.store.ctx.Err() == nil; {
+		if d.settle(true); d.store.ctx.Err() == nil {
+			rest = d.handle(rest)
 		}
 	}
 	clear(d.events)
-	d.settle(l, urgent || prompt)
+	d.settle(prompt)
 	return more
 }
 
-// settle brings a loop's dirty replicas to rest. Unless prompt, their mail may wait for more.
-func (d *driver) settle(l *loop, prompt bool) {
-	for len(l.dirty) > 0 && d.store.ctx.Err() == nil {
-		now := d.poll(l)
+// handle stops once stepBytes have been read from the log, as for followers that lag, and returns the events that are left.
+func (d *driver) handle(events []event) (rest []event) {
+	prefetchEvents(events)
+	log := d.store.cfg.Log
+	limit := log.BytesRead() + stepBytes
+	for i, e := range events {
+		if i > 0 && log.BytesRead() >= limit {
+			return events[i:]
+		}
+		switch {
+		case e.message != nil:
+			e.replica.Receive(e.from, e.message)
+		case e.receipt != nil:
+			e.receipt.Deliver()
+		case e.run != nil:
+			e.run()
+		}
+		if e.replica != nil {
+			l := d.store.loopOf(e.replica)
+			l.setDirty(e.replica)
+			e.replica.Schedule.Stirred = true
+			if e.run != nil {
+				l.scheduleTick(e.replica, 0)
+			}
+		}
+	}
+	return nil
+}
+
+// settle brings the dirty replicas to rest. Unless prompt, their mail may wait for more.
+func (d *driver) settle(prompt bool) {
+	for slices.ContainsFunc(d.loops, func(l *loop) bool { return len(l.dirty) > 0 }) && d.store.ctx.Err() == nil {
+		now := d.poll()
 		d.store.beat.add(&d.outgoing, prompt)
-		if err := d.apply(l, now); err != nil {
-			l.failed = true
-			d.store.fatal(err)
+		if err := d.apply(now); err != nil {
+			d.fail(err)
 		}
 		clear(d.polled)
 	}
 }
 
+func (d *driver) fail(err error) {
+	for _, l := range d.loops {
+		l.failed = true
+	}
+	d.store.fatal(err)
+}
+
 // stopAtDamage stops the store if its log cannot give Raft an entry, which Raft can say only by a panic. Any other panic goes on.
-func (d *driver) stopAtDamage(l *loop) {
+func (d *driver) stopAtDamage() {
 	cause := recover()
 	if err, ok := cause.(*raftlog.Damage); ok {
-		l.failed = true
-		d.store.fatal(err)
+		d.fail(err)
 	} else if cause != nil {
 		panic(cause)
 	}
 }
 
 // poll takes the dirty replicas, or the first that have stepBytes to apply, and adds their messages to the outgoing ones.
-func (d *driver) poll(l *loop) (now time.Duration) {
+func (d *driver) poll() (now time.Duration) {
 	d.store.stirBy(fewRequests)
-	now = d.store.env.Mono()
-	d.polled, l.dirty = l.dirty, d.polled[:0]
+	now, d.polled = d.store.env.Mono(), d.polled[:0]
+	for _, l := range d.loops {
+		d.polled, l.dirty = append(d.polled, l.dirty...), slices.Delete(l.dirty, 0, len(l.dirty))
+	}
 	room := stepBytes
 	for i, r := range d.polled {
 		if room <= 0 {
-			l.dirty = append(l.dirty, d.polled[i:]...)
+			for _, r := range d.polled[i:] {
+				l := d.store.loopOf(r)
+				l.dirty = append(l.dirty, r)
+			}
 			d.polled = slices.Delete(d.polled, i, len(d.polled))
 			break
 		}
@@ -103,7 +150,7 @@ func (d *driver) poll(l *loop) (now time.Duration) {
 }
 
 // apply writes what the replicas have committed.
-func (d *driver) apply(l *loop, now time.Duration) error {
+func (d *driver) apply(now time.Duration) error {
 	for _, r := range d.polled {
 		r.PrefetchStage()
 	}
@@ -114,7 +161,7 @@ func (d *driver) apply(l *loop, now time.Duration) error {
 		return err
 	}
 	for _, r := range d.polled {
-		if r.Applied() || r.HasMail() {
+		if l := d.store.loopOf(r); r.Applied() || r.HasMail() {
 			l.setDirty(r)
 		} else if r.Schedule.Stirred {
 			r.Schedule.Stirred = false

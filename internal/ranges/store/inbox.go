@@ -88,17 +88,24 @@ func (in *inbox) admit() {
 	in.admitted, in.fresh = len(in.ordinary), false
 }
 
-// take fills buffer with all urgent events, and then up to limit admitted ones. It reports whether any were
+// waiting reports whether events have come since the last were admitted.
+func (in *inbox) waiting() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.fresh
+}
+
+// take appends to buffer all urgent events, and then up to limit admitted ones. It reports whether any were
 // urgent, and whether admitted ones are left.
 func (in *inbox) take(buffer []event, limit int) (events []event, urgent, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	taken := in.ordinary[in.taken:][:min(in.admitted, limit)]
-	events, urgent = append(append(buffer[:0], in.urgent...), taken...), len(in.urgent) > 0
+	events, urgent = append(append(buffer, in.urgent...), taken...), len(in.urgent) > 0
 	clear(in.urgent)
 	clear(taken)
 	in.urgent, in.taken, in.admitted = in.urgent[:0], in.taken+len(taken), in.admitted-len(taken)
-	for i := range events {
+	for i := len(buffer); i < len(events); i++ {
 		in.bytes -= events[i].weight
 	}
 	return events, urgent, in.admitted > 0

@@ -22,9 +22,10 @@ const (
 
 // loop is a share of the store's replicas, and the events that wait for them.
 type loop struct {
-	store        *Store
+	store *Store
+	// task runs this loop alone, while the crew works apart.
 	task, ticker *reactor.Task
-	// driver is here while the store is open and the task is not running.
+	// driver is here while the store is open and no task runs the loop.
 	driver chan *driver
 
 	inbox inbox
@@ -43,7 +44,7 @@ type loop struct {
 
 func newLoop(s *Store) *loop {
 	l := &loop{store: s, driver: make(chan *driver, 1)}
-	l.task = s.cfg.Reactor.NewTask(reactor.Replication, l.run)
+	l.task = s.cfg.Reactor.NewTask(reactor.Replication, func() { s.crew.run(l) })
 	tick := event{run: func() {
 		l.ticking = false
 		l.tick()
@@ -58,7 +59,7 @@ func (l *loop) live() {
 	d := newDriver(l.store)
 	defer d.close()
 	l.driver <- d
-	l.task.Wake()
+	l.wake()
 	<-l.store.ctx.Done()
 	<-l.driver
 	if l.ticker.StopTimer(); l.failed {
@@ -69,16 +70,23 @@ func (l *loop) live() {
 	}
 }
 
-// run is one iteration.
-func (l *loop) run() {
-	select {
-	case d := <-l.driver:
-		if d.drive(l); !l.ticking && len(l.awake) > 0 {
-			l.ticking = true
-			l.ticker.WakeAfter(tickTime)
-		}
-		l.driver <- d
-	default:
+func (l *loop) wake() {
+	if crew := &l.store.crew; crew.apart.Load() {
+		l.task.Wake()
+	} else {
+		crew.task.Wake()
+	}
+}
+
+// release ends an iteration.
+func (l *loop) release(d *driver) {
+	if !l.ticking && len(l.awake) > 0 {
+		l.ticking = true
+		l.ticker.WakeAfter(tickTime)
+	}
+	// Another task may have come for new events, and found no driver.
+	if l.driver <- d; l.inbox.waiting() {
+		l.wake()
 	}
 }
 
@@ -86,7 +94,7 @@ func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%u
 
 func (l *loop) post(events ...event) {
 	if first := l.inbox.add(events); first {
-		l.task.Wake()
+		l.wake()
 	}
 }
 
@@ -136,34 +144,6 @@ func (l *loop) scheduleTick(r *replica.Replica, from time.Duration) {
 		}
 		r.Schedule.Awake, l.awake = true, append(l.awake, r)
 	}
-}
-
-// handle stops once stepBytes have been read from the log, as for followers that lag, and returns the events that are left.
-func (l *loop) handle(events []event) (rest []event) {
-	prefetchEvents(events)
-	log := l.store.cfg.Log
-	limit := log.BytesRead() + stepBytes
-	for i, e := range events {
-		if i > 0 && log.BytesRead() >= limit {
-			return events[i:]
-		}
-		switch {
-		case e.message != nil:
-			e.replica.Receive(e.from, e.message)
-		case e.receipt != nil:
-			e.receipt.Deliver()
-		case e.run != nil:
-			e.run()
-		}
-		if e.replica != nil {
-			l.setDirty(e.replica)
-			e.replica.Schedule.Stirred = true
-			if e.run != nil {
-				l.scheduleTick(e.replica, 0)
-			}
-		}
-	}
-	return nil
 }
 
 func (l *loop) tick() {

@@ -1,7 +1,7 @@
 // Package store runs all the replicas of one node, over one engine and one log.
 //
-// A few event loops share the replicas among them, and are tasks of the node's reactor. One beat decides when the log
-// syncs what they have written, and when their messages leave, in one packet for each peer.
+// A few event loops share the replicas among them, and run on the node's reactor, as one task while that keeps up.
+// One beat decides when the log syncs what they have written, and when their messages leave, in one packet for each peer.
 // Requests run on their callers' goroutines, and get one of their own only if they must wait.
 package store
 
@@ -82,6 +82,7 @@ type Store struct {
 	cfg       Config
 	env       replica.Env
 	loops     []*loop
+	crew      crew
 	beat      beat
 	index     index
 	early     earlyMessages
@@ -139,6 +140,7 @@ func Open(cfg Config) (*Store, error) {
 	}}
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
+	s.crew.init(s)
 	for range min(max(cores.Available()/4, 1), maxLoops) {
 		s.loops = append(s.loops, newLoop(s))
 	}
