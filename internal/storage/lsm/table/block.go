@@ -73,6 +73,8 @@ type block struct {
 	compressed      bool
 	erasures        bool
 	decompressed    []byte
+	// valueBytes is how long the values are once they are decompressed.
+	valueBytes int
 }
 
 type head struct {
@@ -117,7 +119,7 @@ func (b *block) parse(content []byte) bool {
 		previous, at, valueEnd, anyFlags = start, at+int(rest), valueEnd+size>>flagBits, anyFlags|size
 	}
 	heads = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)})
-	b.heads, b.keys = heads, keys
+	b.heads, b.keys, b.valueBytes = heads, keys, int(valueEnd)
 	b.content, b.values, b.compressed, b.erasures = content, content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
 	return b.len() > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
 }
@@ -165,7 +167,7 @@ func (b *block) search(key []byte, ts uint64) int {
 // value returns entry i's value, unless the values are malformed.
 func (b *block) value(i int) (_ []byte, ok bool) {
 	if b.compressed {
-		size := b.valueStart(b.len())
+		size := b.valueBytes
 		if stated, err := s2.DecodedLen(b.values); err != nil || stated != size {
 			return nil, false
 		}

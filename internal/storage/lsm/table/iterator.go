@@ -38,6 +38,8 @@ type stream struct {
 	// block was read from loaded. Only if entered is set is it the block of this place.
 	loaded  extent
 	entered bool
+	// offset is where the last block was read, whole or not.
+	offset int64
 	scratch
 }
 
@@ -62,7 +64,22 @@ func (it *Iterator) Err() error { return it.err }
 
 // Find moves to key, whatever the bounds, and reports whether it is there. Only Version may follow.
 func (it *Iterator) Find(key []byte) bool {
-	return it.seek(&it.current, key, entry.Latest) && bytes.Equal(it.arrive(), key)
+	s := &it.current
+	if !it.locate(s, key, entry.Latest) {
+		return false
+	}
+	// The block is left with one entry, so no later move may take it for loaded.
+	at := s.page.extent(s.inPage)
+	s.loaded, s.at, s.offset = extent{}, 0, at.offset
+	content, err := s.read(it.t, at, it.Brief)
+	if it.err = err; err != nil {
+		return false
+	}
+	found, ok := s.pick(content, key)
+	if !ok {
+		it.err = it.t.damaged(at.offset)
+	}
+	return found && it.arrive() != nil
 }
 
 // SeekGE moves to the first key at or after key, which must not be below the bounds.
@@ -139,7 +156,7 @@ func (it *Iterator) Version(ts uint64) entry.Entry {
 	}
 	if len(it.version) == 0 {
 		if it.version = s.entry(it.version, s.at); it.version == nil {
-			it.err = it.t.damaged(s.loaded.offset)
+			it.err = it.t.damaged(s.offset)
 		}
 	}
 	return it.version
@@ -240,7 +257,7 @@ func (it *Iterator) enter(s *stream) bool {
 		if it.err = s.load(it.t, at, it.Brief); it.err != nil {
 			return false
 		}
-		s.loaded = at
+		s.loaded, s.offset = at, at.offset
 	}
 	s.entered = true
 	return true
