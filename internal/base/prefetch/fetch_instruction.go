@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func fetch(p unsafe.Pointer, size uintptr)
+
+//go:noescape
+func take(p unsafe.Pointer, size uintptr)

@@ -5,3 +5,4 @@ package prefetch
 import "unsafe"
 
 func fetch(unsafe.Pointer, uintptr) {}
+func take(unsafe.Pointer, uintptr)  {}

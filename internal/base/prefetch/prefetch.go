@@ -13,8 +13,16 @@ const (
 	mostBytes = 12 * lineBytes
 )
 
-// Struct fetches all of *p, unless p is nil. Other goroutines may be changing it.
+// Struct fetches all of *p, unless p is nil, to be locked or changed. Other goroutines may be changing it. It takes the
+// lines from the other cores, which the first write would otherwise wait for as long as for a miss.
 func Struct[T any](p *T) {
+	if p != nil {
+		take(unsafe.Pointer(p), unsafe.Sizeof(*p))
+	}
+}
+
+// Shared is Struct for what is only read, and leaves the other cores their copies.
+func Shared[T any](p *T) {
 	if p != nil {
 		fetch(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
@@ -28,7 +36,7 @@ func Slice[T any](s []T) {
 	}
 }
 
-// Between fetches a struct's fields from *first up to *end, which is left out.
+// Between is Struct for the fields from *first up to *end, which is left out.
 func Between[T, U any](first *T, end *U) {
-	fetch(unsafe.Pointer(first), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))
+	take(unsafe.Pointer(first), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))
 }

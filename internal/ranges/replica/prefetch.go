@@ -46,6 +46,6 @@ func (r *Replica) PrefetchHolder() {
 
 // PrefetchServe is PrefetchHolder for more than a peek.
 func (r *Replica) PrefetchServe() {
-	prefetch.Struct(r.view.Load())
+	prefetch.Shared(r.view.Load())
 	prefetch.Struct(r.Holder())
 }

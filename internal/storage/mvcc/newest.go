@@ -127,7 +127,7 @@ const fetchedAtOnce = 16
 func (n *newestCache) fetch(hashes ...uint64) {
 	for _, hash := range hashes {
 		prefetch.Struct(n.shard(hash))
-		prefetch.Struct(&n.memory[n.bucketAt(hash)])
+		prefetch.Shared(&n.memory[n.bucketAt(hash)])
 	}
 }
 
