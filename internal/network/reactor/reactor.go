@@ -19,7 +19,7 @@ import (
 
 const (
 	// A task that has waited for lateAfter, or a runner that has been in one for so long, calls for another runner.
-	lateAfter = 500 * time.Microsecond
+	lateAfter = time.Millisecond
 	// watchEvery is how often a reactor that is in use looks whether all its runners are held up.
 	watchEvery = 10 * time.Millisecond
 	// A runner may keep its thread and its processor while it sleeps for up to longestNap. Go's monitor does not rest meanwhile.
