@@ -28,6 +28,18 @@ The target was 12 GB and an hour.
 **Repair stays at 150 MB/s.** A core decodes and packs 100 MB/s of stored data, and another unpacks and writes it. So 250 MB/s would take 2.5 cores of each sender. A higher `repair_rate` allows that, but what it costs
 the traffic was not measured, so the default stays. Sending stored blocks as they are would cost far less.
 
+## The model
+
+`bench terabyte`, at coarser scales than the [published run](../../docs/storage-format.md#a-node-of-1-tb). These overstate writes, and the reads for a get.
+
+| Start | Scale | Day | Stored, GB | Space | Written | Read by collection, GB |
+|---|---|---|---|---|---|---|
+| 1 TB | 512 | 1, 2 | 1,072; 1,141 | 1.01; 1.05 | 15.5; 20.7 | 0; 59 |
+| 1 TB | 2,048 | 1, 2, 3 | 1,140; 1,209; 1,257 | 1.03; 1.06; 1.08 | 20.0; 25.6; 31.0 | 0; 63; 84 |
+| 4 TB | 8,192 | 1 | 5,378 | 1.02 | 20.0 | 0 |
+
+The run of 4 TB was ended after one day, before collection began or writes reached the bottom level. It shows no steady state.
+
 ## Write amplification
 
 The model of 1 TB at a scale of 4,096, where the buffer is twice too large. That gives 28.7 on day 3 where a scale of 512 gives 25 on day 4, so compare the rows only with each other.

@@ -242,6 +242,7 @@ func needDamagedEntry(t *testing.T, prepare func(*rotten)) {
 	r.lend(0)
 	r.Restart(2)
 	eventually(t, func(t *assert.CollectT) { require.Positive(t, r.Node(0).Healed()) })
+	r.awaitHealthy()
 	r.requireServedBy(2, text+", and this")
 	r.requireKeptAfterPowerCut()
 }
