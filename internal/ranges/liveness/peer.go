@@ -31,6 +31,7 @@ type view struct {
 	seen     *seenPosition
 	admitted bool
 	lost     bool
+	slow     bool
 	promise  *wire.Promise
 
 	wentBack, lostKnowing hlc.Timestamp
@@ -40,7 +41,7 @@ type view struct {
 func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
 		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), promise: from.promise,
-		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard,
+		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard, slow: from.session.request.GetVitals().GetSlow(),
 	})
 }
 

@@ -67,3 +67,6 @@ func (t *Table) SetSlow(slow bool) { t.slow.Store(slow) }
 
 // Slow returns that. It takes no lock.
 func (t *Table) Slow() bool { return t.slow.Load() }
+
+// Slow reports whether the peer last said that it should hold no lease.
+func (p *Peer) Slow() bool { return p.view.Load().slow }

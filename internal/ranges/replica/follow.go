@@ -259,24 +259,29 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 }
 
 // rank is this replica's place in the order of campaigns. The order differs from range to range, which
-// spreads a lost node's leases. A leader that gave up comes last, as does a slow node. Nobody waits for that
-// leader or for a silent store.
+// spreads a lost node's leases. A leader that gave up comes last, as does a slow node beside one that is not.
+// Nobody waits for those, or for a silent store.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
 	if r.Unsound() && r.Shared() {
 		return 2 * len(replicas) // It would only yield again, and two such would take turns ahead of the sound one.
 	}
-	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term || r.env.Liveness.Slow() {
+	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {
 		return len(replicas)
 	}
+	slow, ahead, behindAll := r.env.Liveness.Slow(), true, 0
 	for i := range replicas {
-		other := replicas[(uint64(i)+r.id.Range)%uint64(len(replicas))]
-		if other.Store == r.env.Store {
-			break
-		}
-		if other.Role != wire.Replica_LEARNER && other.Store != r.hint.Holder && r.env.Heard(other.Store) {
-			rank++
+		switch other := replicas[(uint64(i)+r.id.Range)%uint64(len(replicas))]; {
+		case other.Store == r.env.Store:
+			ahead = false
+		case other.Role == wire.Replica_LEARNER || other.Store == r.hint.Holder || !r.env.Heard(other.Store):
+		case r.env.Liveness.Peer(other.Store).Slow() == slow:
+			if ahead {
+				rank++
+			}
+		case slow:
+			behindAll = len(replicas) + 1 // That one may be the last leader, and equal ranks split the vote.
 		}
 	}
-	return rank
+	return behindAll + rank
 }

@@ -164,6 +164,13 @@ func (c *Cluster) Store(id wire.StoreID) *store.Store { return c.node(id).runnin
 // Engine returns a running store's engine.
 func (c *Cluster) Engine(id wire.StoreID) *mvcc.Engine { return c.node(id).running.Load().engine }
 
+// SetSlow has a running store take itself for slow, and say so to its peers.
+func (c *Cluster) SetSlow(id wire.StoreID) {
+	live := c.node(id).running.Load().live
+	live.SetSlow(true)
+	live.Tell(&wire.Vitals{Slow: true})
+}
+
 // Crash stops a store as a loss of power would.
 func (c *Cluster) Crash(id wire.StoreID) {
 	n := c.node(id)
