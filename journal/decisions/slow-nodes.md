@@ -55,3 +55,6 @@ A p99 is the median second of five, for reads and transactions.
 | `slow-writes` | 2.9 s | 1.7, 13 | 2.6, 262 | 4.6, 18 | 6.3 s |
 
 The last row misses the aim of 1.5 times the earlier p99. It was 1.9 ms from 5 to 10 s, so the machine's other work may be the cause. Slow reads have no drill, and are tested only on the rule itself and with reads that hang.
+
+Once more on three far busier cores, the ratios from 15 to 20 s were 0.8 and 0.8 for `slow-writes`, 0.7 and 0.7 for `slow-link`, and 2.2 and 2.7 for `slow-cpu`, which had been 0.8 and 1.0 five seconds earlier.
+So the row that misses differs from run to run, and only a quiet machine can settle the aim.
