@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -63,9 +62,6 @@ func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
 }
 
 func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
-	if known.Issue(t, "An Update of close to a million keys can starve") {
-		return
-	}
 	disturbEachCommit(t, func(s stage, run int) error { return s.db.Split(s.within(patience), fmt.Appendf(nil, "a%04d", run)) })
 }
 

@@ -157,18 +157,26 @@ func (h *committer) writable(e *evaluation) error {
 }
 
 // leave ends an evaluation with a step that runs only if the range is still as it was at the start,
-// and gives up the transaction's locks.
+// and gives up the transaction's locks, unless they last until its decision.
 func (h *committer) leave(c *Call, e evaluation, last step) verdict {
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		if h.version.Load() != e.version {
 			return waitFor(again)
 		}
-		if !h.txns.Locks.Empty() {
+		lasts := h.txns.Lasts(&c.party, e.plan)
+		if !lasts && !h.txns.Locks.Empty() {
 			h.txns.Release(&c.party, e.plan, h.env.Mono())
 		}
 		v := last(c, now)
+		queued := e.trial != nil && h.txns.Queue.Find(e.trial.ID) != nil
+		if lasts {
+			if prepare := c.Request.Prepare; queued || prepare != nil && h.txns.Intents.Part(c.Request.Key, prepare.Attempt.Nonce) != nil {
+				return v
+			}
+			h.txns.Release(&c.party, e.plan, h.env.Mono())
+		}
 		// What a scan has read is not safe in the queue, so its locks stay until the decision.
-		if owner := e.plan.Txn.LockOwner; owner != 0 && (e.trial == nil || h.txns.Queue.Find(e.trial.ID) == nil) {
+		if owner := e.plan.Txn.LockOwner; owner != 0 && !queued {
 			h.txns.Spans.Release(owner, h.env.Mono())
 		}
 		return v

@@ -247,6 +247,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		}
 		cmd.Timestamp, cmd.Writes, cmd.Author = req.Timestamp, in.Writes, in.Part.Author
 		h.txns.EndTurn(in.Came, h.env.Mono())
+		h.txns.ReleaseLasting(in, h.env.Mono())
 	} else if req.Timestamp != 0 {
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
 		// prepare, after the real one was resolved.
