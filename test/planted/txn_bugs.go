@@ -81,7 +81,7 @@ var txnBugs = []bug{
 	{"X5", "a current scan passes below a part, as the record shows", scanPassesBelowAPart, simTests, "TestRecordOfScansBetweenParts"},
 	{
 		"X5", "a read at a fixed timestamp passes a write in flight",
-		[]edit{{"internal/ranges/holder/track.go", "h.txns.Intents.Writer(r.span.Start, r.span.End, r.at)", "h.txns.Intents.Writer(r.span.Start, r.span.End, 0)"}},
+		[]edit{{"internal/ranges/holder/track.go", "h.pending(c).Writer(r.span.Start, r.span.End, r.at)", "h.pending(c).Writer(r.span.Start, r.span.End, 0)"}},
 		storeTests, "TestReadsAndWritesInFlight",
 	},
 }

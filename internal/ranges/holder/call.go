@@ -41,6 +41,8 @@ type Call struct {
 	arrival hlc.Timestamp
 	// timestamp is the one that a current read has settled on.
 	timestamp hlc.Timestamp
+	// passes is the time up to which a read need not wait for written parts (X15).
+	passes hlc.Timestamp
 	// merged is the range's latest merge when those two were chosen.
 	merged uint64
 	// scanned is the entries that a read went through, and valueBytes the size of the values that it gave.

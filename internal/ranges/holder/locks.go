@@ -93,7 +93,7 @@ func (h *reader) refuses(c *Call, mono time.Duration) bool {
 	}
 	// It would keep its locks from others until the key's writes are through.
 	_, has := h.txns.Locks.OwnerOf(key, mono)
-	return !has && (h.txns.Queue.Len(key) > 0 || get.AtOnce && h.txns.Intents.Writer(key, nil, hlc.Max) != nil)
+	return !has && (h.txns.Queue.Len(key) > 0 || get.AtOnce && h.pending(c).Writer(key, nil, hlc.Max) != nil)
 }
 
 // meet adds a read to its key's heat, once it has left the lock's queue. If those counted that give up there, the key that

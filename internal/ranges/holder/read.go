@@ -12,7 +12,10 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
-var readUncertain = probe.New("read_uncertain")
+var (
+	readUncertain = probe.New("read_uncertain")
+	readWritten   = probe.New("read_saw_written_part")
+)
 
 // reader serves gets, scans and exports, and the locks that they take.
 type reader struct{ *core }
@@ -54,6 +57,9 @@ func (h *reader) get(c *Call) Wait {
 	get := c.Request.Get
 	var r reading
 	var hot bool
+	var written *wire.Row
+	var until hlc.Timestamp
+	c.passes = hlc.Max
 	v := h.admitted(c, func(c *Call, now hlc.Timestamp) (v verdict) {
 		if get.LockOwner != 0 {
 			if hot, v = h.lock(c, now); v.stops() {
@@ -61,14 +67,20 @@ func (h *reader) get(c *Call) Wait {
 			}
 		}
 		r, v = h.pick(c, now, get.Timestamp, get.UncertainUntil)
+		until = max(r.at, uncertainUntil(get.Timestamp, get.UncertainUntil))
+		written = h.txns.Intents.Written(c.Request.Key, until)
 		return v
 	})
 	if v.stops() {
 		return c.conclude(v)
 	}
-	e, err := h.env.Engine.Reads(c.Brief).Get(c.Request.Key, max(r.at, uncertainUntil(get.Timestamp, get.UncertainUntil)), r.state.Committed)
+	e, err := h.env.Engine.Reads(c.Brief).Get(c.Request.Key, until, r.state.Committed)
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return again
+	}
+	if written.GetTimestamp() > e.Timestamp {
+		readWritten.Hit()
+		e.Value, e.Timestamp, e.Deleted = written.Value, written.Timestamp, written.Deleted
 	}
 	if e.Timestamp > r.at {
 		return h.finish(c, r, uncertain(e.Timestamp), err)
@@ -155,6 +167,7 @@ func (h *reader) observe(c *Call) Wait {
 
 func (h *reader) refresh(c *Call) Wait {
 	refresh := c.Request.Refresh
+	c.passes = refresh.From
 	r, v := h.startRead(c, refresh.To, 0)
 	if v.stops() {
 		return c.conclude(v)

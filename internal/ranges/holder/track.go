@@ -45,14 +45,17 @@ func (h *core) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	if h.awaits(c, r.span.Start, r.span.End, until) {
 		return waitFor(soon)
 	}
-	if in := h.txns.Intents.PreparedWriter(r.span.Start, r.span.End, until); in != nil {
+	if in := h.pending(c).PreparedWriter(r.span.Start, r.span.End, until); in != nil {
 		return h.awaitPart(in, r)
 	}
-	if in := h.txns.Intents.Writer(r.span.Start, r.span.End, r.at); in != nil {
+	if in := h.pending(c).Writer(r.span.Start, r.span.End, r.at); in != nil {
 		return await(in.Gone())
 	}
 	return verdict{}
 }
+
+// pending returns the intents that a read may have to wait for.
+func (h *core) pending(c *Call) txn.Pending { return h.txns.Intents.Past(c.passes) }
 
 func (h *core) awaitPart(in *txn.Intent, r reading) verdict {
 	readMetPart.Hit()
@@ -103,13 +106,13 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	if c.Request.FreshRange {
 		fresh = h.state.Range.Span()
 	}
-	if in := h.txns.Intents.PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
+	if in := h.pending(c).PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
 		return r, h.awaitPart(in, r)
 	}
 	r.at = h.highWater.Present(now)
 	// X5: nobody has been told of a commit in flight, and all the range's stored versions lie below it. Of a part
 	// that is true only for its own keys, and only until it is known to have committed (X9).
-	if in := h.txns.Intents.Writer(r.span.Start, r.span.End, hlc.Max); in != nil && !c.Request.FreshRange &&
+	if in := h.pending(c).Writer(r.span.Start, r.span.End, hlc.Max); in != nil && !c.Request.FreshRange &&
 		(c.Request.Get != nil && in.Commit == 0 || c.Request.Scan != nil && in.Part == nil) {
 		readBelowWrite.Hit()
 		r.at = in.Timestamp - 1

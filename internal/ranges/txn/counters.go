@@ -85,11 +85,7 @@ func (t *Table) Shared(p *Plan) bool {
 func (t *Table) Resolved(part *Intent) []*wire.Row {
 	rows := make([]*wire.Row, len(part.Part.Adds))
 	for i, add := range part.Part.Adds {
-		t.writers(add.Key, nil, func(in *Intent) {
-			if in.Resolving && in.Commit > rows[i].GetTimestamp() {
-				rows[i] = rowOf(find(in.Writes, add.Key, nil), in.Commit)
-			}
-		})
+		rows[i] = t.Written(add.Key, anyTime)
 	}
 	return rows
 }

@@ -37,7 +37,8 @@ type Scheduler struct {
 // LockingRead says how a locking read goes on once it has its lock: with a row that is not yet durable, after a
 // wait or, if both are nil, as any other read.
 func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wire.Row, *Signal) {
-	if early && s.Intents.PreparedWriter(key, nil, anyTime) == nil {
+	pending := s.Intents.Past(anyTime)
+	if early && pending.PreparedWriter(key, nil, anyTime) == nil {
 		if first := s.fullChain(key); first != nil {
 			chainFull.Hit()
 			return nil, first
@@ -53,7 +54,7 @@ func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wir
 	if c := s.Queue.Writer(key, now); c != nil {
 		return nil, c.Gone()
 	}
-	if in := s.Intents.Writer(key, nil, anyTime); in != nil {
+	if in := pending.Writer(key, nil, anyTime); in != nil {
 		return nil, in.Gone()
 	}
 	return nil, nil

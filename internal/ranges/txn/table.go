@@ -145,33 +145,19 @@ func (t *Table) writers(start, end []byte, visit func(*Intent)) {
 	}
 }
 
-// Writer returns the earliest intent that may write in [start, end) at or below ts, or nil (X3).
-func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) {
-	t.writers(start, end, func(in *Intent) {
-		if in.Timestamp <= ts {
-			earliest, ts = in, in.Timestamp
-		}
-	})
-	return earliest
+// Writer is [Pending.Writer] for all intents.
+func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
+	return t.Past(0).Writer(start, end, ts)
 }
 
-// PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
-// transaction that was already acknowledged.
-func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Intent) {
-	if t.parts == 0 {
-		return nil
-	}
-	t.writers(start, end, func(in *Intent) {
-		if in.Part != nil && in.Timestamp <= ts {
-			part, ts = in, in.Timestamp
-		}
-	})
-	return part
+// PreparedWriter is [Pending.PreparedWriter] for all parts.
+func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
+	return t.Past(0).PreparedWriter(start, end, ts)
 }
 
-// Settled reports whether the first write that key awaits is a part's whose transaction is over.
+// Settled reports whether the first write that key awaits is a part's whose attempt was given up.
 func (t *Table) Settled(key []byte) bool {
-	in := t.Writer(key, nil, anyTime)
+	in := t.Past(anyTime).Writer(key, nil, anyTime)
 	return in != nil && in.Resolving
 }
 
@@ -187,7 +173,7 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 
 // Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
-// lookups may follow it through the log (X5).
+// lookups may follow it through the log (X5). A written part holds up only reads from before it (X15).
 func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 	if t.parts == 0 && len(p.Txn.Reads) == 0 {
 		return nil
@@ -260,8 +246,11 @@ func (t *Table) Newest(key []byte) *wire.Row {
 	return rowOf(find(newest.Writes, key, nil), newest.Timestamp)
 }
 
-// Unapplied returns, by key, the newest versions in flight among those that p looks up.
-func (t *Table) Unapplied(p *Plan) map[string]*wire.Row { return lookUpAll(p, t.Newest) }
+// Unapplied returns, by key, the newest versions in flight among those that p looks up. A commit is in flight beside a part
+// only if it came after that was written.
+func (t *Table) Unapplied(p *Plan) map[string]*wire.Row {
+	return lookUpAll(p, func(key []byte) *wire.Row { return cmp.Or(t.Newest(key), t.Written(key, anyTime)) })
+}
 
 func lookUpAll(p *Plan, newest func(key []byte) *wire.Row) (rows map[string]*wire.Row) {
 	for _, lookup := range p.Lookups() {

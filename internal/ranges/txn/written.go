@@ -1,0 +1,61 @@
+package txn
+
+import (
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+)
+
+// A part counts as written once it has committed and its resolution is proposed (X15). Its anchor's decision is durable,
+// and so is the part, so any later holder would write the same versions. What is proposed afterwards follows the resolution
+// through the log, and lies above it. So nobody need wait for that round of replication, if they take the part's writes
+// for stored ones.
+
+func (in *Intent) writtenBy(ts hlc.Timestamp) bool {
+	return in.Resolving && in.Commit != 0 && in.Commit <= ts
+}
+
+// Pending is a table's intents, less some written parts.
+type Pending struct {
+	table *Table
+	past  hlc.Timestamp
+}
+
+// Past leaves out the parts that are written at or below ts.
+func (t *Table) Past(ts hlc.Timestamp) Pending { return Pending{t, ts} }
+
+// Writer returns the earliest intent that may write in [start, end) at or below ts, or nil (X3).
+func (p Pending) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) {
+	p.table.writers(start, end, func(in *Intent) {
+		if in.Timestamp <= ts && !in.writtenBy(p.past) {
+			earliest, ts = in, in.Timestamp
+		}
+	})
+	return earliest
+}
+
+// PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
+// transaction that was already acknowledged.
+func (p Pending) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Intent) {
+	if p.table.parts == 0 {
+		return nil
+	}
+	p.table.writers(start, end, func(in *Intent) {
+		if in.Part != nil && in.Timestamp <= ts && !in.writtenBy(p.past) {
+			part, ts = in, in.Timestamp
+		}
+	})
+	return part
+}
+
+// Written returns a key's newest version at or below ts among the written parts, or nil.
+func (t *Table) Written(key []byte, ts hlc.Timestamp) (newest *wire.Row) {
+	if t.parts == 0 {
+		return nil
+	}
+	t.writers(key, nil, func(in *Intent) {
+		if in.writtenBy(ts) && in.Commit > newest.GetTimestamp() {
+			newest = rowOf(find(in.Writes, key, nil), in.Commit)
+		}
+	})
+	return newest
+}
