@@ -127,7 +127,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X13", "a shared counter's sum leaves out a part that is still being written",
-		[]edit{{"internal/ranges/txn/counters.go", "if in.Resolving && in.Commit >", "if false && in.Commit >"}},
+		[]edit{{"internal/ranges/txn/counters.go", "rows[i] = t.Written(add.Key, anyTime)", "rows[i] = t.Written(add.Key, 0)"}},
 		clientTests, "TestSharedCountersCountEveryAdd",
 	},
 	{
@@ -139,6 +139,36 @@ var hotBugs = []bug{
 		"X13", "parts that may commit at one timestamp share a counter",
 		[]edit{{"internal/ranges/txn/counters.go", "if !oneAnchor && slotOf", "if false && slotOf"}},
 		"./internal/ranges/txn", "TestWhichPartsShareACounter",
+	},
+	{
+		"X15", "a get passes a written part without seeing it",
+		[]edit{{"internal/ranges/holder/read.go", "written.GetTimestamp() > e.Timestamp {", "false {"}},
+		simTests, "TestRecordOfContendedKeys",
+	},
+	{
+		"X15", "a commit that read before a written part passes it",
+		[]edit{{"internal/ranges/txn/intent.go", "return p.Txn.ReadTimestamp < in.Commit &&", "return false &&"}},
+		storeTests, "TestReadsFromBeforeAWrittenPartConflict",
+	},
+	{
+		"X15", "a refresh from before a written part passes it",
+		[]edit{{"internal/ranges/holder/read.go", "c.passes = refresh.From", "c.passes = refresh.To"}},
+		storeTests, "TestReadsFromBeforeAWrittenPartConflict",
+	},
+	{
+		"X15", "a commit looks a key up beneath a written part",
+		[]edit{{"internal/ranges/txn/table.go", "t.Written(key, anyTime))", "t.Written(key, 0))"}},
+		storeTests, "TestCommitsBuildOnAWrittenPart",
+	},
+	{
+		"X15", "a get passes below an aborted part, and so below a written one",
+		[]edit{{"internal/ranges/holder/track.go", "Written(r.span.Start, c.passes)", "Written(r.span.Start, 0)"}},
+		storeTests, "TestGetDoesNotPassBelowAWrittenPart",
+	},
+	{
+		"X10", "a commit gives up locks that are being renewed",
+		[]edit{{"internal/ranges/txn/lasting.go", "return p.Txn.LockOwner != 0 &&", "return false &&"}},
+		simTests, "TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit",
 	},
 	{
 		"X11", "an early vote holds beyond the lease's ceiling",
