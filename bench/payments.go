@@ -35,5 +35,7 @@ func (b *bench) paymentsCommand() *cobra.Command {
 	flags.IntSliceVar(&o.Callers, "callers", []int{1, 16, 64, 512}, "the numbers of callers")
 	flags.Float64Var(&o.Overload, "overload", 0, "afterwards, offer each shape so many times its best rate")
 	flags.DurationVar(&o.Deadline, "deadline", 3*time.Second, "how long each of those calls waits")
+	flags.BoolVar(&o.Faults, "faults", false, "at each point, kill a node and move ten busy leases a second")
+	flags.DurationVar(&b.Lag, "lag", 0, "how much later each message between processes arrives")
 	return cmd
 }

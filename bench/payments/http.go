@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"time"
 )
 
 var (
@@ -72,7 +73,10 @@ func transferByHTTP(ctx context.Context, node string, locks bool, t transfer) (r
 
 func (h *httpTransfer) run(ctx context.Context, owner object) (err error) {
 	keys := h.keys()
-	reads := []object{{"key": string(keys[0])}, {"key": string(keys[1])}}
+	var reads []object
+	for _, key := range keys {
+		reads = append(reads, object{"key": string(key)})
+	}
 	commit, at := object{"id": fmt.Sprint("transfer-", rand.Uint64()), "reads": reads}, ""
 	if owner != nil {
 		var locked answer
@@ -101,6 +105,7 @@ func (h *httpTransfer) run(ctx context.Context, owner object) (err error) {
 		}
 		at, writes = cmp.Or(at, row.ReadTimestamp), append(writes, put(key, plus([]byte(row.Value), h.change(leg))))
 	}
+	time.Sleep(h.think)
 	h.since, commit["read_timestamp"], commit["then"] = cmp.Or(h.since, at), at, writes
 	_, err = postJSON(ctx, h.node, "txn", commit)
 	return err

@@ -71,6 +71,14 @@ func (r *run) measure(ctx context.Context, label string, do call) error {
 func (r *run) closedLoop(ctx context.Context, do call, callers int) (*window, error) {
 	w := newWindow(r.Duration/5, r.Duration)
 	var group errgroup.Group
+	if r.Faults {
+		ctx, cancel := context.WithDeadline(ctx, w.until)
+		defer cancel()
+		group.Go(func() error {
+			time.Sleep(time.Until(w.from))
+			return r.store.disturb(ctx)
+		})
+	}
 	for caller := range callers {
 		group.Go(func() (err error) {
 			for err == nil && time.Now().Before(w.until) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ type Options struct {
 	// Overload, unless zero, is how many times its best rate each shape is then offered, by callers that wait for Deadline.
 	Overload float64
 	Deadline time.Duration
+	// Faults moves Waybill's busiest leases throughout each point, and kills one of its nodes once.
+	Faults bool
 }
 
 // Help lists the shapes and styles.
@@ -34,6 +37,9 @@ const Help = `Transfers read and then write two accounts, and add an entry:
   transfer  both drawn from Zipf 1.0     uniform  no contention
   depot     one is always the same       pair     two of the same four
   hubs      one of eight, and one of a thousand
+  trio      three accounts: one of eight, one of eight others, and any
+  wide      as transfer, but one in a hundred has twenty accounts
+  slow      as transfer, but one in a hundred thinks for 20 ms before it writes
 Their styles are lock (Update with GetForUpdate, the default), many (GetManyForUpdate), get (Get),
 begin (Begin and Get, retried at once), mixed (all those), http (retried at once) and httplock (locks after a conflict).
 
@@ -42,13 +48,32 @@ Posts change a header of the caller's own, write an event, and add to counters:
 Their styles are exec (a get and a one-shot, the default), id (the same under the caller's own ID)
 and add (Update with Add).`
 
-// transfer gives the first account an amount, which may be negative, and takes it from the second.
+// transfer takes an amount, which may be negative, from each account but the first, and gives them to that.
 type transfer struct {
 	id, amount int
-	accounts   [2]int
+	accounts   []int
+	// think is how long it takes between its reads and its writes.
+	think time.Duration
 }
 
-func (t transfer) change(leg int) int { return t.amount * (1 - 2*leg) }
+func (t transfer) change(leg int) int {
+	if leg == 0 {
+		return t.amount * (len(t.accounts) - 1)
+	}
+	return -t.amount
+}
+
+// draw returns a transfer between some different accounts.
+func draw(legs int, account func(leg int) int) (t transfer) {
+	for len(t.accounts) < legs {
+		if n := account(len(t.accounts)); !slices.Contains(t.accounts, n) {
+			t.accounts = append(t.accounts, n)
+		} else if legs == 2 {
+			t.accounts = nil
+		}
+	}
+	return t
+}
 
 // post adds one to a header and to some totals.
 type post struct {
@@ -62,6 +87,8 @@ type store interface {
 	post(ctx context.Context, style string, caller int, p post) (int, error)
 	// audit counts the accounts, headers and totals that differ from their entries and events, and those.
 	audit(context.Context) (wrong, rows int, err error)
+	// disturb brings about faults until ctx ends.
+	disturb(ctx context.Context) error
 	close()
 }
 
@@ -77,16 +104,39 @@ var zipfSums = sync.OnceValue(func() []float64 {
 	return sums
 })
 
-// The shapes, by how they draw the first or second account of a transfer, or the totals of a post.
+func zipf(int) int {
+	return (sort.SearchFloat64s(zipfSums(), rand.Float64()*zipfSums()[accounts-1])*2654435761 + 12345) % accounts
+}
+
+// among draws the account of each leg from so many, which lie evenly apart.
+func among(counts ...int) func() transfer {
+	return func() transfer {
+		return draw(len(counts), func(leg int) int { return (rand.IntN(counts[leg])*accounts/counts[leg] + leg*accounts/16) % accounts })
+	}
+}
+
+// The shapes, by how they draw a transfer, or the totals of a post.
 var (
-	transfers = map[string]func(leg int) int{
-		"transfer": func(int) int {
-			return (sort.SearchFloat64s(zipfSums(), rand.Float64()*zipfSums()[accounts-1])*2654435761 + 12345) % accounts
+	transfers = map[string]func() transfer{
+		"transfer": func() transfer { return draw(2, zipf) },
+		"uniform":  among(accounts, accounts),
+		"depot":    among(1, accounts),
+		"hubs":     among(8, 1000),
+		"trio":     among(8, 8, accounts),
+		"pair":     func() transfer { return draw(2, func(int) int { return rand.IntN(4) * accounts / 4 }) },
+		"wide": func() transfer {
+			if rand.IntN(100) == 0 {
+				return draw(20, zipf)
+			}
+			return draw(2, zipf)
 		},
-		"uniform": func(int) int { return rand.IntN(accounts) },
-		"depot":   func(leg int) int { return leg * rand.IntN(accounts) },
-		"hubs":    func(leg int) int { n := [...]int{8, 1000}[leg]; return rand.IntN(n)*accounts/n + leg },
-		"pair":    func(int) int { return rand.IntN(4) * accounts / 4 },
+		"slow": func() transfer {
+			t := draw(2, zipf)
+			if rand.IntN(100) == 0 {
+				t.think = 20 * time.Millisecond
+			}
+			return t
+		},
 	}
 	posts = map[string]func() []int{
 		"total":   func() []int { return []int{0} },
@@ -134,10 +184,8 @@ func (r *run) callFor(name string) call {
 	return func(ctx context.Context, caller int) (attempts int, err error) {
 		switch id := int(r.begun.Add(1)); {
 		case transfers[shape] != nil:
-			t := transfer{id: id, amount: (1 + rand.IntN(100)) * (2*rand.IntN(2) - 1)}
-			for t.accounts[0] == t.accounts[1] {
-				t.accounts = [2]int{transfers[shape](0), transfers[shape](1)}
-			}
+			t := transfers[shape]()
+			t.id, t.amount = id, (1+rand.IntN(100))*(2*rand.IntN(2)-1)
 			attempts, err = r.store.transfer(ctx, style, caller, t)
 		case posts[shape] != nil:
 			attempts, err = r.store.post(ctx, style, caller, post{id: id, header: scatter(caller), totals: posts[shape]()})

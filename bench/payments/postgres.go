@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -39,7 +40,7 @@ func startPostgres(ctx context.Context, config system.Config) (store, error) {
 		CREATE TABLE account (k int PRIMARY KEY, n bigint) WITH (fillfactor=50);
 		CREATE TABLE header (k int PRIMARY KEY, n bigint) WITH (fillfactor=50);
 		CREATE TABLE total (k int PRIMARY KEY, n bigint);
-		CREATE TABLE entry (id bigint PRIMARY KEY, a int, b int, amount int);
+		CREATE TABLE entry (id bigint PRIMARY KEY, accounts int[], changes int[]);
 		CREATE TABLE event (k int, id bigint, totals int[], PRIMARY KEY (k, id));
 		INSERT INTO account SELECT generate_series(0, %d), 0;
 		INSERT INTO header SELECT generate_series(0, %d), 0;
@@ -54,6 +55,10 @@ func startPostgres(ctx context.Context, config system.Config) (store, error) {
 func (p postgres) close() {
 	p.pool.Close()
 	p.servers.Close()
+}
+
+func (postgres) disturb(context.Context) error {
+	return errors.New("PostgreSQL has no failover here: use --faults with --systems waybill")
 }
 
 // trip is the statements of one round trip.
@@ -93,17 +98,25 @@ func (p postgres) transact(ctx context.Context, run func(context.Context, *pgxpo
 
 func (p postgres) transfer(ctx context.Context, _ string, _ int, t transfer) (int, error) {
 	return p.transact(ctx, func(ctx context.Context, c *pgxpool.Conn) error {
-		const set = "UPDATE account SET n=$2 WHERE k=$1"
-		a, b := t.accounts[0], t.accounts[1]
-		var x, y int
-		if err := new(trip).then("BEGIN").locking("account", a, &x).send(ctx, c); err != nil {
-			return err
+		balances, changes := map[int]*int{}, make([]int, len(t.accounts))
+		order := t.accounts
+		if len(order) > 2 { // These would often deadlock. With two accounts, sorting gains nothing.
+			order = slices.Sorted(slices.Values(order))
 		}
-		if err := new(trip).locking("account", b, &y).send(ctx, c); err != nil {
-			return err
+		next := new(trip).then("BEGIN")
+		for _, account := range order {
+			balances[account] = new(int)
+			if err := next.locking("account", account, balances[account]).send(ctx, c); err != nil {
+				return err
+			}
+			next = new(trip)
 		}
-		return new(trip).then(set, a, x+t.amount).then(set, b, y-t.amount).
-			then("INSERT INTO entry VALUES ($1, $2, $3, $4)", t.id, a, b, t.amount).then("COMMIT").send(ctx, c)
+		time.Sleep(t.think)
+		for leg, account := range t.accounts {
+			changes[leg] = t.change(leg)
+			next.then("UPDATE account SET n=$2 WHERE k=$1", account, *balances[account]+changes[leg])
+		}
+		return next.then("INSERT INTO entry VALUES ($1, $2, $3)", t.id, t.accounts, changes).then("COMMIT").send(ctx, c)
 	})
 }
 
@@ -126,7 +139,7 @@ func (p postgres) post(ctx context.Context, _ string, _ int, post post) (int, er
 func (p postgres) audit(ctx context.Context) (wrong, rows int, err error) {
 	err = p.pool.QueryRow(ctx, `
 		WITH owed (t, k, n) AS (
-			SELECT 0, k, n FROM account UNION ALL SELECT 0, a, -amount FROM entry UNION ALL SELECT 0, b, amount FROM entry
+			SELECT 0, k, n FROM account UNION ALL SELECT 0, unnest(accounts), -unnest(changes) FROM entry
 			UNION ALL SELECT 1, k, n FROM header UNION ALL SELECT 1, k, -1 FROM event
 			UNION ALL SELECT 2, k, n FROM total UNION ALL SELECT 2, unnest(totals), -1 FROM event)
 		SELECT (SELECT count(*) FROM (SELECT FROM owed GROUP BY t, k HAVING sum(n) <> 0) wrong),

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/bench/system"
@@ -30,12 +32,19 @@ func plus(value []byte, change int) []byte {
 }
 
 func (t transfer) keys() [][]byte {
-	return [][]byte{key("account", t.accounts[0]), key("account", t.accounts[1])}
+	keys := make([][]byte, len(t.accounts))
+	for leg, account := range t.accounts {
+		keys[leg] = key("account", account)
+	}
+	return keys
 }
 
 func (t transfer) entry() (name, value []byte) {
-	keys := t.keys()
-	return fmt.Appendf(key("entry", scatter(t.id)), "/%d", t.id), fmt.Appendf(nil, `{"%s":%d,"%s":%d}`, keys[0], t.change(0), keys[1], t.change(1))
+	for leg, key := range t.keys() {
+		value = fmt.Appendf(value, `,"%s":%d`, key, t.change(leg))
+	}
+	value[0] = '{'
+	return fmt.Appendf(key("entry", scatter(t.id)), "/%d", t.id), append(value, '}')
 }
 
 func (p post) event() (name, value []byte) {
@@ -103,6 +112,21 @@ func (c *cluster) close() {
 	c.Close()
 }
 
+// disturb kills a node and starts it again at once. It then moves ten leases a second, of accounts that transfers draw.
+func (c *cluster) disturb(ctx context.Context) error {
+	victim := c.Cluster.Nodes[rand.N(len(c.Cluster.Nodes))]
+	victim.Kill()
+	if err := victim.Start(); err != nil {
+		return err
+	}
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		move, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		_ = c.DB.TransferLease(move, key("account", zipf(0)), 1+rand.N(len(c.Cluster.Nodes))) // The node may not be back yet.
+		cancel()
+	}
+	return nil
+}
+
 func errStyle(style string) error { return fmt.Errorf("this shape has no style %q; see --help", style) }
 
 // readers read a transfer's accounts in the styles of the Go client.
@@ -138,7 +162,11 @@ func (c *cluster) transfer(ctx context.Context, style string, caller int, t tran
 		if err != nil {
 			return err
 		}
-		return cmp.Or(tx.Put(keys[0], plus(rows[0].Value, t.change(0))), tx.Put(keys[1], plus(rows[1].Value, t.change(1))), tx.Put(t.entry()))
+		time.Sleep(t.think)
+		for leg, key := range keys {
+			err = cmp.Or(err, tx.Put(key, plus(rows[leg].Value, t.change(leg))))
+		}
+		return cmp.Or(err, tx.Put(t.entry()))
 	}
 	if style != "begin" {
 		_, err = db.Update(ctx, move)

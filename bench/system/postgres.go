@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,6 +36,8 @@ type Postgres struct {
 	servers
 	config Config
 	store  *postgresStore
+	// proxy stands before the primary if there is a lag.
+	proxy net.Listener
 }
 
 // StartPostgres starts an empty cluster. If pipelined, reads that wait together share packets.
@@ -53,7 +56,12 @@ func (c Config) StartPostgres(ctx context.Context, pipelined bool) (p *Postgres,
 	return p, nil
 }
 
-func (p *Postgres) start(ctx context.Context) error {
+func (p *Postgres) start(ctx context.Context) (err error) {
+	if p.config.Lag > 0 {
+		if p.proxy, err = startLaggingProxy(p.config.address(replicas), p.config.address(0), p.config.Lag); err != nil {
+			return err
+		}
+	}
 	if os.Geteuid() == 0 {
 		if err := os.Chown(p.dir, nobody, nobody); err != nil {
 			return err
@@ -112,7 +120,11 @@ func (p *Postgres) Run(ctx context.Context, program string, args ...string) erro
 
 // URL names the primary.
 func (p *Postgres) URL() string {
-	return "postgres://bench@" + p.config.address(0) + "/postgres?sslmode=disable"
+	address := p.config.address(0)
+	if p.proxy != nil {
+		address = p.proxy.Addr().String()
+	}
+	return "postgres://bench@" + address + "/postgres?sslmode=disable"
 }
 
 // Query runs a statement on a new connection, and returns its first cell if it has one.
@@ -152,4 +164,7 @@ func (p *Postgres) Close() {
 		}
 	}
 	p.stop(10 * time.Second)
+	if p.proxy != nil {
+		p.proxy.Close()
+	}
 }
