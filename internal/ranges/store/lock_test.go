@@ -218,9 +218,9 @@ func TestScanDoesNotPassBelowAPart(t *testing.T) {
 	})
 }
 
-// A resolution that nobody waits for shares the range's next messages.
+// A resolution that nobody waits for shares the range's next messages. A get does not wait (X15).
 func TestResolutionWaitsForTheNextEntryOrAReader(t *testing.T) {
-	for name, next := range map[string]*wire.Request{"a write": Put("y", "v"), "a reader": Get("z", 0), "nothing": nil} {
+	for name, next := range map[string]*wire.Request{"a write": Put("y", "v"), "a reader": scanOf("y", "zz"), "nothing": nil} {
 		Run(t, 3, func(c *Cluster) {
 			startChains(c)
 			l := startLink(c, "1", true)
