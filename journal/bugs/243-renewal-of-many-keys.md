@@ -18,7 +18,7 @@ Over 32 of one owner become a single span, so the command stays small. A node of
 
 **Still open.** With that, two tries of 990,000 keys still had not committed after 200 s and seven or eight runs, on three cores that tests also used. Why those runs lost was not traced.
 One cause is left for certain: a commit gives up its locks at its anchor for a place in the queue, which a split or a handoff drops, and such a commit took 4 to 12 s.
-`TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit` shows that, and is expected to fail. With splits in place of handoffs it starved in 12 tries of 15.
+That is [bug 450](450-split-during-a-long-commit.md).
 
 **What failed.** The commit gives up its locks at its anchor for a place in the queue, which lasts 3.2 s at most. With that renewed too, one try committed in its sixth run and one not in eleven, so the change was dropped.
 
