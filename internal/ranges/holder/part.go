@@ -237,7 +237,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		if imp := h.state.Occupant(req.Timestamp); imp != nil {
 			return h.makeWay(imp)
 		}
-		in.Decide(req.Timestamp)
+		h.txns.Intents.Decide(in, req.Timestamp)
 		if earlier := h.txns.Intents.Before(in); earlier != nil {
 			partsOrdered.Hit()
 			return await(earlier.Changed())
@@ -253,7 +253,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		// prepare, after the real one was resolved.
 		partRepeated.Hit()
 	}
-	in.Resolve()
+	h.txns.Intents.Resolve(in)
 	defer h.hurryFor(c.Request.Urgent && in.Awaited())
 	return h.proposeAs(&proposal{intent: in, call: c, idle: !in.Awaited()}, cmd)
 }

@@ -45,7 +45,7 @@ func (in *Intent) Gone() *Signal {
 	return &in.gone
 }
 
-// Changed returns a signal for the next call of Decide or Resolve, or when the intent is gone.
+// Changed returns a signal for the next call of [Table.Decide] or [Table.Resolve], or when the intent is gone.
 func (in *Intent) Changed() *Signal {
 	in.inWay = true
 	return &in.changed
@@ -53,20 +53,6 @@ func (in *Intent) Changed() *Signal {
 
 // Awaited reports whether the intent has been in any request's way.
 func (in *Intent) Awaited() bool { return in.inWay }
-
-// Decide notes a part's commit timestamp.
-func (in *Intent) Decide(ts hlc.Timestamp) {
-	if in.Commit != ts {
-		in.Commit = ts
-		in.changed.fire()
-	}
-}
-
-// Resolve notes that a part's removal has been proposed.
-func (in *Intent) Resolve() {
-	in.Resolving = true
-	in.changed.fire()
-}
 
 // Within reports whether all keys of a part lie in bounds.
 func (in *Intent) Within(bounds span.Span) bool {

@@ -184,16 +184,16 @@ func TestBlindPartsShareAKeyAndAreWrittenInTimestampOrder(t *testing.T) {
 	require.True(t, blocked(adding("m", 1), "a"))
 
 	second, third := part(20), part(40)
-	first.Decide(30)
+	table.Decide(first, 30)
 	require.Same(t, second, table.Before(first))
 	changed := watch(second.Changed())
-	second.Decide(25)
+	table.Decide(second, 25)
 	require.True(t, closed(changed))
 	require.Same(t, second, table.Before(first))
 	require.Nil(t, table.Before(second))
-	second.Resolve()
+	table.Resolve(second)
 	require.Nil(t, table.Before(first))
-	third.Decide(50)
+	table.Decide(third, 50)
 	require.Same(t, first, table.Before(third))
 }
 

@@ -21,9 +21,12 @@ type Table struct {
 	// parts counts those among them. Without any, a search may stop early, since commits come in timestamp order.
 	parts int
 	// byKey has each intent under the keys that it writes and, if it is a part, those that it read. The
-	// ones with many keys or with a span are in wide instead.
-	byKey index[*Intent]
-	wide  []*Intent
+	// ones with many keys or with a span are in wide instead, and shared counters are in sharers.
+	byKey   index[*Intent]
+	wide    []*Intent
+	sharers sharers
+	// written has the written parts that are not wide once more, under the keys that they write.
+	written index[*Intent]
 	// byNonce has commits under their transaction's nonce, and parts under their attempt's.
 	byNonce index[*Intent]
 }
@@ -35,7 +38,9 @@ func (in *Intent) isWide() bool {
 
 func (in *Intent) eachKey(do func(hash uint64, in *Intent)) {
 	for _, w := range in.Writes {
-		do(hashOf(w.Key), in)
+		if !in.shares(w.Key) {
+			do(hashOf(w.Key), in)
+		}
 	}
 	for _, read := range in.Part.GetReads() {
 		do(hashOf(read.Start), in)
@@ -77,6 +82,7 @@ func (t *Table) Add(in *Intent) {
 		t.wide = append(t.wide, in)
 	} else {
 		in.eachKey(t.byKey.add)
+		t.sharers.add(in)
 	}
 }
 
@@ -96,11 +102,47 @@ func (t *Table) Delete(in *Intent) {
 	}
 	if in.wide {
 		t.wide = without(t.wide, in)
-	} else if !t.byKey.drop(in) {
-		in.eachKey(t.byKey.remove)
+	} else {
+		t.unindex(in)
 	}
 	in.gone.fire()
 	in.changed.fire()
+}
+
+func (t *Table) unindex(in *Intent) {
+	if !t.byKey.drop(in) {
+		in.eachKey(t.byKey.remove)
+	}
+	if t.sharers.remove(in); in.writtenBy(anyTime) && !t.written.drop(in) {
+		for _, w := range in.Writes {
+			t.written.remove(hashOf(w.Key), in)
+		}
+	}
+}
+
+// Decide notes the commit timestamp of one of the table's parts.
+func (t *Table) Decide(part *Intent, ts hlc.Timestamp) {
+	switch {
+	case part.Commit == ts:
+		return
+	case part.wide:
+		part.Commit = ts
+	default:
+		t.sharers.remove(part)
+		part.Commit = ts
+		t.sharers.add(part)
+	}
+	part.changed.fire()
+}
+
+// Resolve notes that the removal of one of the table's parts has been proposed.
+func (t *Table) Resolve(part *Intent) {
+	if part.Resolving = true; part.Commit != 0 && !part.wide {
+		for _, w := range part.Writes {
+			t.written.add(hashOf(w.Key), part)
+		}
+	}
+	part.changed.fire()
 }
 
 // Remove deletes the intents for which leave is true.
@@ -130,9 +172,9 @@ func (t *Table) writers(start, end []byte, visit func(*Intent)) {
 	if t.Empty() {
 		return
 	}
-	lists := [2][]*Intent{t.all}
+	lists := [3][]*Intent{t.all}
 	if len(end) == 0 {
-		lists = [2][]*Intent{t.byKey.findKey(start), t.wide}
+		lists = [3][]*Intent{t.byKey.findKey(start), t.wide, t.sharers.of(start)}
 	}
 	for _, list := range lists {
 		for _, in := range list {
@@ -186,7 +228,7 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 		return blocker != nil && (t.parts == 0 || p.large())
 	})
 	if blocker == nil && len(p.Adds) > 0 && t.parts >= wire.MaxSharers {
-		return t.near(p, func(in *Intent) bool { return in.Part != nil && shareKey(in.Writes, p.Adds) })
+		return t.near(&Plan{Writes: p.Adds}, func(in *Intent) bool { return in.Part != nil && shareKey(in.Writes, p.Adds) })
 	}
 	return blocker
 }
@@ -196,17 +238,23 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 // Of several it picks the last, so that one's end does not wake all the others.
 func (t *Table) Before(part *Intent) (last *Intent) {
 	p, from := &Plan{Writes: part.Writes}, hlc.Timestamp(0)
-	t.near(p, func(in *Intent) bool {
-		at := max(in.Timestamp, in.Commit)
+	consider := func(in *Intent) bool {
+		at := in.position()
 		if from <= at && at <= part.Commit && in != part && in.Part != nil && !in.Resolving && shareKey(in.Writes, part.Writes) {
 			last, from = in, at+1
 		}
 		return last != nil && p.large()
-	})
+	}
+	for _, w := range part.Writes {
+		if in := t.sharers.before(part, w.Key); in != nil && consider(in) || first(t.byKey.findKey(w.Key), consider) != nil {
+			return last
+		}
+	}
+	first(t.wide, consider)
 	return last
 }
 
-// near is Find for a match that only an intent which shares a key with p can meet.
+// near is Find for a match that only an intent can meet which has a key of p, and may not share that as a counter.
 func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 	if t.Empty() {
 		return nil
@@ -214,13 +262,19 @@ func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 	if slices.ContainsFunc(p.Reads, isSpan) {
 		return t.Find(match)
 	}
+	under := func(key []byte, sharers []*Intent) *Intent {
+		if in := first(t.byKey.findKey(key), match); in != nil {
+			return in
+		}
+		return first(sharers, match)
+	}
 	for _, read := range p.Guarded() {
-		if in := first(t.byKey.findKey(read.Start), match); in != nil {
+		if in := under(read.Start, t.sharers.of(read.Start)); in != nil {
 			return in
 		}
 	}
 	for _, w := range p.Writes {
-		if in := first(t.byKey.findKey(w.Key), match); in != nil {
+		if in := under(w.Key, t.sharers.against(p, w.Key)); in != nil {
 			return in
 		}
 	}

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -52,10 +54,17 @@ func (t *Table) Written(key []byte, ts hlc.Timestamp) (newest *wire.Row) {
 	if t.parts == 0 {
 		return nil
 	}
-	t.writers(key, nil, func(in *Intent) {
-		if in.writtenBy(ts) && in.Commit > newest.GetTimestamp() {
-			newest = rowOf(find(in.Writes, key, nil), in.Commit)
+	// A key's parts are written in the order of their commits (X9).
+	for _, in := range slices.Backward(t.written.findKey(key)) {
+		if w := find(in.Writes, key, nil); w != nil && in.Commit <= ts {
+			newest = rowOf(w, in.Commit)
+			break
 		}
-	})
+	}
+	for _, in := range t.wide {
+		if w := find(in.Writes, key, nil); w != nil && in.writtenBy(ts) && in.Commit > newest.GetTimestamp() {
+			newest = rowOf(w, in.Commit)
+		}
+	}
 	return newest
 }

@@ -224,7 +224,7 @@ func (h *hotRun) resolve(part *txn.Intent, at hlc.Timestamp) {
 		return
 	}
 	h.poll(func() bool {
-		if part.Decide(at); at != 0 && h.other.intents.Before(part) != nil {
+		if h.other.intents.Decide(part, at); at != 0 && h.other.intents.Before(part) != nil {
 			h.note("waited for an earlier part")
 			return true
 		}
