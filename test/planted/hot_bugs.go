@@ -141,6 +141,16 @@ var hotBugs = []bug{
 		"./internal/ranges/txn", "TestWhichPartsShareACounter",
 	},
 	{
+		"X15", "a part counts as written without its writes being seen, in the model",
+		[]edit{{"internal/ranges/txn/table.go", "part.Commit != 0 && !part.wide", "false"}},
+		"./test/sim/rules", "TestTransactions",
+	},
+	{
+		"X13", "a shared counter's part is written before one that may commit below it",
+		[]edit{{"internal/ranges/txn/sharers.go", "case !in.Resolving:", "case false:"}},
+		"./internal/ranges/txn", "TestIndexesOfSharedCountersMissNothing",
+	},
+	{
 		"X15", "a get passes a written part without seeing it",
 		[]edit{{"internal/ranges/holder/read.go", "written.GetTimestamp() > e.Timestamp {", "false {"}},
 		simTests, "TestRecordOfContendedKeys",

@@ -14,10 +14,10 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
-// P2, P3, X1, X3, X5: transactions over three ranges, whose clocks are far apart, all finish, and give
+// P2, P3, X1, X3, X5, X15: transactions over three ranges, whose clocks are far apart, all finish, and give
 // the results of running them one by one in timestamp order.
 func TestTransactions(t *testing.T) {
-	simulate(t, transactions, "yielded", "waited", "used a write in flight", "read waited")
+	simulate(t, transactions, "yielded", "waited", "used a write in flight", "read waited", "read a written part")
 }
 
 const keysPerRange = 2
@@ -104,7 +104,10 @@ func (s *shard) replicate(applied func()) {
 // end writes an intent at ts, or drops it if that is zero.
 func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
 	s.highWater.Record(ts)
-	in.Resolving = true
+	if in.Part != nil {
+		s.intents.Decide(in, ts)
+	}
+	s.intents.Resolve(in)
 	s.replicate(func() {
 		for _, w := range in.Writes {
 			if ts != 0 {
@@ -122,12 +125,17 @@ func (b *bank) read() {
 	s.highWater.Record(at)
 	var try func()
 	try = func() {
-		if s.intents.Writer(key, nil, at) != nil {
+		if s.intents.Past(hlc.Max).Writer(key, nil, at) != nil {
 			b.note("read waited", key)
 			b.hop(try)
 			return
 		}
-		b.finished = append(b.finished, observation{at: at + 1, saw: []*wire.Row{s.row(key, at)}})
+		row := s.row(key, at)
+		if written := s.intents.Written(key, at); written != nil {
+			b.note("read a written part", key)
+			row = written
+		}
+		b.finished = append(b.finished, observation{at: at + 1, saw: []*wire.Row{row}})
 	}
 	try()
 }
