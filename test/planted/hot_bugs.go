@@ -172,7 +172,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X15", "a get passes below an aborted part, and so below a written one",
-		[]edit{{"internal/ranges/holder/track.go", "Written(r.span.Start, c.passes)", "Written(r.span.Start, 0)"}},
+		[]edit{{"internal/ranges/txn/written.go", "max(in.Commit, 1) <= ts", "in.Commit != 0 && in.Commit <= ts"}},
 		storeTests, "TestGetDoesNotPassBelowAWrittenPart",
 	},
 	{

@@ -65,7 +65,7 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 		c.queued = mono - c.Began
 	}
 	row, wait := h.txns.LockingRead(key, get.Early && get.Timestamp == 0 && !h.promised, mono)
-	if c.heat = h.txns.Locks.Heat(key, mono); c.met || row != nil || wait != nil && !h.txns.Intents.Settled(key) {
+	if c.heat = h.txns.Locks.Heat(key, mono); c.met || row != nil || wait != nil {
 		h.meet(c, mono)
 	}
 	if wait != nil {

@@ -115,8 +115,7 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	if in := h.pending(c).Writer(r.span.Start, r.span.End, hlc.Max); in != nil && !c.Request.FreshRange &&
 		(c.Request.Get != nil && in.Commit == 0 || c.Request.Scan != nil && in.Part == nil) {
 		readBelowWrite.Hit()
-		// An aborted part that is still being removed may lie below a written one (X15).
-		r.at = max(in.Timestamp-1, h.txns.Intents.Written(r.span.Start, c.passes).GetTimestamp())
+		r.at = in.Timestamp - 1
 	}
 	c.timestamp = r.at
 	return r, h.track(c, r, 0)

@@ -113,7 +113,7 @@ func (t *Table) unindex(in *Intent) {
 	if !t.byKey.drop(in) {
 		in.eachKey(t.byKey.remove)
 	}
-	if t.sharers.remove(in); in.writtenBy(anyTime) && !t.written.drop(in) {
+	if t.sharers.remove(in); in.Resolving && in.Commit != 0 && !t.written.drop(in) {
 		for _, w := range in.Writes {
 			t.written.remove(hashOf(w.Key), in)
 		}
@@ -195,12 +195,6 @@ func (t *Table) Writer(start, end []byte, ts hlc.Timestamp) *Intent {
 // PreparedWriter is [Pending.PreparedWriter] for all parts.
 func (t *Table) PreparedWriter(start, end []byte, ts hlc.Timestamp) *Intent {
 	return t.Past(0).PreparedWriter(start, end, ts)
-}
-
-// Settled reports whether the first write that key awaits is a part's whose attempt was given up.
-func (t *Table) Settled(key []byte) bool {
-	in := t.Past(anyTime).Writer(key, nil, anyTime)
-	return in != nil && in.Resolving
 }
 
 // Part returns the part that an attempt prepared under key, or nil.

@@ -10,10 +10,10 @@ import (
 // A part counts as written once it has committed and its resolution is proposed (X15). Its anchor's decision is durable,
 // and so is the part, so any later holder would write the same versions. What is proposed afterwards follows the resolution
 // through the log, and lies above it. So nobody need wait for that round of replication, if they take the part's writes
-// for stored ones.
+// for stored ones. Nor need anybody wait for the removal of an aborted part, which is written with nothing.
 
 func (in *Intent) writtenBy(ts hlc.Timestamp) bool {
-	return in.Resolving && in.Commit != 0 && in.Commit <= ts
+	return in.Resolving && max(in.Commit, 1) <= ts
 }
 
 // Pending is a table's intents, less some written parts.
