@@ -1,4 +1,4 @@
-# 450. A split during each commit starved a long Update
+# 450. A split during each commit starved a long Update (partly open)
 
 **How it showed.** The open part of [bug 243](243-renewal-of-many-keys.md). With a split 30 ms into each commit, a slow `Update` beside eight writers starved in 12 tries of 15.
 
@@ -7,4 +7,9 @@ Writers got in before the next attempt.
 
 **Fix.** Locks that are being renewed stay until their transaction is decided. They already pass through splits and handoffs. Other locks go as early as before, so a hot key's turn is no longer.
 
-**Tests.** `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit`. Each Update now commits in its fourth run, the first that renews.
+A renewed lock also lasted only 400 ms at first, however long the run. One renewal that late let a waiting writer in. Now it lasts a quarter of the longest run, up to 3.2 s. So a dead client
+keeps such locks that long.
+
+**Still open.** A failover or a merge drops locks. `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun` is expected to fail.
+
+**Tests.** `TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` and `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit`. Each Update now commits in its fourth run, the first that renews.

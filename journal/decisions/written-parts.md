@@ -32,5 +32,6 @@ So it would have to be a second protocol, for transactions on cold keys in a qui
 
 ## What nearly went wrong
 
-A get of the present may pass below an undecided part. An aborted part that is still being removed counts as one, and may lie below a written part on the same key. The get would then have missed
-an acknowledged commit. We found that by reading the rule again, and `TestGetDoesNotPassBelowAWrittenPart` shows it.
+A get of the present may pass below an undecided part. At first an aborted part that was still being removed counted as one, and it may lie below a written part on the same key. The get would then have missed
+an acknowledged commit. We found that by reading the rule again, and `TestGetDoesNotPassBelowAWrittenPart` shows it. Now such a part counts as written with nothing.
+We hoped that this would also help HTTP callers without locks under overload, whose lost runs leave many. In the simulator they kept 76% of their best rate before, and 74% after.

@@ -176,6 +176,11 @@ var hotBugs = []bug{
 		storeTests, "TestGetDoesNotPassBelowAWrittenPart",
 	},
 	{
+		"X10", "a long run's locks end soon after a late renewal",
+		[]edit{{"internal/client/kv/retry.go", "conflictsFor(longest)", "0"}},
+		simTests, "TestLongUpdateKeepsItsLocksThoughRenewalsAreLate",
+	},
+	{
 		"X10", "a commit gives up locks that are being renewed",
 		[]edit{{"internal/ranges/txn/lasting.go", "return p.Txn.LockOwner != 0 &&", "return false &&"}},
 		simTests, "TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit",

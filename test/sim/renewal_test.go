@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -63,6 +64,53 @@ func TestUpdateGetsThroughIfItsLeaseMovesDuringEachCommit(t *testing.T) {
 
 func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
 	disturbEachCommit(t, func(s stage, run int) error { return s.db.Split(s.within(patience), fmt.Appendf(nil, "a%04d", run)) })
+}
+
+// X10: so long a run is likely to keep its client or its holder from a renewal now and then.
+func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
+	disturbEachRun(t, func(s stage) {
+		s.slowDown(time.Second)
+		time.Sleep(200 * time.Millisecond)
+		s.slowDown(time.Millisecond)
+	})
+}
+
+// A restart stands for a lease that lapses because the run keeps its holder so busy.
+func TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun(t *testing.T) {
+	if known.Issue(t, "An Update of close to a million keys can starve") {
+		return
+	}
+	disturbEachRun(t, func(s stage) {
+		holder := s.node(s.rangeOf("z").Leaseholder)
+		holder.crash()
+		holder.start(0)
+	})
+}
+
+// disturbEachRun has a slow Update of the key z commit beside writers, in the first run that renews its locks.
+func disturbEachRun(t *testing.T, disturb func(s stage)) {
+	onStage(t, 3, func(s stage) {
+		key := []byte("z")
+		defer s.crowd(8, func(ctx context.Context, _ int) error {
+			time.Sleep(time.Second)
+			_, err := s.db.Put(ctx, key, number())
+			return err
+		}).disperse()
+		runs := 0
+		_, err := s.db.Update(s.within(2*time.Minute), func(tx *waybill.Tx) error {
+			if runs++; runs > 4 {
+				return errors.New("the Update has lost a run that renewed its locks")
+			}
+			if _, err := tx.GetForUpdate(key); err != nil && !errors.Is(err, waybill.ErrNotFound) {
+				return err
+			}
+			time.Sleep(3 * time.Second)
+			disturb(s)
+			time.Sleep(6 * time.Second)
+			return tx.Put(key, nil)
+		})
+		require.NoError(s.t, err)
+	})
 }
 
 // disturbEachCommit has slow Updates of the keys b and z commit beside writers of b.

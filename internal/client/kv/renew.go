@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,12 @@ type renewal struct {
 	owner uint64
 	// added has the keys that have come since the last pass.
 	added [][]byte
+}
+
+// conflictsFor returns the number of conflicts after which a lock lasts about a quarter of a run, as far as any does. A run
+// is long if it keeps its client and its holders busy, and then its renewals are late too.
+func conflictsFor(run time.Duration) uint32 {
+	return uint32(bits.Len64(uint64(run/4/renewEvery))) + 1
 }
 
 // renew begins a renewal. It ends after a time, since the run may hang.

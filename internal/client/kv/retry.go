@@ -79,7 +79,7 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		}
 		var began time.Time
 		if tries > renewAfter && longest >= longRun {
-			tx.renewal = db.renew(ctx, 2*longest)
+			tx.renewal, tx.claim.Conflicts = db.renew(ctx, 2*longest), max(tx.claim.Conflicts, conflictsFor(longest))
 		}
 		if tries > 1 && !readOnly {
 			began = time.Now()
