@@ -17,6 +17,8 @@ Commits a second, three runs of 1 s each, on an idle 32-core AMD EPYC machine. E
 | `54b4732d` again | 375, 431, 455 | 2,040, 2,876, 2,945 | 5,500, 5,955, 6,091 | 7,062, 7,929, 7,999 |
 | **Gets and commits pass a written part (X15)** | 481, 438, 496 | 3,061, 2,853, 3,040 | 6,039, 5,684, 6,081 | 8,471, 7,873, 8,192 |
 
+The manual's table of transfers and totals has the first two rows. Its other shapes, and those under overload, ran with X15.
+
 The bound is three lines in `vote`: propose the part, and answer at once. It also took `total` from 3,060 to 3,551 at 16 callers, and from 13,210 to 14,344 at 512, by the medians.
 
 **Written parts** gain 12% for one caller by the medians, and 1 to 6% for more, which is within the noise. We had expected 10 to 20% throughout. They need no new message or format, and a get no longer makes
