@@ -11,5 +11,6 @@ A renewed lock also lasted only 400 ms at first, however long the run. One renew
 keeps such locks that long.
 
 **Still open.** A failover or a merge drops locks. `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun` is expected to fail.
+With both fixes, an Update that read 990,000 keys beside eight writers still had not committed after 300 s and six runs. That was on three cores of a machine with a load average over 200, and why its runs lost was not traced.
 
 **Tests.** `TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` and `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit`. Each Update now commits in its fourth run, the first that renews.

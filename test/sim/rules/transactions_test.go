@@ -106,8 +106,8 @@ func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
 	s.highWater.Record(ts)
 	if in.Part != nil {
 		s.intents.Decide(in, ts)
+		s.intents.Resolve(in)
 	}
-	s.intents.Resolve(in)
 	s.replicate(func() {
 		for _, w := range in.Writes {
 			if ts != 0 {
