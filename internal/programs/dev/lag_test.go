@@ -5,14 +5,15 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestLagDoesNotAddUpOverPieces(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		got, err := io.ReadAll(Lagging(t.Context(), iotest.OneByteReader(strings.NewReader("freight")), time.Second))
 		require.NoError(t, err)

@@ -20,7 +20,7 @@ func (in *Intent) position() hlc.Timestamp { return max(in.Timestamp, in.Commit)
 
 func (in *Intent) shares(key []byte) bool { return find(in.Part.GetAdds(), key, nil) != nil }
 
-func slotHash(key, anchor []byte) uint64 { return hashOf(key) + uint64(slotOf(anchor)) }
+func slotHash(key, anchor []byte) uint64 { return hashOf(key) + slotOf(anchor) }
 
 // upTo returns how many parts of a line lie at or below ts.
 func upTo(line []*Intent, ts hlc.Timestamp) int {
