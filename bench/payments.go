@@ -36,6 +36,6 @@ func (b *bench) paymentsCommand() *cobra.Command {
 	flags.Float64Var(&o.Overload, "overload", 0, "afterwards, offer each shape so many times its best rate")
 	flags.DurationVar(&o.Deadline, "deadline", 3*time.Second, "how long each of those calls waits")
 	flags.BoolVar(&o.Faults, "faults", false, "at each point, kill a node and move ten busy leases a second")
-	flags.DurationVar(&b.Lag, "lag", 0, "how much later each message between processes arrives")
+	flags.DurationVar(&b.Delay, "delay", 0, "what to add to each round trip between processes")
 	return cmd
 }

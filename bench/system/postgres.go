@@ -36,7 +36,7 @@ type Postgres struct {
 	servers
 	config Config
 	store  *postgresStore
-	// proxy stands before the primary if there is a lag.
+	// proxy stands before the primary if there is a delay.
 	proxy net.Listener
 }
 
@@ -57,8 +57,8 @@ func (c Config) StartPostgres(ctx context.Context, pipelined bool) (p *Postgres,
 }
 
 func (p *Postgres) start(ctx context.Context) (err error) {
-	if p.config.Lag > 0 {
-		if p.proxy, err = startLaggingProxy(p.config.address(replicas), p.config.address(0), p.config.Lag); err != nil {
+	if p.config.Delay > 0 {
+		if p.proxy, err = startDelayingProxy(p.config.address(replicas), p.config.address(0), p.config.Delay); err != nil {
 			return err
 		}
 	}

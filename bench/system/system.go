@@ -36,8 +36,8 @@ type Config struct {
 	Port int
 	// WaybillPort is the same for Waybill. Zero picks free ports.
 	WaybillPort int
-	// Lag delays all that reaches or leaves a server of Waybill or PostgreSQL, through a proxy.
-	Lag time.Duration
+	// Delay is added to each round trip to a server of Waybill or PostgreSQL, through a proxy.
+	Delay time.Duration
 }
 
 // System is a running store.

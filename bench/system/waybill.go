@@ -26,7 +26,7 @@ func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybil
 		return nil, err
 	}
 	w.Cluster, err = dev.Start(ctx, dev.Config{
-		Binary: c.Waybill, Dir: w.dir, Port: c.WaybillPort, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable || c.Lag > 0, Lag: c.Lag,
+		Binary: c.Waybill, Dir: w.dir, Port: c.WaybillPort, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable || c.Delay > 0, Delay: c.Delay,
 	})
 	if err == nil {
 		w.DB, err = w.Cluster.Open(ctx)

@@ -22,8 +22,8 @@ type delayLine struct {
 	ended chan struct{}
 }
 
-// delayed returns a writer that is late by a delay. flush ends it, and waits for what is on its way.
-func delayed(to io.Writer, delay time.Duration) (_ io.Writer, flush func()) {
+// Delayed returns a writer that is late by a delay. flush ends it, and waits for what is on its way.
+func Delayed(to io.Writer, delay time.Duration) (_ io.Writer, flush func()) {
 	if delay == 0 {
 		return to, func() {}
 	}

@@ -14,7 +14,7 @@ func TestDelayedWritesOverlapAndKeepTheirOrder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var got bytes.Buffer
 		began, buffer := time.Now(), make([]byte, 1)
-		to, flush := delayed(&got, time.Second)
+		to, flush := Delayed(&got, time.Second)
 		for _, buffer[0] = range []byte("abc") {
 			_, err := to.Write(buffer)
 			require.NoError(t, err)

@@ -108,7 +108,7 @@ func (w *network) connect(caller net.Conn, target *Node) {
 	for _, ends := range [][2]net.Conn{{caller, callee}, {callee, caller}} {
 		w.running.Go(func() {
 			defer hangUp()
-			to, flush := delayed(ends[1], w.delay)
+			to, flush := Delayed(ends[1], w.delay)
 			defer flush()
 			w.copy(ends[0], to, func(c *cut) bool { return c.node == target || c.dialled(caller, accepted) })
 		})

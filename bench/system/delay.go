@@ -9,21 +9,21 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
-// startLaggingProxy passes connections on to a target, and their bytes late, until the listener is closed.
-func startLaggingProxy(address, target string, lag time.Duration) (net.Listener, error) {
+// startDelayingProxy passes connections on to a target, and their bytes late, until the listener is closed.
+func startDelayingProxy(address, target string, roundTrip time.Duration) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
-			go relay(caller, target, lag)
+			go relay(caller, target, roundTrip)
 		}
 	}()
 	return listener, nil
 }
 
-func relay(caller net.Conn, target string, lag time.Duration) {
+func relay(caller net.Conn, target string, roundTrip time.Duration) {
 	defer caller.Close()
 	callee, err := net.Dial("tcp", target)
 	if err != nil {
@@ -35,7 +35,9 @@ func relay(caller net.Conn, target string, lag time.Duration) {
 	for _, ends := range [][2]net.Conn{{caller, callee}, {callee, caller}} {
 		go func() {
 			defer hangUp()
-			_, _ = io.Copy(ends[1], dev.Lagging(ctx, ends[0], lag)) // Either end sees the connection close.
+			to, flush := dev.Delayed(ends[1], roundTrip/2)
+			defer flush()
+			_, _ = io.Copy(to, ends[0]) // Either end sees the connection close.
 		}()
 	}
 	<-ctx.Done()
