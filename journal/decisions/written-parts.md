@@ -37,3 +37,13 @@ So it would have to be a second protocol, for transactions on cold keys in a qui
 A get of the present may pass below an undecided part. At first an aborted part that was still being removed counted as one, and it may lie below a written part on the same key. The get would then have missed
 an acknowledged commit. We found that by reading the rule again, and `TestGetDoesNotPassBelowAWrittenPart` shows it. Now such a part counts as written with nothing.
 We hoped that this would also help HTTP callers without locks under overload, whose lost runs leave many. In the simulator they kept 76% of their best rate before, and 74% after.
+
+## At a distance, and with faults
+
+Commits a second from 64 callers with `--delay 2ms`. These are single runs, with the servers and the driver on three cores of a heavily loaded machine, so only large ratios mean anything. All books balanced.
+
+| | `transfer` | `trio` | `wide` | `slow` | `total` |
+|---|---|---|---|---|---|
+| Waybill, 1 s | 775 | 167 | 564 | 986 | 1,226 |
+| PostgreSQL, 1 s | 331 | 164 | 242 | 209 | 98 |
+| Waybill with `--faults`, 4 s. No call failed | 433 | 79 | 222 | 579 | 893 |
