@@ -32,7 +32,7 @@ groups:
           summary: "The backup at {{ $labels.url }} is {{ $value | humanizeDuration }} old."
 
       - alert: WaybillNoBackup
-        expr: max by (job) (waybill_tables_readable) == 1 unless on (job) (waybill_backup_age_seconds or waybill_standby_stopped)
+        expr: max by (job) (waybill_tables_readable) == 1 unless on (job) (waybill_backup_age_seconds or waybill_standby_lag_seconds > 0)
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -44,7 +44,7 @@ groups:
         annotations:
           summary: A backup failed in the last hour. Run `waybill job list`.
 
-      # Set this to a few times the interval of the primary's backups.
+      # Set this to a few times the interval of the primary's backups. It also fires during a long first load.
       - alert: WaybillStandbyBehind
         expr: min by (job) (waybill_standby_lag_seconds) > 60
         for: 2m

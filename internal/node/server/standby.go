@@ -30,17 +30,14 @@ func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error)
 	return status, err
 }
 
-func (s scrape) standby(ctx context.Context, inc *incarnation) error {
-	if !inc.mayBeStandby() {
-		return nil
+func (s scrape) standby(ctx context.Context, inc *incarnation) (err error) {
+	var status *api.StandbyStatus
+	if inc.mayBeStandby() {
+		if status, err = inc.standby(ctx); err != nil {
+			return err
+		}
 	}
-	status, err := inc.standby(ctx)
-	if status == nil {
-		return err
-	}
-	if status.Applied != 0 {
-		s.gauge("standby_lag_seconds", "Time since the last moment that the standby has applied.", time.Duration(status.Lag).Seconds())
-	}
-	s.gauge("standby_stopped", "1 if the standby's last try to go on has failed.", oneIf(status.Problem != nil))
+	s.gauge("standby_lag_seconds", "Time since the standby's applied time or, during its first load, its start. 0 in a primary.", time.Duration(status.GetLag()).Seconds())
+	s.gauge("standby_stopped", "1 if the standby's last try to go on has failed.", oneIf(status.GetProblem() != nil))
 	return nil
 }
