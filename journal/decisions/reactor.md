@@ -73,7 +73,7 @@ engine's reads, which none of them touches. That resolves about 2% of the whole,
 | Loops gather events for 1 ms | −1% | 3 ms more at the transactions' p99. Dropped |
 | Spinning for 0.3 ms; urgent work that keeps a gap | None | Dropped |
 
-How long tasks wait before another runner joins trades CPU for latency. These are single runs at 240,000 requests/s, and we chose 0.5 ms.
+How long tasks wait before another runner joins trades CPU for latency. These are single runs at 240,000 requests/s, and we chose 0.5 ms. [A finer measurement](datapath-cost.md) later chose 1.
 
 | | Row operations per core-second | p99 of reads and transactions, ms |
 |---|---|---|
