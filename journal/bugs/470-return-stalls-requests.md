@@ -14,13 +14,13 @@
 **What each gains.** In the test below, on simulated time, the slowest write took 1.5 to 1.7 s before. The second and third fixes alone left 1.5 to 1.8 s, since its ranges are idle, and the first then made it 0.3 to 0.5 s.
 The fourth was a quarter of a returning node's CPU in one profile, and was not timed by itself.
 
-**On real nodes.** `test/faults --nodes 9 --zones 3 --drill zone-lost --ranges 6000 --probes 300 --duration 15s`, on three cores of a shared machine with a load average of 140 to 290. Runs of the two versions took turns.
-These show a direction, and no more.
+**On real nodes.** `test/faults --nodes 9 --zones 3 --drill zone-lost --ranges 6000 --probes 300 --duration 15s`, on three cores of a shared machine with a load average of 140 to 290. The first runs of the two versions took turns.
+These show a direction, and no more. The stall is shorter, and not gone.
 
 | The longest wait, s | After the loss | After the return |
 |---|---|---|
 | Before | 4.8, 6.3 | 11.3, 7.5 |
-| After | 8.0, 3.4 | 2.2, 1.4 |
+| After | 8.0, 3.4, 5.6, 2.0 | 2.2, 1.4, 2.6, 4.0 |
 
 One more run of the new version failed: after the return, a list of nodes went unanswered for most of a minute. Another process got 8% of a core in that minute, so the machine may be the cause. Its logs were not kept.
 

@@ -94,10 +94,12 @@ A stop waits up to 2 s for its farewell to make seals. It costs no message while
 On simulated time, a write to all of 60 ranges ends within 5 s of each restart, beside a stopped node, a dead one and a dead zone (`TestCrashBeside...`).
 With a keeper that confirms forgotten tickets and a promise that is not read back, planted together, at least three of the first 60 seeds from 3,000,001 fail.
 
-Each drill below ran once, as `test/faults --nodes 9 --zones 3 --drill NAME`, on three cores of a shared machine where the p99 of transactions was 0.1 to 0.5 s before any fault. No answer was wrong.
+Seed 3001017 once ended with two replicas that differed in their stored rows, at the same entry and state, though the clients' record passed. Twelve more runs of it passed, and the cause is not known.
+
+The drills below ran as `test/faults --nodes 9 --zones 3 --drill NAME`, on three cores of a shared machine where the p99 of transactions was 0.1 to 0.5 s before any fault. No answer was wrong.
 
 | Drill | The slowest request after the crash, s |
 |---|---|
 | `crash-beside-dead` | 4.1 |
 | `crash-beside-zone` | 4.9 |
-| `crash-beside-stopped` | 10.3. Some ranges seem to have waited for the stopped node. That led to [a fix](../bugs/471-slow-peers-missed-the-roll.md), but its drain had also left leases behind |
+| `crash-beside-stopped` | 10.3. Some ranges seem to have waited for the stopped node. That led to [a fix](../bugs/471-slow-peers-missed-the-roll.md), but its drain had also left leases behind. A run after the fix took 3.1 |
