@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/tallowmere/waybill/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -383,7 +384,7 @@ var File_api_wire_monitor_proto protoreflect.FileDescriptor
 
 const file_api_wire_monitor_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/monitor.proto\x12\fwaybill.wire\"\x10\n" +
+	"\x16api/wire/monitor.proto\x12\fwaybill.wire\x1a\x15api/diagnostics.proto\"\x10\n" +
 	"\x0eTrafficRequest\"H\n" +
 	"\x0fTrafficResponse\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.waybill.wire.TrafficPeriodR\aperiods\"t\n" +
@@ -411,10 +412,11 @@ const file_api_wire_monitor_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\rR\x06holder\x12\x1a\n" +
 	"\breplicas\x18\x06 \x03(\rR\breplicas\x12$\n" +
 	"\x0erequests_per_s\x18\a \x01(\x02R\frequestsPerS\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes2\x96\x01\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes2\xd2\x01\n" +
 	"\aMonitor\x12F\n" +
 	"\aTraffic\x12\x1c.waybill.wire.TrafficRequest\x1a\x1d.waybill.wire.TrafficResponse\x12C\n" +
-	"\x06Leases\x12\x1b.waybill.wire.LeasesRequest\x1a\x1c.waybill.wire.LeasesResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x06Leases\x12\x1b.waybill.wire.LeasesRequest\x1a\x1c.waybill.wire.LeasesResponse\x12:\n" +
+	"\aBusiest\x12\x16.waybill.v1.TopRequest\x1a\x17.waybill.v1.TopResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_monitor_proto_rawDescOnce sync.Once
@@ -437,6 +439,8 @@ var file_api_wire_monitor_proto_goTypes = []any{
 	(*LeasesResponse)(nil),  // 4: waybill.wire.LeasesResponse
 	(*RangeLoad)(nil),       // 5: waybill.wire.RangeLoad
 	nil,                     // 6: waybill.wire.LeasesResponse.FormerLoadsEntry
+	(*api.TopRequest)(nil),  // 7: waybill.v1.TopRequest
+	(*api.TopResponse)(nil), // 8: waybill.v1.TopResponse
 }
 var file_api_wire_monitor_proto_depIdxs = []int32{
 	2, // 0: waybill.wire.TrafficResponse.periods:type_name -> waybill.wire.TrafficPeriod
@@ -444,10 +448,12 @@ var file_api_wire_monitor_proto_depIdxs = []int32{
 	6, // 2: waybill.wire.LeasesResponse.former_loads:type_name -> waybill.wire.LeasesResponse.FormerLoadsEntry
 	0, // 3: waybill.wire.Monitor.Traffic:input_type -> waybill.wire.TrafficRequest
 	3, // 4: waybill.wire.Monitor.Leases:input_type -> waybill.wire.LeasesRequest
-	1, // 5: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
-	4, // 6: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	7, // 5: waybill.wire.Monitor.Busiest:input_type -> waybill.v1.TopRequest
+	1, // 6: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
+	4, // 7: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
+	8, // 8: waybill.wire.Monitor.Busiest:output_type -> waybill.v1.TopResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name

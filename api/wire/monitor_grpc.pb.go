@@ -8,6 +8,7 @@ package wire
 
 import (
 	context "context"
+	api "github.com/tallowmere/waybill/api"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -21,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Monitor_Traffic_FullMethodName = "/waybill.wire.Monitor/Traffic"
 	Monitor_Leases_FullMethodName  = "/waybill.wire.Monitor/Leases"
+	Monitor_Busiest_FullMethodName = "/waybill.wire.Monitor/Busiest"
 )
 
 // MonitorClient is the client API for Monitor service.
@@ -33,6 +35,8 @@ type MonitorClient interface {
 	Traffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
 	// Leases gives the ranges that the callee serves within a span.
 	Leases(ctx context.Context, in *LeasesRequest, opts ...grpc.CallOption) (*LeasesResponse, error)
+	// Busiest gives the callee's share of a top, without ranges. A key has an entry for each caller.
+	Busiest(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*api.TopResponse, error)
 }
 
 type monitorClient struct {
@@ -63,6 +67,16 @@ func (c *monitorClient) Leases(ctx context.Context, in *LeasesRequest, opts ...g
 	return out, nil
 }
 
+func (c *monitorClient) Busiest(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*api.TopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.TopResponse)
+	err := c.cc.Invoke(ctx, Monitor_Busiest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitorServer is the server API for Monitor service.
 // All implementations must embed UnimplementedMonitorServer
 // for forward compatibility.
@@ -73,6 +87,8 @@ type MonitorServer interface {
 	Traffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
 	// Leases gives the ranges that the callee serves within a span.
 	Leases(context.Context, *LeasesRequest) (*LeasesResponse, error)
+	// Busiest gives the callee's share of a top, without ranges. A key has an entry for each caller.
+	Busiest(context.Context, *api.TopRequest) (*api.TopResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
 
@@ -88,6 +104,9 @@ func (UnimplementedMonitorServer) Traffic(context.Context, *TrafficRequest) (*Tr
 }
 func (UnimplementedMonitorServer) Leases(context.Context, *LeasesRequest) (*LeasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Leases not implemented")
+}
+func (UnimplementedMonitorServer) Busiest(context.Context, *api.TopRequest) (*api.TopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Busiest not implemented")
 }
 func (UnimplementedMonitorServer) mustEmbedUnimplementedMonitorServer() {}
 func (UnimplementedMonitorServer) testEmbeddedByValue()                 {}
@@ -146,6 +165,24 @@ func _Monitor_Leases_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitor_Busiest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).Busiest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_Busiest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).Busiest(ctx, req.(*api.TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitor_ServiceDesc is the grpc.ServiceDesc for Monitor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +197,10 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Leases",
 			Handler:    _Monitor_Leases_Handler,
+		},
+		{
+			MethodName: "Busiest",
+			Handler:    _Monitor_Busiest_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -252,7 +252,7 @@ func (c *caller) httpCalls() (calls []call) {
 			add("https://"+c.http+path, b)
 		}
 	}
-	for _, path := range []string{"/", "/ranges", "/jobs", "/backups", "/metrics", "/debug/pprof/"} {
+	for _, path := range []string{"/", "/top", "/ranges", "/jobs", "/backups", "/metrics", "/debug/pprof/"} {
 		add("https://"+c.http+path, body{})
 	}
 	add("https://"+c.blob+"/backups?list-type=2", body{})

@@ -32,4 +32,9 @@ var accessBugs = []bug{
 		[]edit{{"internal/network/auth/trust.go", "return revoked", "return sound"}},
 		"./test/access", "TestNoCallGetsThroughWithARevokedCertificate",
 	},
+	{
+		"W5", "every refusal is stored",
+		[]edit{{"internal/client/eventlog/eventlog.go", "r.stored++", ""}},
+		"./internal/client/eventlog", "TestDayOfRefusalsIsCountedInAFewEvents",
+	},
 }

@@ -31,6 +31,7 @@ func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
 		Cluster: l.Cluster, Chain: c.Number, Link: number, Start: l.End, End: l.End, Scope: l.Scope, Introduced: l.Scope,
 		Ledger: StatusesOf(c.In(Run{0, number})), LedgerAsOf: l.LedgerAsOf, Replaces: l.Hash, FullEnd: c.FullEnd(), Witnessed: l.Witnessed, OwnIdsFrom: l.OwnIdsFrom,
 		Earlier: namedBy(c.In(Run{0, number})), Key: l.Key, SignedFrom: l.SignedFrom, Format: l.Format, Fingerprint: l.Fingerprint, Setup: l.Setup,
+		EventsUntil: l.EventsUntil,
 	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }
 

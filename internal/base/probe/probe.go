@@ -28,3 +28,6 @@ func Counts() map[string]uint64 {
 	}
 	return counts
 }
+
+// Count returns one probe's count. The probe must exist.
+func Count(name string) uint64 { return registered[name].hits.Load() }

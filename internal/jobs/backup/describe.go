@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
-// describe adds what a link of format 4 says beside its versions: the cluster's setup, and the state's fingerprint where
+// describe adds what a link of format 4 says beside its versions: the cluster's setup and events, and the state's fingerprint where
 // that takes no further reads.
 func (a *attempt) describe(ctx context.Context, catalog chain.Catalog) (err error) {
 	if a.link.Format == 0 {
@@ -24,8 +24,10 @@ func (a *attempt) describe(ctx context.Context, catalog chain.Catalog) (err erro
 	} else if c := catalog.Find(a.link.Chain); c != nil && len(a.link.Ledger) == 0 && !slices.ContainsFunc(a.progress.calls, hasChanges) {
 		a.link.Fingerprint = c.Last().Fingerprint
 	}
-	a.link.Setup, err = a.setup(ctx)
-	return err
+	if a.link.Setup, err = a.setup(ctx); err != nil {
+		return err
+	}
+	return a.addEvents(ctx, catalog)
 }
 
 // fingerprintOf returns nil unless all calls have one.

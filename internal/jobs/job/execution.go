@@ -16,6 +16,7 @@ type execution struct {
 	*Handle
 	runner Runner
 	log    *slog.Logger
+	note   func(*api.Job, string)
 }
 
 // heed acts on the job's claim as it now stands in the roster.
@@ -52,6 +53,7 @@ func (t execution) drive(ctx context.Context) {
 			return
 		} else if job.State != api.Job_RUNNING {
 			t.log.Info("job "+job.State.Name(), "error", job.Error.GetMessage())
+			t.note(job, job.State.Name())
 			return
 		}
 	}

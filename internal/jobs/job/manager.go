@@ -45,6 +45,8 @@ type Config struct {
 	Node   uint32
 	Logger *slog.Logger
 	Limits Limits
+	// Note, if set, is told when a job starts, is held or ends.
+	Note func(job *api.Job, what string)
 }
 
 // Manager runs one node's share of the cluster's jobs, and is its api.JobsServer and wire.JobOwnersServer.
@@ -55,6 +57,7 @@ type Manager struct {
 	node     uint32
 	log      *slog.Logger
 	limits   Limits
+	note     func(*api.Job, string)
 	runners  map[string]Runner
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -69,9 +72,12 @@ type Manager struct {
 
 // New returns a manager with no runners.
 func New(cfg Config) *Manager {
+	if cfg.Note == nil {
+		cfg.Note = func(*api.Job, string) {}
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	return &Manager{
-		table: &table{db: cfg.DB, ctx: ctx}, node: cfg.Node, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		table: &table{db: cfg.DB, ctx: ctx}, node: cfg.Node, note: cfg.Note, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		limits: cfg.Limits, runners: map[string]Runner{}, ctx: ctx, stop: stop, owned: map[uint64]*Handle{},
 		claiming: map[uint64]bool{}, renewNow: make(chan struct{}, 1),
 	}
@@ -111,7 +117,15 @@ func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 		return nil, api.Errorf(api.Code_INVALID, "a job needs an ID other than zero and a known kind, not %d and %q", req.ID, req.Kind)
 	}
 	req.Author = cmp.Or(req.Author, auth.CallerOf(ctx).Name)
-	return m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) error { return s.submit(req, by) })
+	var isNew atomic.Bool
+	job, err := m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) error {
+		isNew.Store(s.record == nil)
+		return s.submit(req, by)
+	})
+	if err == nil && isNew.Load() {
+		m.note(job, "started")
+	}
+	return job, err
 }
 
 // Release lets a job go on if it is held, and keeps it from being held later.
@@ -181,7 +195,7 @@ func (m *Manager) launch(s *state) {
 	h.inherited, h.since = s.record.Job.Created != s.now, time.Now()
 	h.record.Store(s.record)
 	m.owned[h.token] = h
-	t := execution{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind)}
+	t := execution{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind), m.note}
 	m.tasks.Go(func() {
 		t.drive(ctx)
 		defer m.acquit(h)

@@ -5,6 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
+	"net/http"
+	"net/netip"
 	"strings"
 
 	"google.golang.org/grpc/credentials"
@@ -56,11 +59,23 @@ func CallerOf(ctx context.Context) Caller {
 	return CallerOn(nil)
 }
 
-// WithCaller returns a context for an HTTP request that came on conn.
-func WithCaller(ctx context.Context, conn *tls.ConnectionState) context.Context {
-	remote := &peer.Peer{}
-	if conn != nil {
-		remote.AuthInfo = credentials.TLSInfo{State: *conn}
+// LabelOf returns the caller's name or, if it has none, its host.
+func LabelOf(ctx context.Context) string {
+	name := CallerOf(ctx).Name
+	if remote, ok := peer.FromContext(ctx); ok && name == "" && remote.Addr != nil {
+		name = hostOf(remote.Addr.String())
 	}
-	return peer.NewContext(ctx, remote)
+	return name
+}
+
+// WithCaller returns the context of an HTTP request, with its caller.
+func WithCaller(r *http.Request) context.Context {
+	remote := &peer.Peer{}
+	if address, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
+		remote.Addr = net.TCPAddrFromAddrPort(address)
+	}
+	if r.TLS != nil {
+		remote.AuthInfo = credentials.TLSInfo{State: *r.TLS}
+	}
+	return peer.NewContext(r.Context(), remote)
 }

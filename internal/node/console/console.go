@@ -41,6 +41,7 @@ type Config struct {
 	// Traffic and Leases also return the nodes that did not answer.
 	Traffic func(context.Context) ([]monitor.Moment, []uint32)
 	Leases  func(context.Context, span.Span) ([]*wire.RangeLoad, []uint32)
+	Top     func(ctx context.Context, limit int) (*api.TopResponse, error)
 	// Unfinished returns the jobs that are running or held, and Older up to limit jobs below an ID, newest first.
 	Unfinished func(context.Context) ([]*api.Job, error)
 	Older      func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error]
@@ -70,6 +71,7 @@ func New(cfg Config) *Console {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", c.page("Overview", "overview.html", true, c.overview))
 	mux.Handle("GET /ranges", c.page("Ranges", "ranges.html", false, c.ranges))
+	mux.Handle("GET /top", c.page("Busiest", "top.html", true, c.top))
 	mux.Handle("GET /jobs", c.page("Jobs", "jobs.html", true, c.jobs))
 	mux.Handle("GET /imports", c.page("Imports", "imports.html", false, c.imports))
 	mux.Handle("GET /backups", c.page("Backups", "backups.html", false, c.backups))
@@ -84,6 +86,12 @@ func New(cfg Config) *Console {
 		mux.ServeHTTP(w, r)
 	})
 	return c
+}
+
+func (c *Console) top(r *http.Request) any {
+	const shown = 15
+	top, _ := c.cfg.Top(r.Context(), shown) // Only a limit that is too high fails.
+	return top
 }
 
 // Close ends the reads that the console has under way.

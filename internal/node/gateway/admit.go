@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -178,7 +179,7 @@ func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	if err := proto.Unmarshal(data, into); err != nil {
 		return api.Errorf(api.Code_INVALID, "the request is not valid: %v", err)
 	}
-	return checkScope(ctx, into)
+	return h.inspect(ctx, auth.CallerOf(ctx), into)
 }
 
 func (h *holding) read(ctx context.Context) ([]byte, error) {

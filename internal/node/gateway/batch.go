@@ -38,6 +38,7 @@ type Local struct {
 	// Peek answers those current reads that need neither the disk nor a wait. A value lasts only while answer runs.
 	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	CountGets func(n int, took time.Duration)
+	Sampler   Sampler
 }
 
 type batchService struct {
@@ -135,10 +136,7 @@ func (b *batchStream) permit(call *api.Call) error {
 			return auth.Report(b.ctx, err)
 		}
 	}
-	if b.caller.Scope == nil {
-		return nil
-	}
-	return auth.Report(b.ctx, checkKeys(b.caller, call.ProtoReflect()))
+	return b.inspect(b.ctx, b.caller, call)
 }
 
 func given(fields ...bool) (n int) {

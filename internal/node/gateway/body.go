@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // briefBytes is enough for a span's two keys with every byte escaped.
@@ -50,7 +51,7 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request, most int64) 
 func readRows[T proto.Message](h *holding, r *http.Request, decode func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
 	read := func(body io.Reader, admit func(rows int) error) (T, error) {
 		req, err := decode(body, admit)
-		return inScope(r, req, err)
+		return inScope(h, r, req, err)
 	}
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
 	body := io.MultiReader(bytes.NewReader(head), r.Body)
@@ -71,13 +72,13 @@ func readBrief[T proto.Message](h *holding, r *http.Request, read func(io.Reader
 	if body.N == 0 {
 		return none, errNotBrief
 	}
-	return inScope(r, req, err)
+	return inScope(h, r, req, err)
 }
 
 // inScope takes what a decoder returned.
-func inScope[T proto.Message](r *http.Request, req T, err error) (T, error) {
+func inScope[T proto.Message](h *holding, r *http.Request, req T, err error) (T, error) {
 	if err == nil {
-		err = checkScope(r.Context(), req)
+		err = h.inspect(r.Context(), auth.CallerOf(r.Context()), req)
 	}
 	return req, err
 }

@@ -30,17 +30,19 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
+	// sampler may be nil.
+	sampler Sampler
 }
 
-func newService(db *kv.DB, budget *admission.Controller) *service {
+func newService(db *kv.DB, budget *admission.Controller, sampler Sampler) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget}
+	return &service{db: own, budget: budget, sampler: sampler}
 }
 
 // Register adds the KV and Batch services to a server.
 func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller, local Local) {
-	s := newService(db, budget)
+	s := newService(db, budget, local.Sampler)
 	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
 	api.RegisterBatchServer(server, batchService{service: s, local: local})
 }

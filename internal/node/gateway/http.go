@@ -18,9 +18,9 @@ import (
 // maxBodyBytes is as much of a body as is ever read.
 const maxBodyBytes = apijson.MaxRequestBytes
 
-// Handler returns the handler of the paths under /v1/.
-func Handler(db *kv.DB, budget *admission.Controller) http.Handler {
-	s := newService(db, budget)
+// Handler returns the handler of the paths under /v1/. The sampler may be nil.
+func Handler(db *kv.DB, budget *admission.Controller, sampler Sampler) http.Handler {
+	s := newService(db, budget, sampler)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/get", s.post((*holding).httpGet, maxBodyBytes))
 	mux.Handle("/v1/count", s.post((*holding).httpCount, briefBytes))

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -13,39 +12,38 @@ import (
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
-// checkScope refuses a request that names keys outside its caller's scope (W2). It takes every field of bytes but a value
-// for a key, so a field that is added later is checked too.
-func checkScope(ctx context.Context, req proto.Message) error {
-	caller := auth.CallerOf(ctx)
-	if caller.Scope == nil {
+// inspect sees every request once it is decoded. It refuses one that names keys outside its caller's scope (W2).
+func (s *service) inspect(ctx context.Context, caller auth.Caller, req proto.Message) error {
+	if s.sample(ctx, req); caller.Scope == nil {
 		return nil
 	}
-	return auth.Report(ctx, checkKeys(caller, req.ProtoReflect()))
+	return auth.Report(ctx, visitKeys(req.ProtoReflect(), caller.May))
 }
 
 var spanMessage = (*api.KeySpan)(nil).ProtoReflect().Descriptor()
 
-func checkKeys(caller auth.Caller, m protoreflect.Message) (err error) {
+// visitKeys takes every field of bytes but a value for a key, so a field that is added later is checked too. It ends at the first error.
+func visitKeys(m protoreflect.Message, visit func(needed auth.Role, reach span.Span) error) (err error) {
 	needed := auth.Read
 	switch known := m.Interface().(type) {
 	case *api.KeySpan:
-		return caller.May(needed, keys.UserSpan(known.GetFrom(), known.GetTo()))
+		return visit(needed, keys.UserSpan(known.GetFrom(), known.GetTo()))
 	case *api.TxnRequest_Write:
 		needed = auth.Write
 	}
 	fields := m.Descriptor().Fields()
 	for i := 0; i < fields.Len() && err == nil; i++ {
 		field := fields.Get(i)
-		check := func(v protoreflect.Value) error { return checkKeys(caller, v.Message()) }
+		check := func(v protoreflect.Value) error { return visitKeys(v.Message(), visit) }
 		if field.Kind() == protoreflect.BytesKind && field.Name() != "value" {
-			check = func(v protoreflect.Value) error { return caller.May(needed, span.Span{Start: keys.User(v.Bytes())}) }
+			check = func(v protoreflect.Value) error { return visit(needed, span.Span{Start: keys.User(v.Bytes())}) }
 		} else if field.Message() == nil {
 			continue
 		}
 		switch {
 		case field.IsList():
-			for list, j := m.Get(field).List(), 0; j < list.Len(); j++ {
-				err = cmp.Or(err, check(list.Get(j)))
+			for list, j := m.Get(field).List(), 0; j < list.Len() && err == nil; j++ {
+				err = check(list.Get(j))
 			}
 		case m.Has(field) || field.Message() == spanMessage && field.ContainingOneof() == nil: // An absent span is all keys.
 			err = check(m.Get(field))

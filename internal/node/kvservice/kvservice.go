@@ -97,6 +97,9 @@ type Meter interface {
 	Watch(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response)
 	// CountGets is told of gets that were answered together, without Watch.
 	CountGets(n int, took time.Duration)
+	// Pick chooses at most one of a client's n requests for CountCall, and says how many it stands for.
+	Pick(n int) (index, weight int)
+	CountCall(caller string, weight int, reads, writes [][]byte)
 }
 
 // Server serves requests from streams and from the node's own router.

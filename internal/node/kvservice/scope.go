@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -52,8 +53,10 @@ func (st *stream) lookup(req *wire.Request) *wire.Response {
 			return &wire.Response{}
 		}
 	} else if key := keyLookedUp(req); !keys.Txns.Contains(key) {
-		if err := st.caller.May(auth.Read, span.Span{Start: key}); err != nil {
-			return wire.Failure(auth.Report(st.conn.Context(), err))
+		if !st.mayGet(key) {
+			// The lookup does not say what it is for, so neither can its refusal.
+			return wire.Failure(auth.Report(st.conn.Context(), api.Errorf(api.Code_PERMISSION_DENIED,
+				"the certificate of %q does not reach %.80q; keys, scans and feeds must lie within its prefixes", st.caller.Name, keys.Bare(req.Key))))
 		}
 	}
 	resp := st.server.Lookup(req)

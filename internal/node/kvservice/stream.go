@@ -31,6 +31,7 @@ type stream struct {
 	fromClient bool
 	caller     auth.Caller
 	author     []byte    // the caller's name
+	label      string    // that, or its host
 	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
 	pinged     atomic.Bool
@@ -69,7 +70,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	defer context.AfterFunc(s.tasks.Context(), conn.Close)()
 	st := &stream{server: s, conn: conn, fromClient: fromClient, sent: make(chan struct{}, 1), writing: make(chan struct{}, 1)}
 	st.caller = conn.Caller()
-	st.author = []byte(st.caller.Name)
+	st.author, st.label = []byte(st.caller.Name), auth.LabelOf(conn.Context())
 	defer s.admission.AddSender()()
 	conn.Join(s.reactor)
 	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Requests, st.flush))
@@ -154,6 +155,7 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	st.server.admission.NoteUse(in.InFlight)
 	requests := len(in.Gets) + len(in.Requests) + len(in.Forwarded)
 	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests)
+	st.sample(in, requests)
 	st.out.expect(requests, in.Steady)
 	if in.Ping {
 		st.pinged.Store(true)

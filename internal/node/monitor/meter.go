@@ -53,7 +53,9 @@ type Meter struct {
 	_       [128]byte
 	tallies [kinds]tally
 	// heard is when a request was last counted, in Unix nanoseconds.
-	heard atomic.Int64
+	heard   atomic.Int64
+	busiest busiest
+	slowest slowest
 }
 
 type buckets [bucketCount]atomic.Uint64
@@ -88,7 +90,10 @@ func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.R
 	return func(resp *wire.Response) {
 		// A redirected request counts where it is served, and a commit that is sent again counts once.
 		if !resp.Redirect && !resp.Repeated {
-			t.add(waited+time.Since(began), resp.Error, uint64(skip)+1)
+			held := time.Since(began)
+			t.add(waited+held, resp.Error, uint64(skip)+1)
+			m.busiest.countWait(req, resp, float64(skip)+1)
+			m.slowest.note(k, req, resp, waited, held, uint64(skip)+1)
 			m.heard.Store(time.Now().UnixNano())
 		}
 		done(resp)

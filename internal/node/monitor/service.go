@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type Config struct {
 	Ranges  func() []store.RangeInfo
 	// Usage returns the requests a second that a replica has served lately, with or without the lease now, and its size.
 	Usage func(store.RangeInfo) (load float64, bytes uint64)
+	// Logger, if set, gets the slow requests.
+	Logger *slog.Logger
 }
 
 // Service serves wire.Monitor.
@@ -61,6 +64,8 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) endPeriod(length time.Duration) {
+	s.cfg.Meter.busiest.endPeriod(length)
+	s.cfg.Meter.slowest.endPeriod(s.cfg.Logger)
 	var served [kinds]Histogram
 	var refused Histogram
 	for k := range kinds {

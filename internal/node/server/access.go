@@ -96,7 +96,9 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 			if err := n.checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
-			return handle(ctx, req)
+			answer, err := handle(ctx, req)
+			n.noteOrder(ctx, info.FullMethod, req, err)
+			return answer, err
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			if err := n.checkCall(stream.Context(), info.FullMethod); err != nil {
@@ -110,7 +112,7 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 // guard serves only callers that a rule allows.
 func guard(needed rule, handle http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx := auth.WithCaller(r.Context(), r.TLS)
+		ctx := auth.WithCaller(r)
 		if err := auth.CallerOf(ctx).May(needed.role, needed.reach); err != nil {
 			refuse(w, http.StatusForbidden, auth.Report(ctx, api.Errorf(api.Code_PERMISSION_DENIED, "%.80q: %v", r.URL.Path, err)))
 			return

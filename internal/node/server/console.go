@@ -25,14 +25,15 @@ import (
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
 func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
 	watcher := monitor.New(monitor.Config{
-		Meter: &inc.meter, Router: inc.db.Router(), Members: inc.members, Ranges: inc.store.Ranges, Usage: keeper.Usage,
+		Meter: &inc.meter, Router: inc.db.Router(), Members: inc.members, Ranges: inc.store.Ranges, Usage: keeper.Usage, Logger: inc.log,
 	})
+	inc.monitor = watcher
 	wire.RegisterMonitorServer(inc.server, watcher)
 	inc.background(watcher.Run)
 
 	pages := console.New(console.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Node: wire.NodeOf(inc.identity.Store), Now: inc.db.Router().Time,
-		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Unfinished: inc.jobs.Unfinished,
+		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Top: watcher.ClusterTop, Unfinished: inc.jobs.Unfinished,
 		Older: func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error] {
 			return job.Older(ctx, inc.db, before, limit)
 		},

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallowmere/waybill/api"
@@ -25,8 +23,7 @@ const maxScrapes = 16
 
 // httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
 func (n *Node) httpRoutes() map[string]http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := n.metrics()
 	return map[string]http.Handler{
 		"GET /ready":               guard(anyone, n.serveReady),
 		"GET /metrics":             guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
@@ -69,10 +66,10 @@ func (n *Node) serveHTTP() {
 		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		ConnContext: withAccount,
 		ConnState:   watchConn,
-		BaseContext: func(net.Listener) context.Context { return n.ctx },
+		BaseContext: func(net.Listener) context.Context { return auth.WithWitness(n.ctx, n.noteRefusal) },
 	}
 	auth.CloseRetired(server)
-	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), n.book}
+	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), n.book, n.noteRefusal}
 	n.wg.Go(func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {
 			n.cfg.Logger.Error("the HTTP listener failed", "error", err)

@@ -22,7 +22,7 @@ func serveEcho(t *testing.T, config *tls.Config) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &http.Server{ConnState: watchConn, ConnContext: withAccount, Handler: charged(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))}
-	go server.Serve(httpListener{listener, config, account.NewBook(account.Limits{}, nil)}) //nolint:errcheck // It ends with Close.
+	go server.Serve(httpListener{listener, config, account.NewBook(account.Limits{}, nil), nil}) //nolint:errcheck // It ends with Close.
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
 }

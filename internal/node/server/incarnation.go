@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
@@ -56,6 +57,8 @@ type incarnation struct {
 	api       http.Handler
 	console   http.Handler
 	meter     monitor.Meter
+	monitor   *monitor.Service
+	events    *eventlog.Log
 	recovery  *rewind.Gate
 
 	// stale is closed, by markStale, when the store must never run again.
@@ -81,7 +84,8 @@ type incarnation struct {
 
 func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc := &incarnation{
-		cfg: &n.cfg, identity: identity, log: n.cfg.Logger.With("node", wire.NodeOf(identity.Store)),
+		cfg: &n.cfg, identity: identity, events: n.events,
+		log:  slog.New(slog.NewMultiHandler(n.cfg.Logger.With("node", wire.NodeOf(identity.Store)).Handler(), n.events.Warnings())),
 		twin: make(chan error, 1), nonce: n.standing.Load().nonce,
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
@@ -127,6 +131,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
 	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
+	inc.background(inc.storeEvents, inc.sweepEvents, inc.tellOfMembers, inc.tellOfRanges)
 	return inc, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -14,7 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/node/admin"
-	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
 const (
@@ -27,6 +27,12 @@ const (
 
 // metrics reads the node at each scrape, so that serving a request costs only the meter.
 type metrics struct{ n *Node }
+
+func (n *Node) metrics() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
 
 // Describe names nothing, since which metrics there are depends on whether a store is running.
 func (metrics) Describe(chan<- *prometheus.Desc) {}
@@ -49,6 +55,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	inc.meter.Collect(out)
 	s.node(inc)
 	s.ranges(inc)
+	s.peers(inc)
 	s.damage(inc)
 	s.admission(inc.admission)
 	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
@@ -113,21 +120,25 @@ func (s scrape) admission(c *admission.Controller) {
 
 // ranges judges the replicas here by gossip and their holders alone, so that it works when nothing can be read.
 func (s scrape) ranges(inc *incarnation) {
-	stores, live := inc.members.Stores(), map[wire.StoreID]bool{}
-	for _, store := range stores {
-		if inc.members.Live(store) {
-			live[store] = true
+	members, live := inc.liveStores()
+	s.gauge("nodes", "Members of the cluster.", float64(members))
+	s.gauge("nodes_live", "Members that were heard from lately.", float64(len(live)))
+	short, bytes := inc.repairBacklog()
+	s.gauge("repair_backlog_bytes", "The size of the ranges served here that have too few replicas, by estimate.", float64(bytes))
+	s.emit(prometheus.CounterValue, "elections_total", "Elections that this node has begun. A handoff is none.", float64(probe.Count(electionsProbe)))
+	s.emit(prometheus.CounterValue, "failovers_total", "Leases that this node has taken without a handoff.", float64(probe.Count(failoversProbe)))
+	s.gauge("ranges_unavailable", "Replicas on this node whose range no node has served for some seconds.", float64(inc.unavailable.Load()))
+	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas that are live and caught up.", float64(short))
+}
+
+func (s scrape) peers(inc *incarnation) {
+	write, pulses := inc.liveness.Pulses()
+	s.gauge("sync_seconds", "How long the latest timed write to the log took until it was durable, or has taken so far.", write.Seconds())
+	for _, p := range pulses {
+		if p.RoundTrip > 0 {
+			s.gauge("peer_round_trip_seconds", "The latest round trip to a node that shares ranges.", p.RoundTrip.Seconds(), "peer", strconv.Itoa(int(wire.NodeOf(p.Store))))
 		}
 	}
-	s.gauge("nodes", "Members of the cluster.", float64(len(stores)))
-	s.gauge("nodes_live", "Members that were heard from lately.", float64(len(live)))
-	var short float64
-	for _, r := range inc.store.Ranges() {
-		working, _ := admin.LiveVoters(r.Route.Range, live)
-		short += oneIf(r.Held && min(working, 1+len(r.Current)) < min(balance.Replicas, len(stores)))
-	}
-	s.gauge("ranges_unavailable", "Replicas on this node whose range no node has served for some seconds.", float64(inc.unavailable.Load()))
-	s.gauge("ranges_under_replicated", "Ranges served here that have too few replicas that are live and caught up.", short)
 }
 
 func (s scrape) backups(ctx context.Context, inc *incarnation) error {

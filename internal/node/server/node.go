@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/account"
@@ -52,6 +54,9 @@ type Node struct {
 	sectors *sectors
 	reads   *diskhealth.Reads
 	shared  *sharedListener
+	// events and lastLines outlast an incarnation.
+	events    *eventlog.Log
+	lastLines lastLines
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -85,6 +90,8 @@ type standing struct {
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
 	n := &Node{cfg: cfg, clock: hlc.NewClock(cfg.Wall), done: make(chan struct{}), inits: make(chan initRequest)}
+	n.cfg.Logger = slog.New(slog.NewMultiHandler(cfg.Logger.Handler(), slog.NewTextHandler(&n.lastLines, nil)))
+	n.events = eventlog.New(n.clock.Trusted, n.cfg.Logger)
 	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	files := newDescriptors(cfg.Logger)

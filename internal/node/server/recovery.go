@@ -16,7 +16,7 @@ import (
 // operatorServices are the public ones that neither read nor write users' keys, and so need not wait for a recovery.
 var operatorServices = []string{
 	api.Setup_ServiceDesc.ServiceName, api.Admin_ServiceDesc.ServiceName, api.Jobs_ServiceDesc.ServiceName,
-	api.Certificates_ServiceDesc.ServiceName,
+	api.Certificates_ServiceDesc.ServiceName, api.Diagnostics_ServiceDesc.ServiceName,
 }
 
 func (inc *incarnation) finishRecovery(ctx context.Context) {

@@ -12,9 +12,20 @@ import (
 
 // rule says who may make a call: whoever has the role over these keys.
 type rule struct {
-	role  auth.Role
-	reach span.Span
+	role   auth.Role
+	reach  span.Span
+	record record
 }
+
+// record says whether a call becomes an event. A stream never does, but the job that it starts does.
+type record int
+
+const (
+	unrecorded record = iota
+	recorded
+	// counted is for calls that a program may make hundreds of times a second.
+	counted
+)
 
 var (
 	// The handlers of these ask about each key that a request names, so a scoped certificate may call them.
@@ -24,8 +35,8 @@ var (
 	// These concern the whole cluster.
 	watching   = rule{role: auth.Read, reach: keys.All}
 	inspecting = rule{role: auth.Admin, reach: keys.All}
-	ordering   = rule{role: auth.Admin, reach: keys.All}
-	arranging  = rule{role: auth.Admin, reach: keys.All}
+	ordering   = rule{role: auth.Admin, reach: keys.All, record: recorded}
+	arranging  = rule{role: auth.Admin, reach: keys.All, record: counted}
 	forNodes   = rule{role: auth.Node, reach: keys.All}
 )
 
@@ -61,6 +72,10 @@ var rules = map[string]rule{
 
 	api.Certificates_ListRevocations_FullMethodName:   watching,
 	api.Certificates_RevokeCertificate_FullMethodName: ordering,
+
+	api.Diagnostics_ListEvents_FullMethodName: watching,
+	api.Diagnostics_Top_FullMethodName:        watching,
+	api.Diagnostics_ReportNode_FullMethodName: inspecting,
 
 	api.Jobs_ListJobs_FullMethodName:  watching,
 	api.Jobs_GetJob_FullMethodName:    watching,

@@ -31,10 +31,11 @@ type setup struct {
 func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 	options = append(n.grpcGuards(), options...)
 	server := rpc.NewServer(rpc.Options{
-		TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes, Access: accessTo, Book: n.book,
+		TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes, Access: accessTo, Book: n.book, Witness: n.noteRefusal,
 	}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})
+	api.RegisterDiagnosticsServer(server, diagnostics{n: n})
 	n.registerStandardServices(server)
 	return server
 }

@@ -12,7 +12,10 @@ import (
 
 // archiveCommands are the subcommands of backup that query a chain.
 func archiveCommands(a *app) []*cobra.Command {
-	return []*cobra.Command{archiveGetCommand(a), archiveScanCommand(a), archiveFingerprintCommand(a), archiveHistoryCommand(a), archiveDiffCommand(a), archiveChangesCommand(a), archiveImportsCommand(a)}
+	return []*cobra.Command{
+		archiveGetCommand(a), archiveScanCommand(a), archiveFingerprintCommand(a), archiveHistoryCommand(a), archiveDiffCommand(a), archiveChangesCommand(a), archiveImportsCommand(a),
+		archiveEventsCommand(a),
+	}
 }
 
 // archive makes the RunE of a command whose first argument is a backup's URL. run gets the others.
