@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 )
 
-// Readers keep all manifests in memory, so a link has room for only so many bytes of events, and a joined one for more.
+// LinkEventBytes is a link's room for events, since readers keep all manifests in memory. A joined link has more.
 const LinkEventBytes, joinedEventBytes = 256 << 10, 4 << 20
 
 // FitEvents drops the oldest events, and orders last, until the others fit. One more event then says so.

@@ -20,3 +20,17 @@ func TestEventsThatDoNotFitALinkLeaveItsOrders(t *testing.T) {
 	require.EqualValues(t, 92, kept[1].Timestamp)
 	require.Contains(t, kept[11].Message, "90 events")
 }
+
+func TestJoinedLinkHasTheEventsOfItsRun(t *testing.T) {
+	c := Chain{Number: 1}
+	for n := range uint64(4) {
+		m := &chainpb.Manifest{Chain: 1, Link: uint32(n), Start: n, End: n + 1, Events: []*chainpb.Event{{Timestamp: n + 1}}, EventsUntil: n + 1}
+		c.Links = append(c.Links, Link{m, make([]byte, 32)})
+	}
+	before := Catalog{c}.Events()
+	joined, _ := c.DraftJoined(Run{1, 3})
+	c.Links = []Link{c.Links[0], {joined, c.Links[3].Hash}}
+	require.Len(t, before, 4)
+	require.Equal(t, before, Catalog{c}.Events())
+	require.EqualValues(t, 4, joined.EventsUntil)
+}

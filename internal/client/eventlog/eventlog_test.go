@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func newLog() *Log {
@@ -15,7 +16,7 @@ func newLog() *Log {
 }
 
 func TestDayOfRefusalsIsCountedInAFewEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newLog()
 		const refusals = 24 * 60 * 60
 		for range refusals {

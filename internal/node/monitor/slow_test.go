@@ -4,17 +4,17 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestSlowRequestsOfAPeriodMakeOneLine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var m Meter
 		var log strings.Builder
 		s := New(Config{Meter: &m, Logger: slog.New(slog.NewTextHandler(&log, nil))})
