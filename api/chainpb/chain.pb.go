@@ -68,7 +68,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -185,7 +185,10 @@ type Manifest struct {
 	Fingerprint *Fingerprint `protobuf:"bytes,61,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Setup       *Setup       `protobuf:"bytes,62,opt,name=setup,proto3" json:"setup,omitempty"`
 	// The runs of the link's stores that have ended since the link before. Link 0 has all that were known.
-	RunEnds       []*RunEnd `protobuf:"bytes,63,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"`
+	RunEnds []*RunEnd `protobuf:"bytes,63,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"`
+	// The cluster's events that were stored since the link before, and when the last of those was. Link 0 has all, and a base none.
+	Events        []*Event `protobuf:"bytes,80,rep,name=events,proto3" json:"events,omitempty"`
+	EventsUntil   uint64   `protobuf:"fixed64,81,opt,name=events_until,json=eventsUntil,proto3" json:"events_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +454,97 @@ func (x *Manifest) GetRunEnds() []*RunEnd {
 	return nil
 }
 
+func (x *Manifest) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Manifest) GetEventsUntil() uint64 {
+	if x != nil {
+		return x.EventsUntil
+	}
+	return 0
+}
+
+// Event is as `waybill events` shows it. Its timestamp and node tell it from all others.
+type Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Author        string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Node          uint32                 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Event) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Event) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Event) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Event) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Event) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 // RunEnd is how much of one run's log a store still had at its next start.
 type RunEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +557,7 @@ type RunEnd struct {
 
 func (x *RunEnd) Reset() {
 	*x = RunEnd{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +569,7 @@ func (x *RunEnd) String() string {
 func (*RunEnd) ProtoMessage() {}
 
 func (x *RunEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +582,7 @@ func (x *RunEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnd.ProtoReflect.Descriptor instead.
 func (*RunEnd) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunEnd) GetStore() uint32 {
@@ -524,7 +618,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +630,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +643,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fingerprint) GetRows() uint64 {
@@ -587,7 +681,7 @@ type Setup struct {
 
 func (x *Setup) Reset() {
 	*x = Setup{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +693,7 @@ func (x *Setup) String() string {
 func (*Setup) ProtoMessage() {}
 
 func (x *Setup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +706,7 @@ func (x *Setup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setup.ProtoReflect.Descriptor instead.
 func (*Setup) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Setup) GetSettings() []*Setting {
@@ -649,7 +743,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +755,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +768,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -715,7 +809,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +821,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +834,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Setting) GetName() string {
@@ -772,7 +866,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +878,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +891,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Schedule) GetUrl() string {
@@ -852,7 +946,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +958,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +971,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tip) GetChain() uint32 {
@@ -944,7 +1038,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1050,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1063,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Merged) GetChain() uint32 {
@@ -1058,7 +1152,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1164,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1177,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expired) GetJobs() []uint64 {
@@ -1130,7 +1224,7 @@ type Flaw struct {
 
 func (x *Flaw) Reset() {
 	*x = Flaw{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1236,7 @@ func (x *Flaw) String() string {
 func (*Flaw) ProtoMessage() {}
 
 func (x *Flaw) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1249,7 @@ func (x *Flaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flaw.ProtoReflect.Descriptor instead.
 func (*Flaw) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Flaw) GetJob() uint64 {
@@ -1201,7 +1295,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1307,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1320,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -1278,7 +1372,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1384,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1397,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -1382,7 +1476,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1488,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1501,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -1497,7 +1591,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1603,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1616,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1543,7 +1637,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1649,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1662,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1588,7 +1682,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1694,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1707,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1649,7 +1743,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1755,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1768,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -1774,7 +1868,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1880,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1893,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -1830,7 +1924,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x8d\b\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xde\b\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1871,7 +1965,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06format\x18< \x01(\rR\x06format\x12<\n" +
 	"\vfingerprint\x18= \x01(\v2\x1a.waybill.chain.FingerprintR\vfingerprint\x12*\n" +
 	"\x05setup\x18> \x01(\v2\x14.waybill.chain.SetupR\x05setup\x120\n" +
-	"\brun_ends\x18? \x03(\v2\x15.waybill.chain.RunEndR\arunEnds\"\\\n" +
+	"\brun_ends\x18? \x03(\v2\x15.waybill.chain.RunEndR\arunEnds\x12,\n" +
+	"\x06events\x18P \x03(\v2\x14.waybill.chain.EventR\x06events\x12!\n" +
+	"\fevents_until\x18Q \x01(\x06R\veventsUntil\"\x7f\n" +
+	"\x05Event\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\rR\x04node\"\\\n" +
 	"\x06RunEnd\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2002,61 +2104,63 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),      // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),        // 1: waybill.chain.Span
 	(*Manifest)(nil),    // 2: waybill.chain.Manifest
-	(*RunEnd)(nil),      // 3: waybill.chain.RunEnd
-	(*Fingerprint)(nil), // 4: waybill.chain.Fingerprint
-	(*Setup)(nil),       // 5: waybill.chain.Setup
-	(*Revocation)(nil),  // 6: waybill.chain.Revocation
-	(*Setting)(nil),     // 7: waybill.chain.Setting
-	(*Schedule)(nil),    // 8: waybill.chain.Schedule
-	(*Tip)(nil),         // 9: waybill.chain.Tip
-	(*Merged)(nil),      // 10: waybill.chain.Merged
-	(*Expired)(nil),     // 11: waybill.chain.Expired
-	(*Flaw)(nil),        // 12: waybill.chain.Flaw
-	(*Pin)(nil),         // 13: waybill.chain.Pin
-	(*Outcome)(nil),     // 14: waybill.chain.Outcome
-	(*Ref)(nil),         // 15: waybill.chain.Ref
-	(*Index)(nil),       // 16: waybill.chain.Index
-	(*Head)(nil),        // 17: waybill.chain.Head
-	(*Owner)(nil),       // 18: waybill.chain.Owner
-	(*Plan)(nil),        // 19: waybill.chain.Plan
-	(*Layer)(nil),       // 20: waybill.chain.Layer
+	(*Event)(nil),       // 3: waybill.chain.Event
+	(*RunEnd)(nil),      // 4: waybill.chain.RunEnd
+	(*Fingerprint)(nil), // 5: waybill.chain.Fingerprint
+	(*Setup)(nil),       // 6: waybill.chain.Setup
+	(*Revocation)(nil),  // 7: waybill.chain.Revocation
+	(*Setting)(nil),     // 8: waybill.chain.Setting
+	(*Schedule)(nil),    // 9: waybill.chain.Schedule
+	(*Tip)(nil),         // 10: waybill.chain.Tip
+	(*Merged)(nil),      // 11: waybill.chain.Merged
+	(*Expired)(nil),     // 12: waybill.chain.Expired
+	(*Flaw)(nil),        // 13: waybill.chain.Flaw
+	(*Pin)(nil),         // 14: waybill.chain.Pin
+	(*Outcome)(nil),     // 15: waybill.chain.Outcome
+	(*Ref)(nil),         // 16: waybill.chain.Ref
+	(*Index)(nil),       // 17: waybill.chain.Index
+	(*Head)(nil),        // 18: waybill.chain.Head
+	(*Owner)(nil),       // 19: waybill.chain.Owner
+	(*Plan)(nil),        // 20: waybill.chain.Plan
+	(*Layer)(nil),       // 21: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	14, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	15, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	9,  // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
-	4,  // 5: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
-	5,  // 6: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
-	3,  // 7: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
-	7,  // 8: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
-	8,  // 9: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
-	6,  // 10: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
-	1,  // 11: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
-	1,  // 12: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	15, // 13: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	1,  // 14: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
-	0,  // 15: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	15, // 16: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 17: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	14, // 18: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	20, // 19: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	20, // 20: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	5,  // 21: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
-	4,  // 22: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
-	1,  // 23: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	15, // 24: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	16, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	10, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
+	5,  // 5: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
+	6,  // 6: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
+	4,  // 7: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
+	3,  // 8: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
+	8,  // 9: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
+	9,  // 10: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
+	7,  // 11: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
+	1,  // 12: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
+	1,  // 13: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	16, // 14: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 15: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 16: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	16, // 17: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 18: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	15, // 19: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	21, // 20: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	21, // 21: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	6,  // 22: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
+	5,  // 23: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
+	1,  // 24: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	16, // 25: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -2064,14 +2168,14 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
-	file_api_chainpb_chain_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,9 +123,11 @@ func TestTopNamesTheHotKeysAndTheirCallers(t *testing.T) {
 			}
 		})
 	}
-	for range 8 {
+	for range 4 {
+		// The transactions of one program would wait in that program.
+		program := c.issue(auth.Subject{Name: "billing", Role: auth.Write}).db()
 		keepCalling(func(i int) {
-			_, _ = billing.Update(ctx, func(tx *waybill.Tx) error {
+			_, _ = program.Update(ctx, func(tx *waybill.Tx) error {
 				_, _ = tx.GetForUpdate([]byte("hot"))
 				time.Sleep(2 * time.Millisecond)
 				return tx.Put([]byte("hot"), fmt.Append(nil, i))
