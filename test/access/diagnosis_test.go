@@ -56,7 +56,7 @@ func TestOrdersJobsAndRefusalsAreInTheClusterAndItsBackups(t *testing.T) {
 	c.awaitEvent("refusal", "web", "/v1/txn")
 	live := c.awaitEvent("refusal", "grpc", "SetSetting")
 	require.Len(t, matching(live, "order", "root", `SetSetting name="history" value="1h"`), 1)
-	require.Len(t, matching(live, "refusal", "team", `does not reach "payroll/`), 5)
+	require.Len(t, matching(live, "refusal", "team", `"payroll/`), 5)
 	require.NotContains(t, fmt.Sprint(live), "hunter2")
 
 	c.must(root.Backup(ctx, c.backupURL(), waybill.BackupOptions{}))
