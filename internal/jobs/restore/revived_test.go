@@ -103,17 +103,21 @@ func (c *cluster) place(key []byte) {
 }
 
 // strand crashes the first of three nodes once its log has an entry with some bytes, which no other node gets.
-func (c *cluster) strand(w *lastWords, words []byte, propose func(context.Context)) {
+// It returns the disks of that moment. A stop takes long enough for the others to elect a leader, whose log would win.
+func (c *cluster) strand(w *lastWords, words []byte, propose func(context.Context)) copies {
 	w.address.Store(c.Endpoints()[0])
 	w.words.Store(&words)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var proposing sync.WaitGroup
 	proposing.Go(func() { propose(ctx) })
 	c.eventually("the entry in the holder's log", func() bool { return w.said.Load() && hasBytes(c.CopyDisk(0), servertest.Dir, words) })
+	crashed := c.CopyDisk(0)
+	saved := c.copyDisks(0, 1, 2)
 	cancel()
-	c.Crash(0)
+	c.SetDisk(0, crashed)
 	proposing.Wait()
 	w.words.Store(nil)
+	return saved
 }
 
 func hasBytes(disk vfs.FS, path string, words []byte) bool {
@@ -155,10 +159,9 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 	adopted := c.gate(1, func(blobtest.Call) bool { return true })
 	c.place(key)
 	conn := c.dial(0)
-	c.strand(w, decision, func(ctx context.Context) {
+	saved = c.strand(w, decision, func(ctx context.Context) {
 		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
-	saved = c.copyDisks(0, 1, 2)
 	adopted.await(t)
 	require.NoError(t, c.db.AbortImport(c.patience(), id))
 	c.blobs.SetFault(nil)
