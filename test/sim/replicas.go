@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -24,8 +23,8 @@ import (
 type stored struct {
 	command.Machine
 	store wire.StoreID
-	// digest covers the replicated state, the records and all versions.
-	digest [sha256.Size]byte
+	// contents has the replicated state, the records and all versions.
+	contents lines
 	// log describes its Raft state.
 	log string
 }
@@ -58,8 +57,9 @@ func (w *world) compareReplicas() {
 		slices.SortFunc(replicas, func(a, b stored) int { return cmp.Compare(b.Progress.Index, a.Progress.Index) })
 		descriptors = append(descriptors, replicas[0].State.Range)
 		for i, r := range replicas[1:] {
-			if other := replicas[i]; r.Progress.Index == other.Progress.Index && r.digest != other.digest {
-				w.fail("range %d differs between stores %d and %d", id, r.store, other.store)
+			if other := replicas[i]; r.Progress.Index == other.Progress.Index && !slices.Equal(r.contents, other.contents) {
+				w.fail("range %d differs between stores %d and %d: only the first has %v, and only the second %v",
+					id, r.store, other.store, r.contents.without(other.contents), other.contents.without(r.contents))
 			}
 		}
 	}
@@ -150,9 +150,18 @@ func readReplica(engine *mvcc.Engine, id uint64) (stored, error) {
 		return stored{}, err
 	}
 	defer view.Close()
-	contents := bytes.NewBuffer(append(command.Encode(m.State), command.Encode(m.Progress)...))
-	err = view.WriteSnapshot(contents, m.State.Range.Span())
-	return stored{Machine: m, digest: sha256.Sum256(contents.Bytes())}, err
+	contents := lines{fmt.Sprintf("state %x", command.Encode(m.State)), fmt.Sprintf("progress %x", command.Encode(m.Progress))}
+	err = view.Walk(m.State.Range.Span(), func(e entry.Entry) error {
+		contents = append(contents, fmt.Sprintf("%q at %d: %q", e.Key(), e.Timestamp(), e.Value()))
+		return nil
+	})
+	return stored{Machine: m, contents: contents}, err
+}
+
+type lines []string
+
+func (l lines) without(other lines) lines {
+	return slices.DeleteFunc(slices.Clone(l), func(line string) bool { return slices.Contains(other, line) })
 }
 
 // checkNoStrayRows looks for what a removed or replaced replica has left behind.

@@ -26,20 +26,28 @@ func (v *View) Local(name []byte) ([]byte, error) { return valueAt(v.view, appen
 
 // WriteSnapshot writes the records and versions of s, for Stage to read.
 func (v *View) WriteSnapshot(w io.Writer, s span.Span) error {
-	stored, err := storedSpans(v.view, s)
-	if err != nil {
-		return err
-	}
 	frames, err := newFrameWriter(w, s, v.frameBytes)
 	if err != nil {
 		return err
 	}
+	if err := v.Walk(s, frames.add); err != nil {
+		return err
+	}
+	return frames.end()
+}
+
+// Walk visits the records and versions of s as they are stored.
+func (v *View) Walk(s span.Span, visit func(entry.Entry) error) error {
+	stored, err := storedSpans(v.view, s)
+	if err != nil {
+		return err
+	}
 	for _, keys := range stored {
-		if err := walk(v.view, keys, frames.add); err != nil {
+		if err := walk(v.view, keys, visit); err != nil {
 			return err
 		}
 	}
-	return frames.end()
+	return nil
 }
 
 // Close releases the view. It may be called again.
