@@ -11,6 +11,7 @@ Compactions drop what lies beneath an old, untagged version. A range is read onl
 | Where does a compaction get each range's oldest time? | From the states in its own tables. One from memory could be lost in a crash, or with a copy, while the versions stayed dropped |
 | Why not drop deletions? | Timestamps do not follow the order of runs: imports, settling and copies put old ones on top. No merge can know that a deletion hides nothing |
 | Why does an import's row hide nothing? | A newer run may have made it dormant |
+| What if a newer run has erased the version on top? | Then nothing beneath it is dropped. The merge looks that up before each drop (`journal/bugs/570-compaction-drops-a-row-beneath-an-erased-version.md`) |
 
 **A trap.** A step for one key told followers that nothing lay below the holder's oldest version. Once replicas drop garbage at different times, a follower would have erased a deletion and revived the row beneath.
 It now looks for itself, and compactions drop nothing until every node does. `TestAStepThatWasPlannedOnASievedReplicaRevivesNothingOnAnother` holds that.

@@ -27,6 +27,11 @@ var storageBugs = []bug{
 		versionTests, "TestCompactionsDropOnlyWhatNoReadSees",
 	},
 	{
+		"R2", "a compaction drops what lies beneath a version that a newer run has erased",
+		[]edit{{"internal/storage/lsm/compact.go", " && (j.sifts || !above.cancels(e.Key(), beneath))", ""}},
+		treeTests, "TestAnErasedEntryMakesNoGarbage",
+	},
+	{
 		"R2", "a follower erases a deletion above versions that its holder had dropped",
 		[]edit{{"internal/storage/mvcc/collect.go", "downTo = 0", "downTo = step.DownTo"}},
 		versionTests, "TestAStepThatWasPlannedOnASievedReplicaRevivesNothingOnAnother",

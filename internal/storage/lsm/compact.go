@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 var probeOvertaken = probe.New("compaction_overtaken_by_a_replacement")
@@ -222,16 +223,24 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 }
 
 func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
-	var above *cover
-	if j.sifts {
-		above = coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
-		defer func() { err = cmp.Or(err, above.Close()) }()
+	above := coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
+	defer func() { err = cmp.Or(err, above.Close()) }()
+	dead := func(e entry.Entry) bool {
+		if j.sifts && above.cancels(e.Key(), e.Timestamp()) {
+			return true
+		}
+		if sieve == nil {
+			return false
+		}
+		// An entry that has been erased since hides nothing. A job that sifts has shown the sieve none of those.
+		beneath := sieve(e)
+		return beneath != 0 && (j.sifts || !above.cancels(e.Key(), beneath))
 	}
 	it := newIterator(nil, 0, nil, t.runs[j.first:j.target+1], j.merged, 0)
 	for _, over := range it.runs[:it.usedRuns] {
 		over.Once = true
 	}
-	return db.merge(out, it, above, t.runs[j.target+1:], sieve, hurried)
+	return db.merge(out, it, t.runs[j.target+1:], dead, !j.sifts, hurried)
 }
 
 // movable returns the slices in a span if they can go to the last run as they are: they are all of one upper

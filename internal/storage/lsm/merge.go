@@ -11,17 +11,15 @@ import (
 var probeCopied = probe.New("compaction_copied_a_block")
 
 // merge writes all that an iterator has, but for erasures of what the runs below cannot hold. It closes the iterator.
-// It leaves out what above cancels and what the sieve names, unless those are nil.
+// It leaves out what dead names, unless that is nil. With copies, dead is not asked about the newest entries of a block that stays whole.
 // It takes breaks for the sake of requests, unless it is hurried.
-func (db *DB) merge(out *Builder, it *Iterator, above *cover, below []run, sieve Sieve, hurried func() bool) (err error) {
+func (db *DB) merge(out *Builder, it *Iterator, below []run, dead func(entry.Entry) bool, copies bool, hurried func() bool) (err error) {
 	const entriesPerBlock = 8 // copying one costs about as much as merging so many
 	breaks := pace.Breaks{Hurried: func() bool { return hurried() || db.opts.Scale > 1 }}
-	keep := func(e entry.Entry) bool {
-		return (!e.Erasure() || mayHold(below, e)) && (above == nil || !above.cancels(e.Key(), e.Timestamp())) && (sieve == nil || !sieve(e))
-	}
+	keep := func(e entry.Entry) bool { return (!e.Erasure() || mayHold(below, e)) && (dead == nil || !dead(e)) }
 	for ok := it.SeekGE(it.bounds.Start); ok && err == nil; ok = it.Next() {
 		var copied bool
-		if above == nil {
+		if copies {
 			copied, err = copyBlock(out, it, keep)
 		}
 		if copied {

@@ -189,16 +189,16 @@ func (db *DB) sample(v View, one *slice, above []run, samples int64) (byRuns, by
 // cover is the entries that are newer than a run's.
 type cover struct {
 	*Iterator
-	valid bool
+	sought, valid bool
 }
 
-func coverOf(it *Iterator) *cover { return &cover{it, it.SeekGE(it.bounds.Start)} }
+func coverOf(it *Iterator) *cover { return &cover{Iterator: it} }
 
 // cancels reports whether it has an entry with that key and timestamp. It must be asked in the entries' order.
 // After an error, which Close returns, it reports false.
 func (c *cover) cancels(key []byte, ts uint64) bool {
-	if c.valid && bytes.Compare(c.Key(), key) < 0 {
-		c.valid = c.SeekGE(key)
+	if !c.sought || c.valid && bytes.Compare(c.Key(), key) < 0 {
+		c.sought, c.valid = true, c.SeekGE(key)
 	}
 	if !c.valid || !bytes.Equal(c.Key(), key) {
 		return false

@@ -34,7 +34,7 @@ func (e *Engine) CollectInCompactions(read func(LocalsFunc) []Horizon) {
 	e.db.SetSieves(func(view lsm.View) func() lsm.Sieve {
 		horizons := read(func(prefix []byte, visit func(name, value []byte) error) error { return localsIn(view, prefix, visit) })
 		slices.SortFunc(horizons, func(a, b Horizon) int { return bytes.Compare(a.Start, b.Start) })
-		return func() lsm.Sieve { return (&sieve{horizons: horizons}).garbage }
+		return func() lsm.Sieve { return (&sieve{horizons: horizons}).beneath }
 	})
 }
 
@@ -47,20 +47,23 @@ type sieve struct {
 	dropped bool
 }
 
-func (s *sieve) garbage(stored entry.Entry) bool {
+func (s *sieve) beneath(stored entry.Entry) hlc.Timestamp {
 	key := stored.Key()
 	if key[0] != versionSpace || stored.Erasure() || len(stored.Value()) == 0 {
-		return false
+		return 0
 	}
 	if bytes.Equal(key, s.key) {
 		if h := s.horizonOf(key[1:]); h != nil && s.above <= h.Oldest {
-			return s.droppable(stored, h.Outcomes)
+			if s.droppable(stored, h.Outcomes) {
+				return s.above
+			}
+			return 0
 		}
 	}
 	if stored.Value()[0]&taggedFlag == 0 {
 		s.key, s.above = append(s.key[:0], key...), stored.Timestamp()
 	}
-	return false
+	return 0
 }
 
 func (s *sieve) horizonOf(key []byte) *Horizon {
