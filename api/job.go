@@ -39,6 +39,9 @@ const PhaseBlocked = "blocked: "
 // KindImport is the Job.Kind of imports.
 const KindImport = "import"
 
+// KindBackup is the kind of a job that adds a link to a chain.
+const KindBackup = "backup"
+
 // KindStandby is that of the job with which a standby follows its backup.
 const KindStandby = "standby"
 

@@ -73,6 +73,21 @@ func TestOrdersJobsAndRefusalsAreInTheClusterAndItsBackups(t *testing.T) {
 	c.awaitEvent("refusal", "team", "195 more")
 }
 
+func TestFrequentBackupsAreCounted(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 1), t.Context()
+	root := c.admin.db()
+	c.must(root.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: c.backupURL(), Every: time.Second}))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		jobs, err := root.Jobs(ctx)
+		require.NoError(t, err)
+		require.Greater(t, len(jobs), 7)
+	}, 2*time.Minute, 100*time.Millisecond)
+	c.Restart(0) // A stop stores the counts.
+	events := c.awaitEvent("job", "", "more in")
+	require.Len(t, matching(events, "order", "root", " every=1s"), 1)
+}
+
 func TestFaultsAreEventsAndABundleNeedsNoMajority(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 3), t.Context()

@@ -32,7 +32,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
-const kind = "backup"
+const kind = api.KindBackup
 
 // Limits bound a node's exports. A zero field means its default.
 type Limits struct {

@@ -45,7 +45,13 @@ func (n *Node) noteOrder(ctx context.Context, method string, req any, failure er
 	case record == counted:
 		n.events.Count(eventlog.Order, author, name, name+describe(req.(proto.Message).ProtoReflect()))
 	default:
-		n.events.Note(eventlog.Order, author, name+describe(req.(proto.Message).ProtoReflect()))
+		message := name + describe(req.(proto.Message).ProtoReflect())
+		if record == polled {
+			if last := n.lastPolled.Swap(author + message); last == author+message {
+				return
+			}
+		}
+		n.events.Note(eventlog.Order, author, message)
 		ctx, cancel := context.WithTimeout(ctx, orderStoredWithin)
 		defer cancel()
 		n.events.Await(ctx)
@@ -82,6 +88,8 @@ func describeField(field protoreflect.FieldDescriptor, v protoreflect.Value) str
 		return fmt.Sprintf(" %s={%s }", field.Name(), describe(v.Message()))
 	case field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind:
 		return fmt.Sprintf(" %s=%.200q", field.Name(), v.Interface())
+	case field.Kind() == protoreflect.Int64Kind: // Orders have signed numbers only for durations.
+		return fmt.Sprintf(" %s=%s", field.Name(), time.Duration(v.Int()))
 	case field.Enum() != nil && field.Enum().Values().ByNumber(v.Enum()) != nil:
 		return fmt.Sprintf(" %s=%s", field.Name(), field.Enum().Values().ByNumber(v.Enum()).Name())
 	}
@@ -92,6 +100,11 @@ func (inc *incarnation) noteJob(job *api.Job, what string) {
 	message := fmt.Sprintf("%s %d %s: %s", job.Kind, job.Id, what, job.Description)
 	if job.Error != nil {
 		message += ": " + job.Error.Message
+	}
+	if job.Kind == api.KindBackup {
+		// A schedule may run one every few seconds. One that was asked for also has its order.
+		inc.events.Count(eventlog.Job, job.Author, what+job.Description, message)
+		return
 	}
 	inc.events.Note(eventlog.Job, job.Author, message)
 }

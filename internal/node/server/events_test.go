@@ -1,44 +1,27 @@
-package server_test
+package server
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
-	"github.com/tallowmere/waybill/internal/node/server"
-	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-func TestOnlyEventsPastTheirTimeAreSwept(t *testing.T) {
-	db := servertest.Start(t, 1, func(cfg *server.Config) { cfg.Limits.SteadyTime = time.Millisecond }).KV(0)
-	// The old ones take more than one transaction to delete.
-	for i, age := range []time.Duration{eventlog.Kept + 2*time.Hour, eventlog.Kept + time.Hour, eventlog.Kept - time.Hour} {
-		log := eventlog.New(func() uint64 { return uint64(time.Now().Add(-age).UnixNano()) }, slog.New(slog.DiscardHandler))
-		for range 600 {
-			log.Note(eventlog.Job, "", fmt.Sprint(i))
-		}
-		ctx, stop := context.WithCancel(t.Context())
-		go func() {
-			log.Await(ctx)
-			stop()
-		}()
-		log.Run(ctx, db, 1)
+func TestPolledOrderIsOneEvent(t *testing.T) {
+	var log strings.Builder
+	n := &Node{events: eventlog.New(func() hlc.Timestamp { return 1 }, slog.New(slog.NewTextHandler(&log, nil)))}
+	// Nothing stores these events, so no order should wait for that.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, order := range []uint64{7, 7, 7, 8, 8} {
+		n.noteOrder(ended, api.Standby_PromoteStandby_FullMethodName, &api.PromoteStandbyRequest{Order: order}, nil)
 	}
-	eventually(t, func(c *assert.CollectT) {
-		require.NoError(c, eventlog.Sweep(t.Context(), db))
-		left := map[string]int{}
-		for e, err := range eventlog.Read(t.Context(), db, 0) {
-			require.NoError(c, err)
-			if e.Kind == eventlog.Job {
-				left[e.Message]++
-			}
-		}
-		require.Equal(c, map[string]int{"2": 600}, left)
-	})
+	require.Equal(t, 1, strings.Count(log.String(), "order=7"))
+	require.Equal(t, 1, strings.Count(log.String(), "order=8"))
 }

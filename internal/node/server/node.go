@@ -57,6 +57,8 @@ type Node struct {
 	// events and lastLines outlast an incarnation.
 	events    *eventlog.Log
 	lastLines lastLines
+	// lastPolled is the latest event of a call that is polled, with its author.
+	lastPolled atomic.Value
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -25,6 +25,8 @@ const (
 	recorded
 	// counted is for calls that a program may make hundreds of times a second.
 	counted
+	// polled is for a call that carries its order's ID, and is repeated until that is carried out.
+	polled
 )
 
 var (
@@ -37,6 +39,7 @@ var (
 	inspecting = rule{role: auth.Admin, reach: keys.All}
 	ordering   = rule{role: auth.Admin, reach: keys.All, record: recorded}
 	arranging  = rule{role: auth.Admin, reach: keys.All, record: counted}
+	awaiting   = rule{role: auth.Admin, reach: keys.All, record: polled}
 	forNodes   = rule{role: auth.Node, reach: keys.All}
 )
 
@@ -98,7 +101,7 @@ var rules = map[string]rule{
 	api.Restores_StartRestore_FullMethodName:   ordering,
 
 	api.Standby_StartStandby_FullMethodName:   ordering,
-	api.Standby_PromoteStandby_FullMethodName: ordering,
+	api.Standby_PromoteStandby_FullMethodName: awaiting,
 	api.Standby_GetStandby_FullMethodName:     watching,
 }
 
