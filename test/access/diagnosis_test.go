@@ -77,7 +77,7 @@ func TestFrequentBackupsAreCounted(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 1), t.Context()
 	root := c.admin.db()
-	c.must(root.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: c.backupURL(), Every: time.Second}))
+	c.must(root.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: c.backupURL(), Every: time.Second, FullEvery: time.Hour}))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		jobs, err := root.Jobs(ctx)
 		require.NoError(t, err)
