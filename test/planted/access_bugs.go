@@ -33,6 +33,11 @@ var accessBugs = []bug{
 		"./test/access", "TestNoCallGetsThroughWithARevokedCertificate",
 	},
 	{
+		"W4", "a node listens before it has read its revocations",
+		[]edit{{"internal/node/server/node.go", "n.heedSavedRevocations()", ""}},
+		"./test/access", "TestStartingNodeRefusesARevokedCertificate",
+	},
+	{
 		"W5", "every refusal is stored",
 		[]edit{{"internal/client/eventlog/eventlog.go", "r.stored++", ""}},
 		"./internal/client/eventlog", "TestDayOfRefusalsIsCountedInAFewEvents",

@@ -119,6 +119,7 @@ func (n *Node) begin() (err error) {
 		return err
 	}
 	identity, err := n.dir.Identity()
+	n.heedSavedRevocations()
 	n.shared = newSharedListener(n.cfg.Listener, n.cfg.Logger)
 	n.beginJoining(identity, nil)
 	n.serveHTTP()
