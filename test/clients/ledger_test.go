@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ type store struct {
 	loader ledger.Store
 	// callers has one for each request under way, so that a starved driver is not offered more than it can do.
 	callers chan struct{}
+	commits *atomic.Int64
 	t       *testing.T
 }
 
@@ -74,7 +76,16 @@ func (s store) Scan(_ context.Context, from, to []byte, visit func(ledger.Row)) 
 
 func (s store) Update(_ context.Context, body func(ledger.Txn) error) (uint64, error) {
 	at, err := s.transact("update", func(r *run) error { return body(r) })
+	s.commits.Add(1)
 	return at, s.checked(err)
+}
+
+// awaitCommits requires every client to go on while a node is away. The bound on callers would otherwise hide one that waits for it.
+func awaitCommits(t *testing.T, stores []store) {
+	for _, s := range stores {
+		want := s.commits.Load() + 10
+		require.Eventually(t, func() bool { return s.commits.Load() >= want }, longestWait, 10*time.Millisecond, s.driver.name)
+	}
 }
 
 func (c *cluster) loadLedger(t *testing.T, name string, through ledger.Store, shipments uint32, ranges int) (_ *ledger.Ledger, splits []string) {
@@ -93,11 +104,13 @@ func TestLedgerUnderFaults(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	var ledgers []*ledger.Ledger
+	var stores []store
 	var splits []string
 	for _, language := range languages {
 		d := startDriver(t, language)
-		l, own := c.loadLedger(t, d.name, store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), t}, 200, 8)
-		ledgers, splits = append(ledgers, l), append(splits, own...)
+		s := store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t}
+		l, own := c.loadLedger(t, d.name, s, 200, 8)
+		stores, ledgers, splits = append(stores, s), append(ledgers, l), append(splits, own...)
 	}
 	var traffic []*ledger.Traffic
 	for _, l := range ledgers {
@@ -113,10 +126,12 @@ func TestLedgerUnderFaults(t *testing.T) {
 		moveLeases(2 * time.Second)
 		require.NoError(t, syscall.Kill(node.PID, syscall.SIGSTOP))
 		moveLeases(2 * time.Second)
+		awaitCommits(t, stores)
 		require.NoError(t, syscall.Kill(node.PID, syscall.SIGCONT))
 		moveLeases(time.Second)
 		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		moveLeases(time.Second)
+		awaitCommits(t, stores)
 		launch(t, node.Command...)
 		require.Eventually(t, func() bool {
 			return exec.Command(binary, "status", "--endpoints", node.Address).Run() == nil

@@ -245,6 +245,7 @@ func needDamagedEntry(t *testing.T, prepare func(*rotten)) {
 	r.awaitHealthy()
 	r.requireServedBy(2, text+", and this")
 	r.requireKeptAfterPowerCut()
+	r.awaitHealthy()
 }
 
 func TestOnlyOneOfTwoNodesIsClearedToGiveUp(t *testing.T) {

@@ -26,6 +26,14 @@ var successions = map[string]func(*Cluster){
 		<-c.Start(1, &wire.Request{Key: Key("m"), TransferLease: &wire.TransferLease{Store: 2}})
 		time.Sleep(2 * time.Second)
 	},
+	// Otherwise the same store may be elected again, whose clock has seen the read.
+	"step down for another": func(c *Cluster) {
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			return from != 1 || len(m.Entries) == 0 && !isRaft(m, raftpb.MsgPreVote)
+		})
+		<-c.Start(1, &wire.Request{Key: Key("m"), TransferLease: &wire.TransferLease{Store: 2}})
+		time.Sleep(2 * time.Second)
+	},
 	"restart of all": func(c *Cluster) {
 		for id := range wire.StoreID(3) {
 			c.Crash(id + 1)

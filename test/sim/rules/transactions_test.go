@@ -17,7 +17,7 @@ import (
 // P2, P3, X1, X3, X5, X15: transactions over three ranges, whose clocks are far apart, all finish, and give
 // the results of running them one by one in timestamp order.
 func TestTransactions(t *testing.T) {
-	simulate(t, transactions, "yielded", "waited", "used a write in flight", "read waited", "read a written part")
+	simulate(t, transactions, "yielded", "waited", "used a write in flight", "read waited", "read a written part", "scan waited")
 }
 
 const keysPerRange = 2
@@ -55,10 +55,11 @@ func transactions(r *run) {
 	}
 	for range count {
 		r.after(r.upTo(time.Second), b.start)
-		r.after(r.upTo(time.Second), b.read)
+		r.after(r.upTo(time.Second), func() { b.read("read", hlc.Max) })
+		r.after(r.upTo(time.Second), func() { b.read("scan", 0) })
 	}
 	r.until(time.Minute)
-	r.check(len(b.finished) == 2*count, "only %d calls finished", len(b.finished))
+	r.check(len(b.finished) == 3*count, "only %d calls finished", len(b.finished))
 	// At one timestamp, all reads come before any write.
 	slices.SortStableFunc(b.finished, func(x, y observation) int { return cmp.Compare(x.at, y.at) })
 	for i, o := range b.finished {
@@ -119,19 +120,20 @@ func (s *shard) end(in *txn.Intent, ts hlc.Timestamp, applied func()) {
 	})
 }
 
-func (b *bank) read() {
+// read waits for no part that was written up to passes. A get passes them all, and a scan none.
+func (b *bank) read(kind string, passes hlc.Timestamp) {
 	s := b.shards[b.IntN(len(b.shards))]
 	key, at := s.key(b.IntN(keysPerRange)), s.highWater.Present(s.clock())
 	s.highWater.Record(at)
 	var try func()
 	try = func() {
-		if s.intents.Past(hlc.Max).Writer(key, nil, at) != nil {
-			b.note("read waited", key)
+		if s.intents.Past(passes).Writer(key, nil, at) != nil {
+			b.note(kind+" waited", key)
 			b.hop(try)
 			return
 		}
 		row := s.row(key, at)
-		if written := s.intents.Written(key, at); written != nil {
+		if written := s.intents.Written(key, min(at, passes)); written != nil {
 			b.note("read a written part", key)
 			row = written
 		}
