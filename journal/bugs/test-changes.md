@@ -343,3 +343,31 @@ Someone who wrote none of them read every change to an existing test, check or p
 | `TestCatchUpFromAChainKeepsTheProofOfALostCursor` has a new scene | The old one is now refused by the chain itself, in a test of its own |
 | `shortenLogs` and a third of the seeds have no shelf | So they still need copies |
 | `-short` skips clusters of processes, and CI overlaps its stages | CI runs every command that it did, without `-short` |
+
+### From 56b14bad on
+
+Someone who wrote none of them read these from the diff, up to 795ea7c4.
+
+| Looser, and made strict again | What it lost | Now |
+|---|---|---|
+| Every read in the model of transactions passed written parts | Scans still wait for those, and the model no longer had such a read | It has as many scans as gets, and must note that one waited |
+| `TestNoWriteBeneathPredecessorsRead` repeats each succession five times, in place of the scene "step down for another" | The scene in which another store must be elected | It has both |
+| `needDamagedEntry` requires that the damage ends and the store is kept, where it required a new life ([460](460-damage-in-the-log-cost-the-store.md)) | Nothing showed that the node was sound after its power cut | The cluster must be healthy again |
+| The thin clients' `TestLedgerUnderFaults` has at most 64 requests under way, and does not count those that it never sent | The bound is right, since a driver is one process and every call must still succeed. But a client that waited for each paused or dead node passed, with one answer | Every client must commit ten more transactions while each node is paused, and again while it is dead |
+
+| Looser, and left so | Why it stays |
+|---|---|
+| `TestNodeWithASlowDiskHoldsNoLeaseUntilItIsWell` makes its 150 moves in 30 ranges, not 150 | A moved lease is pinned for a minute, so the old scene left too few that could return. Each move is checked as before |
+| `TestLifeThatWasGrantedAndHasNotSpokenHoldsTheClusterVersionDown` ignores how its nodes exit | It raises the version beyond theirs, so an exit is right |
+| `TestAllRangesOfADenseStoreServeWithinThreeSeconds`, which is expected to fail, takes 1 ms over a message, not 0.5 | It once passed by luck. A fix must now do more before the test notices it |
+| The ledger test above sends less than its rate on a starved machine | It judges answers and progress, not speed |
+
+| As strict | Why |
+|---|---|
+| The tests of old disks | None lost or changed an assertion for the seals, whose scenes are new tests. `TestOldEngineThatIsNoticedAtASplitRejoins` gained a write in its set-up |
+| `TestCatchUpFromAChainKeepsTheProofOfALostCursor` | Read again: `TestChainRefusesACursorFromLostHistory` has both cursors of its old scene, on one node and on three |
+| The reader in `TestResolutionWaitsForTheNextEntryOrAReader` is a scan | A get no longer waits, which `TestGetsSeeAWrittenPartAtOnce` requires |
+| The model of transactions resolves only parts; that of seals stops passing a farewell on after leave | Both follow the product. The second's old rule is now a flaw that the model must catch |
+| The simulator's copy of a disk knows whether its node had rejoined; its operator collects no own IDs beside a backup of all keys | Both matter only in the new scenes of a standby |
+| `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit` is no longer expected to fail | The known issue has another test |
+| Two tests of formats draw authors' names, not numbers; `/v1/get` moved from the brief requests to those with lists; three planted bugs follow moved code | So did what they test |
