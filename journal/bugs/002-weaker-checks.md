@@ -1,6 +1,6 @@
 # 2. Checks that had been left weaker
 
-Found by the review of `checks` before this round.
+Found by review.
 
 | What was weak | Now |
 |---|---|

@@ -1,7 +1,7 @@
 # Bug 3: a start before the volume was mounted ended a node's life
 
 **Seen as** a node that was told to check its mount, and then set its intact volume aside. With one more lost disk, or one old one, an acknowledged
-write was gone. Found by the review of `replication` before this round.
+write was gone. Found by review.
 
 **Cause.** A request to join with an empty directory abandoned the node at that address. And `node abandon` judged only ranges that had a replica on a running node.
 

@@ -1,6 +1,6 @@
 # Bug 4: one old disk and a crash of its peer lost writes
 
-**Seen as** up to 6 of 8 acknowledged writes gone, with all three nodes back and a healthy status. Found by the reviews of `outside` and `replication` before this round.
+**Seen as** up to 6 of 8 acknowledged writes gone, with all three nodes back and a healthy status. Found by review.
 
 **Cause.** A peer stores the positions that it has seen only every 250 ms. After its crash it passed the old disk, which then outvoted it with the third replica.
 

@@ -1,6 +1,6 @@
 # Bug 5: a peer that was cut off vouched for an old disk
 
-**Seen as** a lost write, and then replicas that answered differently. Found by the reviews of `outside` and `replication` before this round.
+**Seen as** a lost write, and then replicas that answered differently. Found by review.
 
 **Cause.** A peer that had heard a store until its last tick vouched for it alone. If it was cut off as the disk was copied, it had heard just as much.
 

@@ -1,7 +1,7 @@
 # Bug 6: `status` was healthy beside a replica that could not carry its range
 
 **Seen as** a rolling restart or disk swap that lost a majority, though `status` had exited 0. The other node's disk hung, or it could not reach
-the third replica, still waited for a snapshot, or had started on an old disk 2 ms before. Found by the reviews of `checks`, `members` and `ageing` before this round.
+the third replica, still waited for a snapshot, or had started on an old disk 2 ms before. Found by review.
 
 **Cause.** A voter counted if its process answered the node that was asked. Repair went by gossip, which a node with a hung disk keeps up.
 

@@ -1,7 +1,6 @@
 # Bug 7: an old engine beside the present log brought a removed replica back
 
-**Seen as** a second majority that served an old value, or a node that exited at every start if the copy was from before a merge. Found by the reviews of
-`storage` and `replication` before this round.
+**Seen as** a second majority that served an old value, or a node that exited at every start if the copy was from before a merge. Found by review.
 
 **Cause.** The log forgets a removed replica, and only the engine has its tombstone.
 

@@ -1,6 +1,6 @@
 # Bug 9: an old disk passed after 256 starts
 
-**Seen as** a lost write after 300 starts with no network. Found by the review of `replication` before this round.
+**Seen as** a lost write after 300 starts with no network. Found by review.
 
 **Cause.** The lineage kept 256 runs, and a peer that knew an earlier one compared only positions, which the starts had raised.
 

@@ -1,6 +1,6 @@
 # Bug 10: a flipped bit in a leader's last frame lost a write
 
-**Seen as** a lost write, when the follower that had it was cut off for ten seconds. Found by the review of `storage` before this round.
+**Seen as** a lost write, when the follower that had it was cut off for ten seconds. Found by review.
 
 **Cause.** The frame passed for a torn write, and no message had carried its position.
 

@@ -1,6 +1,6 @@
 # 12. A flipped bit in a table never healed
 
-**How it showed.** Found by the review of `storage` before this round. A follower ended at each start on the collection that met the bit. A holder failed reads and backups for good
+**How it showed.** Found by review. A follower ended at each start on the collection that met the bit. A holder failed reads and backups for good
 under a healthy status, and kept a lost replica from being rebuilt. A compaction that met it left writers at 84 kB/s.
 
 **Cause.** Nothing acted on damage that was found after the start.

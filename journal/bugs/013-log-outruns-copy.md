@@ -1,6 +1,6 @@
 # Bug 13: under steady writes, the log outran every snapshot
 
-**Seen as** a range that was sent again and again and never rebuilt, as long as clients wrote. Found by the review of `ageing` before this round.
+**Seen as** a range that was sent again and again and never rebuilt, as long as clients wrote. Found by review.
 
 **Cause.** The log was cut by its size alone. A copy that took longer than the log lasted was useless when it arrived.
 

@@ -1,6 +1,6 @@
 # 14. A node that could not flush kept its leases
 
-**How it showed.** Found by the review of `storage` before this round. Syncs of tables failed while the log still wrote. After three buffers the event loops waited for good, and nobody
+**How it showed.** Found by review. Syncs of tables failed while the log still wrote. After three buffers the event loops waited for good, and nobody
 took over, since support needs only the log.
 
 **Fix.** A flush that has failed, or has not moved for 5 s, is a fault in `status`, and the node hands its leases on. If its loops are waiting already they can hand nothing on, so

@@ -1,6 +1,6 @@
 # 15. A completely full disk was a crash loop at an abort
 
-**How it showed.** Found by the review of `storage` before this round. Clearing an import needs a flush. On a full disk that failed, which ended the node, and again at each start. Merges,
+**How it showed.** Found by review. Clearing an import needs a flush. On a full disk that failed, which ended the node, and again at each start. Merges,
 removals, snapshots and the expiry of outcomes had the same fault. Only ingests waited.
 
 **Fix.** The waiting has moved into the tree, where a running node's flushes, replacements and ingests now outlast any failure to write. Only there is it known whether a replacement that failed

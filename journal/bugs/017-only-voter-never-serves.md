@@ -1,6 +1,6 @@
 # Bug 17: the only voter never served after a restart beside a lost learner
 
-**Seen as** a growing one-node cluster that served nothing after a power cut from which its new node did not return. Found by the review of `replication` before this round.
+**Seen as** a growing one-node cluster that served nothing after a power cut from which its new node did not return. Found by review.
 
 **Cause.** A store that shared a range and heard nobody could not carry its bound over the time for which it had been down.
 

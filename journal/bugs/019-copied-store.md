@@ -1,7 +1,7 @@
 # Bug 19: a copied store ran as the same node
 
 **Seen as** two processes that both served as node 1, failed scans, and an address at which no empty store could rejoin afterwards. A node that had
-only borrowed an address left the same trouble. A copy of a one-node cluster backed up into the original's chain. Found by the reviews of `operator` and `members` before this round.
+only borrowed an address left the same trouble. A copy of a one-node cluster backed up into the original's chain. Found by review.
 
 **Cause.** The copy took node 1's address in the member table and in the table of nodes, and the peers' verdict on its disk went to whichever process had that address then.
 

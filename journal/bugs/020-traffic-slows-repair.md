@@ -1,6 +1,6 @@
 # Bug 20: any traffic slowed a repair fifteenfold
 
-**Seen as** 300 empty ranges that took 50 s to get their replica back beside 100 reads a second, and 3 s without. Found by the reviews of `recovery` and `replication` before this round.
+**Seen as** 300 empty ranges that took 50 s to get their replica back beside 100 reads a second, and 3 s without. Found by review.
 
 **Cause.** Above 20 requests a second for each node, repairs shared the pace of balancing.
 

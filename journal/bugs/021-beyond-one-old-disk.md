@@ -1,6 +1,6 @@
 # Bug 21: two old disks, all disks put back, or a machine resumed with its memory
 
-Found by the review of `replication` before this round, from the limits of P9.
+Found by review, from the limits of P9.
 
 | Case | Now | Why no more can be done |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 22: an expiry deleted the newest link
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** `latest` going back to when a full backup began. A link had been added to the old chain during that backup, the new
 chain got no further link, and an expiry deleted the old one. A schedule with `--keep` did so by itself once its backups kept failing.

@@ -1,6 +1,6 @@
 # Bug 23: an expiry that saw no manifests deleted the base
 
-Found by the review of `imports` before this round.
+Found by review.
 
 **Seen as** a chain that restored nothing, after an expiry had run while its manifests were away or a proxy gave empty listings.
 

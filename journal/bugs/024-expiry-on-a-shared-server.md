@@ -1,6 +1,6 @@
 # Bug 24: an expiry deleted another URL's base on a shared server
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** a striped backup that restored nothing, after one of its servers had been used alone under the same path, and expired.
 

@@ -1,6 +1,6 @@
 # Bug 25: a backup succeeded that no server could restore
 
-Found by the reviews of `backups` and `imports` before this round.
+Found by review.
 
 | Cause | Fix | Test |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 26: disks put back to during a full backup went unnoticed
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** a covered time that changed its state. The old chain had a link with commits that the cluster then lost. The new chain
 went on over the same times with the other history, and readers preferred it.

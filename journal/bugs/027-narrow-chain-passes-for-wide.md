@@ -1,6 +1,6 @@
 # Bug 27: a narrow chain passed for a wide one that lacked its first manifest
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** a restore without a span that gave one prefix, and an expiry that deleted the wide chain.
 

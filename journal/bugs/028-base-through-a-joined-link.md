@@ -1,6 +1,6 @@
 # Bug 28: a base cut through a joined link whose originals were going
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** a chain that ended at its base, after an expiry and a compaction had both succeeded.
 

@@ -2,7 +2,7 @@
 
 **Seen as** an acknowledged key that was gone after `recover apply --lost 2,3` on a stopped node 1, while nodes 2 and 3 served. They set their
 disks aside, and `status` was healthy. A rehearsal on a copy of one store took the live cluster's majority away in the same manner.
-Found by the review of `operator` before this round.
+Found by review.
 
 **Cause.** The plan had the nodes' addresses, and asked none.
 

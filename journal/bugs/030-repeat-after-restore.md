@@ -1,7 +1,6 @@
 # Bug 30: just after a restore in place, a repeat was acknowledged and not applied
 
-**Seen as** a repeat under an own ID that got its old "committed", though the restore had just taken its write away. Found by the review of
-`backups` before this round.
+**Seen as** a repeat under an own ID that got its old "committed", though the restore had just taken its write away. Found by review.
 
 **Cause.** The job deletes the later outcomes only after its commit, a thousand at a time.
 

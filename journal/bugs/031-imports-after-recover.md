@@ -1,6 +1,6 @@
 # Bug 31: after `recover`, an import committed in part, or its range hung or stayed reserved
 
-Found by the reviews of `backups` and `operator` before this round.
+Found by review.
 
 | The survivor had | Seen as | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 32: `latest` fell back in silence
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** a restore of `latest` that gave the end of a full backup, when the chain before had had a later link and lost its manifest.
 

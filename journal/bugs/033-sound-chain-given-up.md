@@ -1,6 +1,6 @@
 # Bug 33: a sound chain was given up for "lost writes"
 
-Found by the reviews of `outside` and `backups` before this round.
+Found by review.
 
 **Seen as** a new chain, a gap, and the reason "the cluster has lost writes". Two URLs' links had had one end, or there were 34 URLs.
 

@@ -1,6 +1,6 @@
 # Bug 35: any cluster could expire another's chain
 
-Found by the review of `operator` before this round.
+Found by review.
 
 **Cause.** Backups and compactions checked the URL's owner, and expiries did not.
 

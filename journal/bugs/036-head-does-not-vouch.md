@@ -1,6 +1,6 @@
 # Bug 36: `verify --expect` passed while reads gave other rows
 
-Found by the reviews of `backups` and `operator` before this round.
+Found by review.
 
 **Seen as** "intact", and then a value from another cluster's chain in the same folder. An added merged link, joined link or base did as well.
 

@@ -1,6 +1,6 @@
 # Bug 37: the loss of an older chain passed `verify --expect` and `status`
 
-Found by the review of `backups` before this round.
+Found by review.
 
 **Seen as** "intact" for a URL whose first chain was gone, or lacked its last link.
 

@@ -1,6 +1,6 @@
 # Bug 38: audits and feeds passed over lost history
 
-Found by the reviews of `operator` and `backups` before this round.
+Found by review.
 
 | Seen as | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 39: after `recover`, a transaction showed in part, and a write was missing from a range that the plan did not list
 
-Found by the review of `operator` before this round.
+Found by review.
 
 **Cause.** A survivor that lags lacks its share of later transactions, whose other shares live on. And a prepared part in a sound range is dropped if its anchor has lost the decision.
 

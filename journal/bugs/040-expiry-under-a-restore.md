@@ -1,6 +1,6 @@
 # Bug 40: an expiry deleted a chain or base under a running restore
 
-Found by the reviews of `backups` and `imports` before this round.
+Found by review.
 
 | Cause | Fix | Test |
 |---|---|---|

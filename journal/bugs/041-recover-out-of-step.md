@@ -1,7 +1,7 @@
 # Bug 41: `recover` refused for good, as "out of step"
 
 **Seen as** a refusal of the whole cluster although a replica of every key survived, when a survivor had missed a split and one half had moved on.
-Found by the review of `operator` before this round.
+Found by review.
 
 **Cause.** The plan could use a replica only whole.
 

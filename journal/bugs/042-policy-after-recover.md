@@ -1,6 +1,6 @@
 # Bug 42: after `recover`, orders and settings succeeded and did nothing
 
-**Seen as** lost nodes that stayed members after `node decommission`. Found by the review of `members` before this round.
+**Seen as** lost nodes that stayed members after `node decommission`. Found by review.
 
 **Cause.** The survivor of the policy's row had missed changes that other nodes had heard by gossip. A change counted on from the row's revision, and gossip kept its higher one.
 Garbage collection also went by the row's older `history`.

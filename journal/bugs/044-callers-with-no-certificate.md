@@ -1,6 +1,6 @@
 # 44. A caller with no certificate ended every node
 
-**How it showed.** One gossip message of 100 MiB ended each node of a TLS cluster. So did large health checks, and watches with large metadata. Five message headers held up every scan. Found by the review of `guards` before this round.
+**How it showed.** One gossip message of 100 MiB ended each node of a TLS cluster. So did large health checks, and watches with large metadata. Five message headers held up every scan. Found by review.
 
 **Cause.** The role was checked in an interceptor, which gRPC runs only after it has read and decoded the request.
 

@@ -1,7 +1,7 @@
 # 46. One small transaction with many gets ended a majority
 
 **How it showed.** 20,000 gets of one value of 1 MiB ended the holder, and then the next holder, to which the router sent the request
-again. So did 60 ranges with 15 MiB of results each. Found by the reviews of `guards` and `transactions` before this round.
+again. So did 60 ranges with 15 MiB of results each. Found by review.
 
 **Cause.** `Plan.Run` copied every value and applied the limit of 16 MiB afterwards. Across ranges the limit held for each part, and
 the sum was looked at only under a caller's own ID, once all parts had answered.

@@ -1,6 +1,6 @@
 # 47. The Go client panicked when a lookup was slow
 
-**How it showed.** On a slow link, a lookup that waited 2 s behind large answers ended the user's program. Found by the review of `transactions` before this round.
+**How it showed.** On a slow link, a lookup that waited 2 s behind large answers ended the user's program. Found by review.
 
 **Cause.** The search for overdue requests followed each one's route, and a lookup has none.
 

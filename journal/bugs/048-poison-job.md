@@ -1,7 +1,7 @@
 # Bug 48: a poison job ended the cluster at every restart
 
 **Seen as** two of three nodes that panicked, again after each restart, from one backup to an endpoint with an oddly escaped IPv6 zone.
-Found by the review of `guards` before this round.
+Found by review.
 
 **Cause.** The URL's canonical form did not parse to the same URL, and the second parse's error was dropped. A job is stored before it runs, so each heir met the same panic.
 

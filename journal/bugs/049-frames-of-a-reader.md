@@ -1,6 +1,6 @@
 # 49. The role `read` could end a node
 
-**How it showed.** By one frame of 16 MiB of empty requests, or by 4,000 exports whose answers were not read. Found by the review of `guards` before this round.
+**How it showed.** By one frame of 16 MiB of empty requests, or by 4,000 exports whose answers were not read. Found by review.
 
 **Cause.** A frame was charged by its size and its transactions' rows, but an empty request is 200 times larger once decoded. Exports did not count as reads, so congestion did not stop them.
 

@@ -1,6 +1,6 @@
 # 50. Ordinary gets, feeds and results of large values ended a node
 
-**How it showed.** Under a cap of 1 GiB: 3,000 gRPC gets of 1 MiB, 1,500 unread HTTP gets, 200 transactions that each got 15 MiB, 64 unread feeds, or a commit that repeated one wide read. Found by the review of `guards` before this round.
+**How it showed.** Under a cap of 1 GiB: 3,000 gRPC gets of 1 MiB, 1,500 unread HTTP gets, 200 transactions that each got 15 MiB, 64 unread feeds, or a commit that repeated one wide read. Found by review.
 
 **Cause.** A request was charged for its own size, and nothing for its answer. A feed was charged for pages of 128 KiB, which a value overruns. A read was cut at every bound, however often it was repeated.
 

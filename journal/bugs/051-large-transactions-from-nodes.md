@@ -1,6 +1,6 @@
 # 51. Large transactions through other nodes ended their holder
 
-**How it showed.** Nine or eleven transactions of 280,000 rows, each through another node or across ranges, ended the holder and its replicas under a cap of 1 GiB. Found by the review of `guards` before this round.
+**How it showed.** Nine or eleven transactions of 280,000 rows, each through another node or across ranges, ended the holder and its replicas under a cap of 1 GiB. Found by review.
 
 **Cause.** A node's requests were charged but never made to wait, so that nodes could not wait for each other in a circle.
 

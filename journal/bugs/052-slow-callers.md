@@ -1,6 +1,6 @@
 # 52. A few slow callers stopped a node's scans and larger writes
 
-**How it showed.** Two uploads at 10 KB/s held up a scan for 29 s, one frame's header a put for 20 s, and 64 unread feeds a scan for good. Found by the review of `guards` before this round.
+**How it showed.** Two uploads at 10 KB/s held up a scan for 29 s, one frame's header a put for 20 s, and 64 unread feeds a scan for good. Found by review.
 
 **Cause.** Room is granted before a request is sent, and nothing took it back from a caller that did not fill it.
 

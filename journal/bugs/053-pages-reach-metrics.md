@@ -1,6 +1,6 @@
 # 53. Web pages reached `/metrics` and `/debug/pprof/`
 
-**How it showed.** A request with a browser's headers from another site got metrics, goroutine dumps and profiles. Found by the review of `guards` before this round.
+**How it showed.** A request with a browser's headers from another site got metrics, goroutine dumps and profiles. Found by review.
 
 **Cause.** These routes had no check of the origin.
 

@@ -1,6 +1,6 @@
 # 55. Four smaller faults of the guards
 
-Found by the review of `guards` before this round.
+Found by review.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

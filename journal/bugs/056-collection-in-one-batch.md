@@ -1,6 +1,6 @@
 # 56. Collecting a hot key ended all its replicas' nodes, at every start
 
-**How it showed.** Found by the review of `storage` before this round. With default settings, a key with 1,600 writes a second had too much
+**How it showed.** Found by review. With default settings, a key with 1,600 writes a second had too much
 garbage for one batch after 31 hours. The entry was committed, so all three nodes exited, and again after each start. Settling 45,000 large rows did the same.
 
 **Cause.** A page ended only after a whole key and counted no bytes, and a replica applied it as one batch, which the tree refuses above 1.48 GiB.

@@ -1,6 +1,6 @@
 # 57. A key with 128 GiB of history made a table that could not be read
 
-**How it showed.** Found by the review of `ageing` before this round. A table is never cut within a key, and a block's offset had 37 bits. Beyond that it wrapped
+**How it showed.** Found by review. A table is never cut within a key, and a block's offset had 37 bits. Beyond that it wrapped
 with no error, the table replaced its inputs, and all its keys were damaged. Every replica compacts the same history.
 
 **Fix.** An index item has four more bytes if its offset needs them, so smaller tables are byte for byte as they were. The footer's two locations are taken relative

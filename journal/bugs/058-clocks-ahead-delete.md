@@ -1,7 +1,7 @@
 # Bugs 58 and 61: clocks that were ahead deleted backups, history and outcomes
 
 **Seen as** a schedule with `--keep 30d` that expired everything while all clocks were ahead for two minutes, and all history collected (58). And as `too_old` for every
-write at a node that had been cut off with its clock ahead, which its snapshots passed on (61). Found by the review of `members` before this round.
+write at a node that had been cut off with its clock ahead, which its snapshots passed on (61). Found by review.
 
 **Cause.** Expiry, collection, the end of a chain's hold and the retirement of jobs went by one reading of a clock. The outcomes' horizon took the lowest of an hour's,
 but a node that hears nobody is never told that its clock is wrong.

@@ -1,7 +1,7 @@
 # Bug 59: a late copy of a setting or an order undid a later one
 
 **Seen as** `history` back at `5s` after it had been set to `1000h`, and history collected. A node had dropped off the network with the first call, and
-committed it on its return. Found by the review of `members` before this round, which suspected the same of drains. That was real too, and so was a late `backup schedule set`, which could bring a shorter `--keep` back.
+committed it on its return. Found by review, which suspected the same of drains. That was real too, and so was a late `backup schedule set`, which could bring a shorter `--keep` back.
 
 **Cause.** The client took the call for safe to repeat, and each copy was a transaction of its own.
 

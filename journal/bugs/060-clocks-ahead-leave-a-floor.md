@@ -1,7 +1,7 @@
 # Bugs 60 and 17: a clock that was ahead for seconds later took ranges away
 
 **Seen as** ranges that were not served after a restart or a failover, for as long as one or two clocks had once been ahead (60). And as the only voter
-of a range that never served after a restart beside a lost learner (17). Found by the reviews of `members` and `replication` before this round.
+of a range that never served after a restart beside a lost learner (17). Found by review.
 
 **Cause.** The durable bound on ceilings never falls. It rose on one peer's word, or on the store's own if that shared no range, as on an empty disk or
 before a founder's first flush. Two wrong clocks also observed each other, and kept that time in memory. The other way round, a store that shared a range and heard nobody

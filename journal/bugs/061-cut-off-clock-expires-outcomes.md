@@ -1,6 +1,6 @@
 # Bug 61: a cut-off node's wrong clock made writes `too_old`
 
-**Seen as** `too_old` for every write at a node that had been cut off with its clock ahead, and at the nodes that got its snapshots. Found by the review of `members` before this round.
+**Seen as** `too_old` for every write at a node that had been cut off with its clock ahead, and at the nodes that got its snapshots. Found by review.
 
 **Cause.** A node that hears nobody is never told that its clock is wrong, so the outcomes' horizon followed it.
 

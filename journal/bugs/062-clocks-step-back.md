@@ -1,6 +1,6 @@
 # Bug 62: after all clocks stepped back, `now` missed acknowledged commits
 
-**Seen as** `now`, and the end of a backup or feed, below a commit that had been acknowledged, though the clocks agreed exactly. Found by the review of `outside` before this round.
+**Seen as** `now`, and the end of a backup or feed, below a commit that had been acknowledged, though the clocks agreed exactly. Found by review.
 
 **Cause.** Where the ranges are many or slow to ask, a node waits out the clock offset from its own reading. Holders go on committing above their high-water marks,
 which the clocks had reached before the step.

@@ -1,6 +1,6 @@
 # 63. Collecting a hot key stopped its range for half a minute
 
-**How it showed.** Found by the review of `ageing` before this round. At 500 writes a second, one entry walked 56 million versions every six hours, and a write waited 36 s for it.
+**How it showed.** Found by review. At 500 writes a second, one entry walked 56 million versions every six hours, and a write waited 36 s for it.
 
 **Fix.** A key with more than a page of garbage gets steps of its own. Each entry names the stretch of timestamps that it erases, so neither the versions that stay nor the erasures of
 earlier steps are walked. The key's last step is planned from its top again, since only that proves that nothing is left beneath a deletion. The fields are sent from cluster version 4 on.

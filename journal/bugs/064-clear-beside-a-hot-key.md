@@ -1,6 +1,6 @@
 # 64. An abort or a `skip` import beside a hot key never ended
 
-**How it showed.** Found by the review of `ageing` before this round. Clearing or counting an import's rows walked the whole history of every key between them in one step, 18 to 28 s.
+**How it showed.** Found by review. Clearing or counting an import's rows walked the whole history of every key between them in one step, 18 to 28 s.
 The step starts over if the range's state changes, as it does for each link of a backup.
 
 **Fix.** A page ends before a key that would overfill it, and that key gets a page of its own. There the row is looked for at the import's first position, and then only among the versions

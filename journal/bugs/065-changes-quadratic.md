@@ -1,6 +1,6 @@
 # Bug 65: `backup changes` was quadratic in a key's versions
 
-Found by the review of `ageing` before this round.
+Found by review.
 
 **Seen as** 34 readings of a link for a key with four million versions.
 

@@ -1,7 +1,7 @@
 # Bug 66: a client took its time from a bad clock, and `status` named none in a tie
 
 **Seen as** `too_old` for the writes of a new client that had heard a node five hours behind first. And as a healthy `status` with two of four clocks an hour
-behind. Found by the review of `members` before this round.
+behind. Found by review.
 
 **Cause.** Every node stated its own clock. A node calls its clock bad only if most others disagree.
 

@@ -1,6 +1,6 @@
 # 70 to 73. Transactions starved with no fault
 
-**How it showed.** Found by the reviews of `outside`, `transactions` and `patterns` before this round.
+**How it showed.** Found by review.
 
 | Bug | |
 |---|---|

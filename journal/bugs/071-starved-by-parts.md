@@ -1,6 +1,6 @@
 # 71. Parts starved writes, locking reads and splits
 
-**How it showed.** Beside a steady stream of transactions across ranges, a `Put`, a `GetForUpdate`, an `Exec` on several keys or a split waited until the stream ended. Found by the reviews of `transactions` and `patterns` before this round.
+**How it showed.** Beside a steady stream of transactions across ranges, a `Put`, a `GetForUpdate`, an `Exec` on several keys or a split waited until the stream ended. Found by review.
 
 **Cause.** Each waited for the parts in its way, and nothing kept new ones out.
 

@@ -1,6 +1,6 @@
 # 72. Locks did not hold against some writers
 
-**How it showed.** An `Update` that locked a key lost 89 runs in 20 s. One that took over 3.2 s never finished. Found by the review of `patterns` before this round.
+**How it showed.** An `Update` that locked a key lost 89 runs in 20 s. One that took over 3.2 s never finished. Found by review.
 
 **Cause.** A blind part passed the lock if its transaction had one elsewhere, an `Exec` waited only for its first locked key, and no lock was ever renewed.
 

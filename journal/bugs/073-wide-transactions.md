@@ -1,6 +1,6 @@
 # 73. Wide transactions at once nearly livelocked
 
-**How it showed.** Of 200 transactions over the same 100 ranges, 29 committed in 45 s. Found by the review of `patterns` before this round.
+**How it showed.** Of 200 transactions over the same 100 ranges, 29 committed in 45 s. Found by review.
 
 **Cause.** An attempt that had yielded sent all its prepares again, at least every 100 ms.
 

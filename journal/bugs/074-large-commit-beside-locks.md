@@ -1,6 +1,6 @@
 # 74. A large `Update` beside locks stalled other ranges
 
-**How it showed.** An `Update` of 200,000 keys, of which others had locked 8,000, held up a write to another range for 12 s. Found by the review of `patterns` before this round.
+**How it showed.** An `Update` of 200,000 keys, of which others had locked 8,000, held up a write to another range for 12 s. Found by review.
 
 **Cause.** For each locked key, the holder searched all the transaction's reads, under a mutex that the store's loop needs too.
 

@@ -1,7 +1,7 @@
 # 75. Ranges without a majority held up calls to healthy ones
 
 **How it showed.** With three nodes of six lost, writes to ranges that had a majority all along waited out their 10 s, through a client that also called the lost ranges.
-Found by the review of `recovery` before this round.
+Found by review.
 
 **Cause.** All of a router's searches for a holder queued for one budget of retries, and the hopeless ones filled it.
 

@@ -1,7 +1,7 @@
 # 76. A busy client did not work off the backlog of one pause
 
 **How it showed.** A client on one core sent 85% of its highest rate, and it or a node was paused for 4 s. It then answered few calls for as long as the load
-lasted, and it shed calls during the failover. Found by the review of `recovery` before this round.
+lasted, and it shed calls during the failover. Found by review.
 
 **The shedding during a failover.** A call noted the silent holder only after a whole pass over the replicas, each hop of which queued as new work.
 It now does so before its first other hop. In two runs nothing was shed while the node was paused. `TestFailoverIsNotedBeforeTheOtherReplicasHaveAnswered`.

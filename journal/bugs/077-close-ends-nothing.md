@@ -1,6 +1,6 @@
 # 77. `Close` ended neither retries nor calls of administration
 
-**How it showed.** Of 1,000 calls to a cluster that was down, most were still waiting 5 s after `Close`. `Status` on a closed handle ran until its context ended. Found by the review of `transactions` before this round.
+**How it showed.** Of 1,000 calls to a cluster that was down, most were still waiting 5 s after `Close`. `Status` on a closed handle ran until its context ended. Found by review.
 
 **Cause.** Both waited on the caller's context alone.
 

@@ -2,7 +2,7 @@
 
 ## An abandoned part blocked its keys for up to 10.5 s
 
-**How it showed.** A transaction whose ID was 10 s old lost its coordinator, or its abort overtook its prepare. Found by the reviews of `transactions` and `patterns` before this round.
+**How it showed.** A transaction whose ID was 10 s old lost its coordinator, or its abort overtook its prepare. Found by review.
 
 **Cause.** A part's holder gave an old transaction that much more time before it asked the anchor, so that slow ones finish.
 
@@ -13,12 +13,12 @@ A holder also remembers an abort that found no part, and turns that prepare away
 
 ## A holder lost during splits left the new ranges away for up to 4.3 s
 
-Found by the review of `replication` before this round. Both survivors waited equally long for the dead holder to lead a new range, and then split the vote.
+Found by review. Both survivors waited equally long for the dead holder to lead a new range, and then split the vote.
 The leader that applies the split now campaigns at once, and the others wait by rank. `TestRangesThatWereSplittingServeWithinThreeSeconds`.
 
 ## An import's keys waited up to 5 s when its node was lost in its commit
 
-Found by the review of `recovery` before this round, and again by an independent tester of the promises.
+Found by review, and again by an independent tester of the promises.
 
 **Cause.** Nobody went on with the commit until the job's claim had lapsed, which takes 3 s and a second look.
 
@@ -46,7 +46,7 @@ The runs at 120,000 requests a second were not repeated.
 
 ## A lost zone's 12,000 leases took up to 3.8 s to move on eight cores
 
-Found by the review of `recovery`.
+Found by review.
 
 **Cause.** All elections began together and shared the cores, so all ended late. Their messages stood in queues for longer than a campaign's timer, so each range campaigned three times. The profile is flat.
 

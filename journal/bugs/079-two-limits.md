@@ -1,6 +1,6 @@
 # 79. Locks counted toward the size limit, and `View` ran more than five times
 
-**How it showed.** A transaction of 12 MiB was refused as 18 MiB after a conflict. A `View` whose runs outlived the history never ended. Found by the review of `patterns` before this round.
+**How it showed.** A transaction of 12 MiB was refused as 18 MiB after a conflict. A `View` whose runs outlived the history never ended. Found by review.
 
 **Cause.** The client named each locked key again among the reads, so that the commit would release it. `View` had no bound.
 

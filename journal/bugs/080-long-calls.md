@@ -1,6 +1,6 @@
 # 80. Long calls that were never traced (partly open)
 
-Found by the reviews of `patterns`, `transactions` and `ageing` before this round, and in the run of two terabytes. We tried each on real processes that shared one core with busy loops.
+Found by review, and in the run of two terabytes. We tried each on real processes that shared one core with busy loops.
 
 | Seen | Now |
 |---|---|

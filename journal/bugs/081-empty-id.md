@@ -1,6 +1,6 @@
 # 81. The TypeScript client applied a write twice, and called an applied one failed
 
-**How it showed.** Under `id: ""`, one lost answer made an add of 100 leave 200. A proxy's JSON error was taken for the node's, and its 200 for a commit. Found by the review of `guards` before this round.
+**How it showed.** Under `id: ""`, one lost answer made an add of 100 leave 200. A proxy's JSON error was taken for the node's, and its 200 for a commit. Found by review.
 
 **Cause.** An empty ID meant none, so each copy of the request got a new one. Any JSON counted as a node's answer.
 

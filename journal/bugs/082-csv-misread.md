@@ -1,7 +1,7 @@
 # 82. CSV was misread with exit 0
 
 **How it showed.** Six ways: rows above the header were dropped as titles; stray quotes swallowed rows; whole lines became keys under a wrong delimiter; a quoted
-`"Weight, kg"` cost every cell its leading spaces; an unnamed column of ten-digit numbers was dropped; a CR in a quoted cell was lost. Found by the review of `operator` before this round.
+`"Weight, kg"` cost every cell its leading spaces; an unnamed column of ten-digit numbers was dropped; a CR in a quoted cell was lost. Found by review.
 
 **Cause.** Each was a guess that went ahead where the file allowed two readings.
 

@@ -1,6 +1,6 @@
 # 83. A part of an input committed
 
-**How it showed.** Ctrl-C on `export | waybill import run -` committed the rows so far in 16 of 360 tries. A file that was truncated while it was read committed in part, with exit 0. Found by the review of `imports` before this round.
+**How it showed.** Ctrl-C on `export | waybill import run -` committed the rows so far in 16 of 360 tries. A file that was truncated while it was read committed in part, with exit 0. Found by review.
 
 **Cause.** Any end of the input was believed. The producer dies a moment before the signal has ended the reader's context, and a file was never looked at again.
 

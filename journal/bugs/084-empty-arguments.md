@@ -1,6 +1,6 @@
 # 84. An empty or repeated argument changed a command's meaning
 
-**How it showed.** `revert --prefix "$UNSET"` reverted every key. `--into-prefix $UNSET --dry-run` ran the restore. `--to T1 --to T2` made T1 a key. Found by the review of `operator` before this round.
+**How it showed.** `revert --prefix "$UNSET"` reverted every key. `--into-prefix $UNSET --dry-run` ran the restore. `--to T1 --to T2` made T1 a key. Found by review.
 
 **Cause.** An empty value stood for the default, the last of two values won, and a flag took whatever followed it.
 

@@ -1,6 +1,6 @@
 # 88. Commands took effect and exited 1
 
-**How it showed.** With output on a full disk, nine commands took effect and gave the code for "nothing was applied". Found by the review of `operator` before this round.
+**How it showed.** With output on a full disk, nine commands took effect and gave the code for "nothing was applied". Found by review.
 
 **Cause.** Each command had to remember to wrap its printing.
 

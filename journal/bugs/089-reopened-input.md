@@ -1,6 +1,6 @@
 # 89. `import run -` opened its input anew
 
-**How it showed.** Lines that a script had already taken were imported. A socket failed. A named pipe with no writer outlasted `--timeout` and SIGTERM. Found by the review of `imports` before this round.
+**How it showed.** Lines that a script had already taken were imported. A socket failed. A named pipe with no writer outlasted `--timeout` and SIGTERM. Found by review.
 
 **Cause.** It opened `/dev/stdin`, and waited for a call that no context can end.
 

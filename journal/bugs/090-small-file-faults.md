@@ -1,7 +1,7 @@
 # 90. Small faults of files, and of `--csv`
 
 **How it showed.** A `.gz` of no bytes committed no rows. A repeated JSON field went by its last value. Files of pzstd were refused. `--csv` left long decimals
-for a spreadsheet to round, and importing its output stored the apostrophes. Found by the review of `operator` before this round.
+for a spreadsheet to round, and importing its output stored the apostrophes. Found by review.
 
 **Cause.** Compression went by content alone, and the other cases had no rule.
 

@@ -1,6 +1,6 @@
 # Bug 91: the console showed stale health, wrong labels, and damaged chains as sound
 
-Found by the review of `console` before this round.
+Found by review.
 
 | Seen as | Cause | Fix |
 |---|---|---|

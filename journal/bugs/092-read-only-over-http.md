@@ -1,6 +1,6 @@
 # Bug 92: does a transaction that only reads, over HTTP or gRPC, miss a commit?
 
-**Suspected** from the manual, by the list of promises that was made before this round.
+**Suspected** from the manual, by the list of promises that was made for a check.
 
 **Found.** Not by either of the manual's ways. With clocks 125 ms apart, a read as of the first read's timestamp does miss a commit in another range. The transaction's commit then fails with
 `conflict`, with or without writes, and a snapshot from `now` has it. The Go and TypeScript clients make that check themselves.

@@ -1,6 +1,6 @@
 # Bug 93: `init` on a node with no join list founded a second cluster while the rest was off
 
-Admitted in [cluster identity](../decisions/cluster-identity.md) before this round. An independent check of the promises showed it again on loopback.
+Admitted in [cluster identity](../decisions/cluster-identity.md). An independent check of the promises showed it again on loopback.
 
 **Cause.** Such a node has nobody to ask, and nobody calls it.
 

@@ -1,6 +1,6 @@
 # Bug 94: a restore dealt out ranges blindly, so one that would fit could fail
 
-Seen in [the two-terabyte run](../measurements/two-terabytes.md#what-is-still-weak) before this round: nodes held 7.1 to 18.4 GB after a restore.
+Seen in [the two-terabyte run](../measurements/two-terabytes.md#what-is-still-weak): nodes held 7.1 to 18.4 GB after a restore.
 
 **Seen as** `disk_full` in 34 of 34 restores into five nodes, of which one had a small disk and the others ample room.
 

@@ -1,6 +1,6 @@
 # Bug 95: `node decommission` returned while the node was still a voter
 
-**Seen** once in 171 random runs, by the review of `members` before this round. The late drain that it also suspected is in [bug 59](059-late-orders.md).
+**Seen** once in 171 random runs, during a review. The late drain that the review also suspected is in [bug 59](059-late-orders.md).
 
 **Cause,** by reading: a move that was planned before the order can give the node a replica after that range has been asked. The command ended with the membership.
 

@@ -1,7 +1,7 @@
 # Bug 121: a disk from when the cluster had one node was trusted
 
 **Seen as** a node that read an old value and acknowledged a write, which was gone once it reached its peers again. Its disk had been copied before the cluster grew
-to three, and was put back while it was cut off. Found by the second reader of this round's changed tests.
+to three, and was put back while it was cut off. Found by the second reader of the changed tests.
 
 **Cause.** On that disk each range has one voter, so there was nobody to ask. The node stopped at the first heartbeat from a peer, but served until then. The same went for
 a copy from just after a node had joined, and for one from just after `recover`.

@@ -15,7 +15,7 @@ func abortName(id uint64) string { return fmt.Sprint(chain.AbortsPrefix, id) }
 
 // MarkAborted records an import's abort ahead of the link that will list it (I9).
 func MarkAborted(ctx context.Context, store blob.Store, id uint64, at hlc.Timestamp) error {
-	_, err := create(ctx, store, abortName(id), chain.Seal(&chainpb.Outcome{Import: id, Aborted: &at}))
+	_, err := create(ctx, store, abortName(id), chain.Encode(&chainpb.Outcome{Import: id, Aborted: &at}))
 	return err
 }
 

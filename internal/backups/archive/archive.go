@@ -71,7 +71,7 @@ func create(ctx context.Context, store blob.Store, name string, file []byte) (st
 // Publish makes a link part of its chain (B3). All its objects must be stored. If another manifest
 // has taken the place, it fails with ALREADY_EXISTS and changes nothing.
 func Publish(ctx context.Context, store blob.Store, m *chainpb.Manifest) (chain.Link, error) {
-	file := chain.Seal(m)
+	file := chain.Encode(m)
 	link := chain.Link{Manifest: m, Hash: chain.Hash(file)}
 	if err := chain.Check(m); err != nil {
 		return link, api.Errorf(api.Code_INTERNAL, "the new manifest %v", err)
@@ -89,7 +89,7 @@ func Publish(ctx context.Context, store blob.Store, m *chainpb.Manifest) (chain.
 
 // WriteHead stores a published link's head marker, without which the loss of its manifest could go unseen.
 func WriteHead(ctx context.Context, store blob.Store, link chain.Link) error {
-	_, err := create(ctx, store, link.ID().HeadName(), chain.Seal(&chainpb.Head{Manifest: link.Hash}))
+	_, err := create(ctx, store, link.ID().HeadName(), chain.Encode(&chainpb.Head{Manifest: link.Hash}))
 	return err
 }
 

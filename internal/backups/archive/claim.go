@@ -26,7 +26,7 @@ func Claim(ctx context.Context, store blob.Store, cluster string) error {
 		if err := raceWrites(ctx, store); err != nil {
 			return err
 		}
-		file, err = create(ctx, store, chain.OwnerName, chain.Seal(&chainpb.Owner{Cluster: cluster}))
+		file, err = create(ctx, store, chain.OwnerName, chain.Encode(&chainpb.Owner{Cluster: cluster}))
 	}
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func Owner(ctx context.Context, store blob.Store) (cluster string, err error) {
 
 func ownerIn(file []byte) (cluster string, err error) {
 	var owner chainpb.Owner
-	if err := chain.Unseal(file, &owner); err != nil {
+	if err := chain.Decode(file, &owner); err != nil {
 		return "", fmt.Errorf("the backup's file %q %w", chain.OwnerName, err)
 	}
 	return owner.Cluster, nil

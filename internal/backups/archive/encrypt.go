@@ -106,7 +106,7 @@ func (e encrypted) encrypt(name string, data []byte) []byte {
 		return data
 	}
 	key := e.keys[0]
-	return chain.SealEncrypted(key.aead.Seal(bytes.Clone(key.id), nil, data, []byte(name)))
+	return chain.WrapEncrypted(key.aead.Seal(bytes.Clone(key.id), nil, data, []byte(name)))
 }
 
 // Get returns a damaged or forged file as an empty one, which then fails its reader's checks.

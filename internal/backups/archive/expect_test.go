@@ -77,7 +77,7 @@ func TestExpectedHeadVouchesForWhatIsRead(t *testing.T) {
 				require.Empty(t, report.Unproven)
 
 				file, manifest := add(c, draft(t, store, pack.Limits{}, 99, put("a", 25, "added")).Root, author)
-				require.NoError(t, store.Put(t.Context(), file, chain.Seal(manifest)))
+				require.NoError(t, store.Put(t.Context(), file, chain.Encode(manifest)))
 				state, err := read(t, store, 30)
 				require.NoError(t, err)
 				require.Equal(t, []string{"a=added"}, state)

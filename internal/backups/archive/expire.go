@@ -31,8 +31,8 @@ type Expiry struct {
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
-	// Sealed, unless nil, returns the chains that can get no base.
-	Sealed func(chain.Catalog) ([]uint32, error)
+	// Keyless, unless nil, returns the chains that can get no base.
+	Keyless func(chain.Catalog) ([]uint32, error)
 	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
 	Check func(chain.Chain) error
 	// Rebase stores a base at one of a chain's links, and publishes it if check passes. It fails with ALREADY_EXISTS
@@ -130,14 +130,14 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if err != nil {
 		return nil, err
 	}
-	var sealed []uint32
-	if x.Sealed != nil {
-		if sealed, err = x.Sealed(s.catalog); err != nil {
+	var keyless []uint32
+	if x.Keyless != nil {
+		if keyless, err = x.Keyless(s.catalog); err != nil {
 			return nil, err
 		}
 	}
 	var place *chain.ID
-	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared, sealed)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
+	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared, keyless)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
 		place = &id
@@ -202,7 +202,7 @@ func hasGrown(ctx context.Context, store blob.Store, c chain.Chain) (bool, error
 }
 
 func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) error {
-	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Seal(markerOf(c)))
+	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Encode(markerOf(c)))
 	return err
 }
 
@@ -289,7 +289,7 @@ func jobsOf(ctx context.Context, store blob.Store, catalog chain.Catalog, number
 			return nil, err
 		}
 		var marker chainpb.Expired
-		if c := catalog.Find(number); chain.Unseal(file, &marker) != nil && c != nil {
+		if c := catalog.Find(number); chain.Decode(file, &marker) != nil && c != nil {
 			marker.Jobs = c.Jobs
 		}
 		for _, job := range marker.Jobs {

@@ -34,7 +34,7 @@ func NoteFlaw(ctx context.Context, store blob.Store, catalog chain.Catalog, dama
 	if blocks, ok := errors.AsType[*pack.Damage](damage); ok {
 		flaw.Span = &chainpb.Span{Start: blocks.Within.Start, End: blocks.Within.End}
 	}
-	return store.Put(ctx, damage.Link.FlawName(), chain.Seal(flaw))
+	return store.Put(ctx, damage.Link.FlawName(), chain.Encode(flaw))
 }
 
 // TraceFlaws follows a read of a chain. If that has failed with a [pack.Damage], it notes each link in which the damage

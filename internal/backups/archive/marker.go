@@ -50,7 +50,7 @@ func isStray(ctx context.Context, store blob.Store, marked chain.File, listed []
 		return false, err
 	}
 	var marker chainpb.Expired
-	sound := chain.Unseal(file, &marker) == nil
+	sound := chain.Decode(file, &marker) == nil
 	for _, f := range listed {
 		if f.Chain != marked.Chain || f.Prefix != chain.BasesPrefix && f.Name() != (chain.ID{Chain: f.Chain}).ManifestName() {
 			continue
@@ -59,7 +59,7 @@ func isStray(ctx context.Context, store blob.Store, marked chain.File, listed []
 			return false, err
 		}
 		var m chainpb.Manifest
-		if chain.Unseal(file, &m) != nil {
+		if chain.Decode(file, &m) != nil {
 			continue
 		}
 		if stray = !sound || !fits(&marker, &m); !stray {

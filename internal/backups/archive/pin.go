@@ -47,7 +47,7 @@ func pin(ctx context.Context, store blob.Store, job uint64, from pinned, now hlc
 	ctx, cancel := context.WithCancel(ctx)
 	began := time.Now()
 	write := func() error {
-		return store.Put(ctx, pinName(job), chain.Seal(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Onward: from.onward, Until: hlc.Add(now, time.Since(began)+pinFor)}))
+		return store.Put(ctx, pinName(job), chain.Encode(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Onward: from.onward, Until: hlc.Add(now, time.Since(began)+pinFor)}))
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
@@ -143,7 +143,7 @@ func readPins(ctx context.Context, store blob.Store, now hlc.Timestamp, held Hel
 	for job, file := range files {
 		var pin chainpb.Pin
 		name := pinName(job)
-		switch err := chain.Unseal(file, &pin); {
+		switch err := chain.Decode(file, &pin); {
 		case file == nil:
 		case err != nil:
 			return nil, nil, fmt.Errorf("the file %s %w; delete it once that job has finished", name, err)

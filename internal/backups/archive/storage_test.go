@@ -122,11 +122,11 @@ func TestEncryptedBackupShowsNoKeyOrValueAndOpensOnlyWithItsKey(t *testing.T) {
 	body, _, err := chain.Unwrap(file)
 	require.NoError(t, err)
 	body[len(body)-1]++
-	for _, changed := range [][]byte{file, chain.SealEncrypted(body), chain.SealEncrypted(nil), {}} {
+	for _, changed := range [][]byte{file, chain.WrapEncrypted(body), chain.WrapEncrypted(nil), {}} {
 		require.NoError(t, raw.Put(t.Context(), name, changed))
 		requireReadFails(t, s.open(t, "encrypt=true", 1, 2), api.Code_DAMAGED)
 	}
-	require.NoError(t, raw.Put(t.Context(), name, chain.Seal(&chainpb.Manifest{})))
+	require.NoError(t, raw.Put(t.Context(), name, chain.Encode(&chainpb.Manifest{})))
 	requireReadFails(t, s.open(t, "encrypt=true", 1, 2), api.Code_REFUSED)
 }
 
@@ -182,7 +182,7 @@ func TestEachDamagedFileOfAMergedLinkCostsNoRowAndIsNamed(t *testing.T) {
 	_, err = w.Close(t.Context())
 	require.NoError(t, err)
 	manifest := chain.MergedName(m)
-	require.NoError(t, store.Put(t.Context(), manifest, chain.Seal(m)))
+	require.NoError(t, store.Put(t.Context(), manifest, chain.Encode(m)))
 	require.Len(t, m.Root, 3, "only the live rows")
 
 	for _, name := range append(names(t, store, "data/merged-"), manifest) {
@@ -244,7 +244,7 @@ func TestPinThatRacesABaseKeepsTheFilesOrFails(t *testing.T) {
 		require.NoError(t, err)
 		base.Writers = []string{"data/1/base-"}
 		_, err = w.Close(ctx)
-		return errors.Join(err, pin(7, 0), store.Put(ctx, name, chain.Seal(base)))
+		return errors.Join(err, pin(7, 0), store.Put(ctx, name, chain.Encode(base)))
 	}
 	result, err := x.Run(ctx, store)
 	require.NoError(t, err)

@@ -43,7 +43,7 @@ func TestFolderMarkersAndStrayFilesChangeNothing(t *testing.T) {
 		strays = append(strays, folder+".DS_Store")
 	}
 	for _, name := range strays {
-		require.NoError(t, store.Put(ctx, name, chain.Seal(&chainpb.Head{})[1:]))
+		require.NoError(t, store.Put(ctx, name, chain.Encode(&chainpb.Head{})[1:]))
 	}
 
 	x, err := Expiry{

@@ -169,7 +169,7 @@ func verifyMarker(name string, file []byte, m chain.Message) error {
 	if file == nil {
 		return nil
 	}
-	if err := chain.Unseal(file, m); err != nil {
+	if err := chain.Decode(file, m); err != nil {
 		return fmt.Errorf("the file %s %w", name, err)
 	}
 	return nil

@@ -20,8 +20,8 @@ import (
 // only those that are new or have changed. Its zero value is ready, and it is safe for concurrent use.
 type Watch struct {
 	mu sync.Mutex
-	// sealed has the hashes of the manifests that have passed their checksums, by chain and then as they were listed.
-	sealed map[uint32]map[blob.Object]string
+	// checked has the hashes of the manifests that have passed their checksums, by chain and then as they were listed.
+	checked map[uint32]map[blob.Object]string
 }
 
 // Damage returns, for each tip, what is wrong with its chain up to there, or nil. It passes over the flaws that were
@@ -42,10 +42,10 @@ func (w *Watch) Damage(ctx context.Context, store blob.Store, tips []*chainpb.Ti
 func (w *Watch) keepOnly(tips []*chainpb.Tip) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	before := w.sealed
-	w.sealed = map[uint32]map[blob.Object]string{}
+	before := w.checked
+	w.checked = map[uint32]map[blob.Object]string{}
 	for _, tip := range tips {
-		w.sealed[tip.Chain] = before[tip.Chain]
+		w.checked[tip.Chain] = before[tip.Chain]
 	}
 }
 
@@ -73,7 +73,7 @@ func (w *Watch) look(ctx context.Context, store blob.Store, tip *chainpb.Tip, ne
 	if damage, err := firstFlaw(ctx, store, objects, newest); damage != nil || err != nil {
 		return damage, err
 	}
-	err = w.checkSeals(ctx, store, tip, slices.Collect(maps.Values(objects)))
+	err = w.checkSums(ctx, store, tip, slices.Collect(maps.Values(objects)))
 	if api.HasCode(err, api.Code_DAMAGED) {
 		return err, nil
 	}
@@ -86,24 +86,24 @@ func firstFlaw(ctx context.Context, store blob.Store, manifests map[chain.File]b
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
 		var flaw chainpb.Flaw
 		f, _ := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
-		if _, needed := manifests[f]; needed && chain.Unseal(notes[name], &flaw) == nil && flaw.NewestChain >= since {
+		if _, needed := manifests[f]; needed && chain.Decode(notes[name], &flaw) == nil && flaw.NewestChain >= since {
 			return chain.FlawError(f.ID(), &flaw), nil
 		}
 	}
 	return nil, err
 }
 
-// checkSeals keeps what it has learnt even if it fails, so that short looks at a long chain add up.
-func (w *Watch) checkSeals(ctx context.Context, store blob.Store, tip *chainpb.Tip, manifests []blob.Object) error {
+// checkSums keeps what it has learnt even if it fails, so that short looks at a long chain add up.
+func (w *Watch) checkSums(ctx context.Context, store blob.Store, tip *chainpb.Tip, manifests []blob.Object) error {
 	w.mu.Lock()
-	sealed := map[blob.Object]string{}
+	checked := map[blob.Object]string{}
 	for _, object := range manifests {
 		if object.Version != "" {
-			sealed[object] = w.sealed[tip.Chain][object]
+			checked[object] = w.checked[tip.Chain][object]
 		}
 	}
-	w.sealed[tip.Chain] = sealed
-	known := maps.Clone(sealed)
+	w.checked[tip.Chain] = checked
+	known := maps.Clone(checked)
 	w.mu.Unlock()
 	last := chain.ID{Chain: tip.Chain, Link: tip.Link}
 	return inParallel(ctx, manifests, func(ctx context.Context, object blob.Object) error {
@@ -118,7 +118,7 @@ func (w *Watch) checkSeals(ctx context.Context, store blob.Store, tip *chainpb.T
 			}
 			hash = string(chain.Hash(file))
 			w.mu.Lock()
-			sealed[object] = hash
+			checked[object] = hash
 			w.mu.Unlock()
 		}
 		if object.Name == last.ManifestName() && hash != string(tip.Hash) {

@@ -46,12 +46,12 @@ func (l Layout) Assemble(files map[File][]byte) (catalog Catalog, unusable []err
 
 func isMerged(f File, content []byte) bool {
 	var m chainpb.Merged
-	return Unseal(content, &m) == nil && MergedName(&m) == f.Name()
+	return Decode(content, &m) == nil && MergedName(&m) == f.Name()
 }
 
 func (c *Chain) noteUnneeded(f File, content []byte, underBase bool) {
 	var m chainpb.Manifest
-	if Unseal(content, &m) != nil {
+	if Decode(content, &m) != nil {
 		return
 	}
 	if c.Jobs = append(c.Jobs, m.Job); underBase {
@@ -101,7 +101,7 @@ func (id ID) Head() File { return File{HeadsPrefix, id.Chain, Run{id.Link, id.Li
 // vouchedHash returns the hash in a link's head marker. A damaged marker only shows that the link existed.
 func vouchedHash(files map[File][]byte, id ID) []byte {
 	var head chainpb.Head
-	if Unseal(files[id.Head()], &head) != nil {
+	if Decode(files[id.Head()], &head) != nil {
 		return nil
 	}
 	return head.Manifest
@@ -112,7 +112,7 @@ func decodeLink(f File, content, vouched []byte) (Link, error) {
 		return Link{}, damaged("is missing")
 	}
 	m := &chainpb.Manifest{}
-	if err := Unseal(content, m); err != nil {
+	if err := Decode(content, m); err != nil {
 		return Link{}, err
 	}
 	link := Link{m, Hash(content)}

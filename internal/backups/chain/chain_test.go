@@ -44,8 +44,8 @@ func (s shelf) add(t testing.TB, want span.Set, full bool, end hlc.Timestamp, ed
 	for _, edit := range edits {
 		edit(m)
 	}
-	file := Seal(m)
-	s[id] = Files{Manifest: file, Head: Seal(&chainpb.Head{Manifest: Hash(file)})}
+	file := Encode(m)
+	s[id] = Files{Manifest: file, Head: Encode(&chainpb.Head{Manifest: Hash(file)})}
 }
 
 func introducing(set span.Set) func(*chainpb.Manifest) {
@@ -152,7 +152,7 @@ func withChecksum(content []byte) []byte {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	err := Unseal(withChecksum([]byte(magic+"\x00\x00\x00\x05")), &chainpb.Manifest{})
+	err := Decode(withChecksum([]byte(magic+"\x00\x00\x00\x05")), &chainpb.Manifest{})
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
 }
 
@@ -167,8 +167,8 @@ func FuzzManifest(f *testing.F) {
 		f.Add(files.Manifest[headerSize:len(files.Manifest)-sha256.Size], uint64(15))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, asOf uint64) {
-		sealed := withChecksum(append(Seal(&chainpb.Head{})[:headerSize], body...))
-		for _, found := range []shelf{{{1, 0}: {body, body, body}}, {{1, 0}: {Base: sealed}}, {{1, 0}: {Manifest: sealed}}, {{1, 0}: s[ID{1, 0}], {1, 1}: {Manifest: sealed}}} {
+		wrapped := withChecksum(append(Encode(&chainpb.Head{})[:headerSize], body...))
+		for _, found := range []shelf{{{1, 0}: {body, body, body}}, {{1, 0}: {Base: wrapped}}, {{1, 0}: {Manifest: wrapped}}, {{1, 0}: s[ID{1, 0}], {1, 1}: {Manifest: wrapped}}} {
 			c := Assemble(found)
 			for _, link := range c.Links() {
 				link.Public(func(name string) string { return name })
@@ -200,7 +200,7 @@ func compacted(t *testing.T, weights ...uint64) (c Chain, merged []Run) {
 			for _, layer := range plan.Layers {
 				m.Root = append(m.Root, layer.Root...)
 			}
-			require.NoError(t, c.AddMerged(MergedName(m), Seal(m)))
+			require.NoError(t, c.AddMerged(MergedName(m), Encode(m)))
 		}
 		merged = append(merged, runs...)
 	}
@@ -241,9 +241,9 @@ func TestCompactionCopiesTheFullBackupOnlyUnderHeavyIncrements(t *testing.T) {
 func TestMergedLinkOfAnotherChainOrPlaceIsLeftOut(t *testing.T) {
 	c, _ := compacted(t, 100, 1)
 	m, _ := c.DraftMerged(Run{0, 1})
-	require.Error(t, c.AddMerged("merged/000001-000000-000002.manifest", Seal(m)))
+	require.Error(t, c.AddMerged("merged/000001-000000-000002.manifest", Encode(m)))
 	m.Link = c.Links[0].Hash
-	require.Error(t, c.AddMerged(MergedName(m), Seal(m)))
+	require.Error(t, c.AddMerged(MergedName(m), Encode(m)))
 	require.Empty(t, c.Merged)
 }
 

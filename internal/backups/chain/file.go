@@ -25,7 +25,7 @@ const sharedVersion = 3
 
 const (
 	magic = "WAYBILLB"
-	// encryptedMagic starts a file whose content is a sealed file, encrypted.
+	// encryptedMagic starts a file whose content is a wrapped file, encrypted.
 	encryptedMagic = "WAYBILLE"
 	headerSize     = len(magic) + 4
 )
@@ -67,14 +67,14 @@ func (id ID) BaseName() string {
 // ExpiredName returns the name of the marker that says that a chain was given up.
 func ExpiredName(chain uint32) string { return fmt.Sprintf("%s%06d", ExpiredPrefix, chain) }
 
-// Message is what a sealed file holds.
+// Message is what a wrapped file holds.
 type Message interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }
 
-// Seal returns the file that holds m: a header with the version, m, and the hash of both.
-func Seal(m Message) []byte {
+// Encode returns the file that holds m: a header with the version, m, and the hash of both.
+func Encode(m Message) []byte {
 	body, err := m.MarshalVT()
 	if err != nil {
 		panic(err) // the generated encoders have no failing path
@@ -85,8 +85,8 @@ func Seal(m Message) []byte {
 	return wrap(magic, sharedVersion, body)
 }
 
-// SealEncrypted is Seal for what has been encrypted.
-func SealEncrypted(ciphertext []byte) []byte { return wrap(encryptedMagic, sharedVersion, ciphertext) }
+// WrapEncrypted is Encode for what has been encrypted.
+func WrapEncrypted(ciphertext []byte) []byte { return wrap(encryptedMagic, sharedVersion, ciphertext) }
 
 func wrap(kind string, version uint32, body []byte) []byte {
 	file := append(binary.BigEndian.AppendUint32([]byte(kind), version), body...)
@@ -94,11 +94,11 @@ func wrap(kind string, version uint32, body []byte) []byte {
 	return append(file, sum[:]...)
 }
 
-// Hash returns the hash of a sealed file. That of its manifest identifies a link.
+// Hash returns the hash of a wrapped file. That of its manifest identifies a link.
 func Hash(file []byte) []byte { return bytes.Clone(file[len(file)-sha256.Size:]) }
 
-// Unseal checks a file and decodes it into m. Its errors read on from the file's name.
-func Unseal(file []byte, m Message) error {
+// Decode checks a file and decodes it into m. Its errors read on from the file's name.
+func Decode(file []byte, m Message) error {
 	body, encrypted, err := Unwrap(file)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ func (l Link) FlawName() string { return FlawsPrefix + l.Name() }
 func (c Catalog) AddFlaws(files map[string][]byte) {
 	for _, l := range c.Links() {
 		var flaw chainpb.Flaw
-		if file := files[l.FlawName()]; file != nil && Unseal(file, &flaw) == nil && flaw.Job == l.Job {
+		if file := files[l.FlawName()]; file != nil && Decode(file, &flaw) == nil && flaw.Job == l.Job {
 			c.Find(l.Chain).AddFlaw(l.Link, &flaw)
 		}
 	}

@@ -31,7 +31,7 @@ func MergedName(m *chainpb.Merged) string {
 // that reaches beyond the trusted links, or that the base or a joined link has replaced.
 func (c *Chain) AddMerged(name string, file []byte) error {
 	m := &chainpb.Merged{}
-	err := Unseal(file, m)
+	err := Decode(file, m)
 	f, _ := ParseName(name)
 	_, joinedOver := c.JoinedOver(f)
 	switch {

@@ -77,7 +77,7 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
 		GivingUp: func() error { return m.save(ctx, func(saved *wire.CompactCheckpoint) { saved.TookEffect = true }) },
-		Sealed:   func(c chain.Catalog) ([]uint32, error) { return e.sealedChains(ctx, c) },
+		Keyless:  func(c chain.Catalog) ([]uint32, error) { return e.keylessChains(ctx, c) },
 		Check:    func(c chain.Chain) error { return m.readBack(ctx, c) },
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			return m.rebase(ctx, c, link, check)

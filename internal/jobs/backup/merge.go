@@ -214,7 +214,7 @@ func (m *merger) spread(ctx context.Context, merged *chainpb.Merged, plan *chain
 // publish returns the file that has the name afterwards, which is a rival's if that came first.
 func (m *merger) publish(ctx context.Context, name string, manifest chain.Message) ([]byte, error) {
 	staged := uniqueName(chain.DataPrefix(m.handle.ID())) + "staged"
-	if err := m.store.Put(ctx, staged, chain.Seal(manifest)); err != nil {
+	if err := m.store.Put(ctx, staged, chain.Encode(manifest)); err != nil {
 		return nil, fmt.Errorf("storing %s: %w", staged, err)
 	}
 	if err := m.save(ctx, func(saved *wire.CompactCheckpoint) { saved.Staged[name] = staged }); err != nil {

@@ -259,7 +259,7 @@ func (w *world) compact(t *rapid.T) {
 	for _, run := range runs {
 		if m, plan := c.DraftMerged(run); !c.Settles(chain.MergedName(m)) {
 			w.merge(t, m, plan, false)
-			require.NoError(t, w.store.Put(ctx, chain.MergedName(m), chain.Seal(m)))
+			require.NoError(t, w.store.Put(ctx, chain.MergedName(m), chain.Encode(m)))
 		}
 	}
 }
@@ -282,7 +282,7 @@ func (w *world) join(t *rapid.T) {
 			m := &chainpb.Merged{}
 			w.merge(t, m, plan, true)
 			joined.Job, joined.Root, joined.Bytes, joined.Writers, joined.Made = m.Job, m.Root, m.Bytes, m.Writers, w.now
-			require.NoError(t, w.store.Put(ctx, chain.Link{Manifest: joined}.Name(), chain.Seal(joined)))
+			require.NoError(t, w.store.Put(ctx, chain.Link{Manifest: joined}.Name(), chain.Encode(joined)))
 		}
 	}
 	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now, nil))
@@ -319,7 +319,7 @@ func (w *world) expire(t *rapid.T) {
 			w.merge(t, m, plan, false)
 			base.Job, base.Root, base.Bytes, base.Writers = m.Job, m.Root, m.Bytes, m.Writers
 			require.NoError(t, check(base))
-			return w.store.Put(ctx, chain.ID{Chain: c.Number, Link: link}.BaseName(), chain.Seal(base))
+			return w.store.Put(ctx, chain.ID{Chain: c.Number, Link: link}.BaseName(), chain.Encode(base))
 		},
 	}
 	preview, err := x.Run(ctx, w.store)

@@ -48,7 +48,7 @@ func (p *progress) recover(ctx context.Context) error {
 			return err
 		}
 		var saved wire.ExportProgress
-		if chain.Unseal(file, &saved) == nil {
+		if chain.Decode(file, &saved) == nil {
 			for _, call := range saved.Calls {
 				p.adopt(call)
 			}
@@ -83,7 +83,7 @@ func (p *progress) add(ctx context.Context, call *wire.ExportSpansResponse) uint
 	p.mu.Unlock()
 	if len(unsaved.Calls) > 0 {
 		// An error must not reach the dispatcher, which would export, and count, the spans again.
-		_ = p.store.Put(ctx, uniqueName(p.prefix), chain.Seal(&unsaved))
+		_ = p.store.Put(ctx, uniqueName(p.prefix), chain.Encode(&unsaved))
 	}
 	return receipts
 }

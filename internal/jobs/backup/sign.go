@@ -61,8 +61,8 @@ func (c Config) hasLostKey(signer chain.Signer, of chain.Chain) bool {
 	return slices.ContainsFunc(of.Links, func(l chain.Link) bool { return l.Cluster == c.Cluster && signer.Lacks(l.Manifest) })
 }
 
-// sealedChains returns the chains whose key the cluster has lost. They stay as they are, until they expire whole.
-func (c Config) sealedChains(ctx context.Context, catalog chain.Catalog) (numbers []uint32, _ error) {
+// keylessChains returns the chains whose key the cluster has lost. They stay as they are, until they expire whole.
+func (c Config) keylessChains(ctx context.Context, catalog chain.Catalog) (numbers []uint32, _ error) {
 	signer, err := c.signer(ctx)
 	for _, each := range catalog {
 		if c.hasLostKey(signer, each) {
@@ -77,8 +77,8 @@ func (c Config) tooLong(ctx context.Context, catalog chain.Catalog) (uint32, err
 	if _, ok := catalog.TooLong(c.Limits.maxLinks()); !ok {
 		return 0, nil
 	}
-	sealed, err := c.sealedChains(ctx, catalog)
-	number, _ := catalog.Without(sealed).TooLong(c.Limits.maxLinks())
+	keyless, err := c.keylessChains(ctx, catalog)
+	number, _ := catalog.Without(keyless).TooLong(c.Limits.maxLinks())
 	return number, err
 }
 

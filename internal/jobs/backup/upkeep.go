@@ -75,8 +75,8 @@ func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool,
 	if err != nil {
 		return false, err
 	}
-	sealed, err := r.sealedChains(ctx, catalog)
-	_, trimmable := catalog.Without(sealed).Trimmable(req.Before, req.BaseBefore)
+	keyless, err := r.keylessChains(ctx, catalog)
+	_, trimmable := catalog.Without(keyless).Trimmable(req.Before, req.BaseBefore)
 	return trimmable || len(catalog.Expirable(req.Before)) > 0, err
 }
 

@@ -52,7 +52,7 @@ func TestNothingIsMadeFromAManifestThatTheClusterHasNotSigned(t *testing.T) {
 	c := seeded(t, 1)
 	moments := c.extend(3)
 	merged, _ := c.catalog()[0].DraftMerged(chain.Run{First: 1, Last: 2})
-	require.NoError(t, c.store(chainURL).Put(t.Context(), chain.MergedName(merged), chain.Seal(merged)))
+	require.NoError(t, c.store(chainURL).Put(t.Context(), chain.MergedName(merged), chain.Encode(merged)))
 	_, err := c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: c.now("").at, Apply: true})
 	require.ErrorIs(t, err, waybill.ErrDamaged)
 	require.ErrorContains(t, err, chain.MergedName(merged))

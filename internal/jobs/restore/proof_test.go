@@ -143,7 +143,7 @@ func TestAnotherBackupsMarkerHidesNoChain(t *testing.T) {
 	foreign, err := c.store(other).Get(t.Context(), name)
 	require.NoError(t, err)
 
-	for _, marker := range [][]byte{foreign, chain.Seal(&chainpb.Expired{Jobs: []uint64{1}}), []byte("no marker")} {
+	for _, marker := range [][]byte{foreign, chain.Encode(&chainpb.Expired{Jobs: []uint64{1}}), []byte("no marker")} {
 		require.NoError(t, c.store(chainURL).Put(t.Context(), name, marker))
 		_, err = archive.Verify(t.Context(), c.store(chainURL))
 		require.ErrorContains(t, err, name)

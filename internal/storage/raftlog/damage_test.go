@@ -108,7 +108,7 @@ func TestTornTailIsDroppedAndOverwritten(t *testing.T) {
 	l := open(t, tiny(fs))
 	fill(l, one, 1)
 	lookalike := &frame{position: 3, data: make([]byte, headerBytes)}
-	lookalike.seal(l.disk.salt + 1)
+	lookalike.fillHeader(l.disk.salt + 1)
 	e := entry(2, 1, 1000)
 	e.Data = append(e.Data, lookalike.data...)
 	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{e}})

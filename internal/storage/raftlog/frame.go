@@ -43,8 +43,8 @@ func (f *frame) weight() int64 {
 	return int64(weight)
 }
 
-// seal fills in the header. The salt keeps stored values from ever passing for a header.
-func (f *frame) seal(salt uint32) {
+// fillHeader fills in the header. The salt keeps stored values from ever passing for a header.
+func (f *frame) fillHeader(salt uint32) {
 	h, body := f.data[:headerBytes], f.data[headerBytes:]
 	binary.LittleEndian.PutUint64(h, f.position)
 	binary.LittleEndian.PutUint64(h[8:], uint64(len(body)))

@@ -86,7 +86,7 @@ func (l *Log) commit(f *frame) error {
 		return err
 	}
 	l.active().sideFileBytes += sideFileBytes
-	f.seal(l.disk.salt)
+	f.fillHeader(l.disk.salt)
 	if err := l.disk.append(l.active(), f); err != nil {
 		return err
 	}

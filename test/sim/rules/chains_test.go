@@ -82,9 +82,9 @@ func (s *shelf) addLink() {
 	outside := chain.Minus(cleared, chainpb.Set(m.Scope))
 	m.Introduced = chainpb.Spans(chain.Union(chainpb.Set(m.Introduced), chain.Minus(cleared, outside)))
 	m.End = m.Start + 1 + s.Uint64N(3)
-	file := chain.Seal(m)
+	file := chain.Encode(m)
 	id := chain.ID{Chain: m.Chain, Link: m.Link}
-	s.files[manifestOf(id)], s.files[id.Head()] = file, chain.Seal(&chainpb.Head{Manifest: chain.Hash(file)})
+	s.files[manifestOf(id)], s.files[id.Head()] = file, chain.Encode(&chainpb.Head{Manifest: chain.Hash(file)})
 	s.saw[m.Start], s.links = s.clears, append(s.links, m)
 }
 

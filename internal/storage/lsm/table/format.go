@@ -61,7 +61,7 @@ func InfoOf(file []byte) (info Info, err error) {
 		return info, ErrDamaged
 	}
 	at := len(file) - footerBytes
-	footer, ok := unseal(file[at:len(file)-len(magic)], int64(at))
+	footer, ok := checkBlock(file[at:len(file)-len(magic)], int64(at))
 	if _, err := binary.Decode(footer, binary.LittleEndian, &info); !ok || err != nil {
 		return info, ErrDamaged
 	}
@@ -106,8 +106,8 @@ func checksum(content []byte, offset int64) uint32 {
 	return uint32(xxhash.Sum64(content)) + uint32(offset)
 }
 
-// unseal checks a stored block and returns its content.
-func unseal(stored []byte, offset int64) (content []byte, ok bool) {
+// checkBlock checks a stored block and returns its content.
+func checkBlock(stored []byte, offset int64) (content []byte, ok bool) {
 	n := len(stored) - checksumBytes
 	if n < 0 || checksum(stored[:n], offset) != binary.LittleEndian.Uint32(stored[n:]) {
 		return nil, false

@@ -52,7 +52,7 @@ func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 			return nil, err
 		}
 	}
-	block, ok := unseal(r.window[offset-r.windowAt:][:at.length], offset)
+	block, ok := checkBlock(r.window[offset-r.windowAt:][:at.length], offset)
 	if !ok {
 		return nil, t.damaged(offset)
 	}

@@ -218,17 +218,17 @@ func (w *Writer) putBlock(b *blockWriter) extent {
 	}
 	offset := w.Size()
 	w.unwritten = b.finish(w.unwritten)
-	return w.seal(offset)
+	return w.addChecksum(offset)
 }
 
 func (w *Writer) put(content []byte) extent {
 	offset := w.Size()
 	w.unwritten = append(w.unwritten, content...)
-	return w.seal(offset)
+	return w.addChecksum(offset)
 }
 
-// seal ends the block that starts at offset.
-func (w *Writer) seal(offset int64) extent {
+// addChecksum ends the block that starts at offset.
+func (w *Writer) addChecksum(offset int64) extent {
 	w.unwritten = binary.LittleEndian.AppendUint32(w.unwritten, checksum(w.unwritten[offset-w.written:], offset))
 	at := extent{offset, int(w.Size() - offset)}
 	if at.length >= 1<<lengthBits {
