@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/peer"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -33,6 +35,7 @@ func AssumeNew() Option { return func(o *options) { o.assumeNew = true } }
 // Init founds a cluster on the first endpoint that answers, and returns the cluster's ID. It waits
 // for one to listen, for every node of its join list, and then until the ranges are replicated. It is
 // refused if any of those or of the endpoints has a cluster, or is still counted as a member by one.
+// If a node was reached but none answered, it fails with [ErrOutcomeUnknown].
 func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster string, err error) {
 	if len(endpoints) == 0 {
 		return "", api.Errorf(api.Code_INVALID, "no endpoint was given; name the node to initialise as HOST:PORT")
@@ -45,7 +48,8 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 		return "", api.Errorf(api.Code_REFUSED, "cluster %s is expected, and a new one would have another ID", o.rpc.Cluster)
 	}
 	next := 0
-	var reason error
+	// reason is what a node last said that it waits for. unanswered is from a call that may have been acted on.
+	var reason, unanswered error
 	err = whileUnavailable(ctx, func() error {
 		if err := route.CheckNoCluster(ctx, endpoints, o.rpc); err != nil {
 			return err
@@ -55,20 +59,28 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 			return err
 		}
 		defer conn.Close()
-		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew})
+		var reached peer.Peer
+		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew}, grpc.Peer(&reached))
 		cluster = resp.GetCluster()
-		if api.HasCode(err, api.Code_UNAVAILABLE) && conn.GetState() == connectivity.Ready {
+		switch {
+		case !api.HasCode(err, api.Code_UNAVAILABLE) || reached.Addr == nil:
+		case conn.GetState() == connectivity.Ready && pace.InTime(ctx):
 			next-- // The node is there, and says what it waits for.
-			if pace.InTime(ctx) {
-				reason = err
-			}
+			reason = err
+		default:
+			unanswered = err
 		}
 		return err
 	})
-	if api.HasCode(err, api.Code_UNAVAILABLE) && reason != nil {
+	switch {
+	case !api.HasCode(err, api.Code_UNAVAILABLE):
+		return cluster, err
+	case reason != nil:
 		return "", reason
+	case unanswered != nil:
+		return "", api.Errorf(api.Code_OUTCOME_UNKNOWN, "a cluster may or may not have been founded, which 'waybill status' tells: %v", api.AsError(unanswered))
 	}
-	return cluster, err
+	return "", err
 }
 
 // whileUnavailable repeats a call until it gets an answer or ctx ends.

@@ -67,6 +67,25 @@ func TestInitSaysWhenListedNodesDoNotCome(t *testing.T) {
 	connect(t, c).awaitHealthy()
 }
 
+func TestInitThatIsNotAnsweredDoesNotSayThatNothingHappened(t *testing.T) {
+	t.Parallel()
+	c := servertest.New(t, 2)
+	c.Launch(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := waybill.Init(ctx, c.Endpoints()[:1], waybill.AssumeNew())
+		ended <- err
+	}()
+	c.AwaitReady(0) // It has founded the cluster, and waits for the second node.
+	cancel()
+	require.ErrorIs(t, <-ended, waybill.ErrOutcomeUnknown)
+
+	_, err := waybill.Init(within(t, 300*time.Millisecond), c.Endpoints()[1:])
+	require.ErrorIs(t, err, waybill.ErrUnavailable, "no node was reached")
+}
+
 // P9: a script that runs init at every boot meets a lost disk while the other nodes are still off.
 func TestInitOnALoneEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	c := start(t, 3)
