@@ -56,15 +56,23 @@ func (cfg *Config) displaced(identity *wire.Identity, evidence string) error {
 
 // heedSuccessor ends a store that has gone on elsewhere, before it has met any peer. One that knew no better, such as
 // another old copy or a node that was off since the move, would accept it, and then take the sound store for the old one.
-func (inc *incarnation) heedSuccessor(n *Node) {
+//
+// It fails if the store still runs at this one's advertised address. A peer that had heard nothing since the copy was
+// made would take this run for a restart, and the original for an old disk.
+func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 	ctx, cancel := context.WithTimeout(n.ctx, successorTimeout)
 	defer cancel()
 	var known []string
 	for _, m := range inc.members.Members() {
 		known = append(known, m.Address)
 	}
-	// All the addresses that an old disk knows may have been left too.
 	var asking sync.WaitGroup
+	if len(n.others(known)) > 0 && n.cfg.Advertise != n.cfg.Listener.Addr().String() { // A lone store asks in its inquiry.
+		asking.Go(func() {
+			twin = n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(ctx, []string{n.cfg.Advertise})[0], inc.identity, inc.nonce)
+		})
+	}
+	// All the addresses that an old disk knows may have been left too.
 	for _, address := range n.others(slices.Concat(sample(n.others(known)), sample(n.others(n.cfg.Join)))) {
 		asking.Go(func() {
 			table, _ := n.cfg.askTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
@@ -78,6 +86,7 @@ func (inc *incarnation) heedSuccessor(n *Node) {
 		})
 	}
 	asking.Wait()
+	return twin
 }
 
 func sample(addresses []string) []string {

@@ -3,7 +3,6 @@ package server_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -120,7 +119,7 @@ func TestStoresThatWereLeftBehindDoNotMakeTheSoundOnesCountAsPutBack(t *testing.
 	}
 }
 
-// The peers' heartbeats all go to the original.
+// The copy is so fresh that a peer may know nothing which it lacks.
 func TestCopyWithTheSameAdvertisedAddressStops(t *testing.T) {
 	advertise := ""
 	c := start(t, 3, func(cfg *server.Config) { cfg.Advertise = advertise })
@@ -128,7 +127,11 @@ func TestCopyWithTheSameAdvertisedAddressStops(t *testing.T) {
 	c.put("v")
 	c.requireServedBy(2, "v")
 	advertise = c.Endpoints()[2]
-	c.Launch(twin)
-	eventually(t, func(t *assert.CollectT) { require.ErrorContains(t, c.Node(twin).Ready(), "waiting to rejoin") })
+	for range 2 {
+		_, err := server.Start(c.Config(twin))
+		require.ErrorContains(t, err, "is a copy of node 3's, which is running at "+advertise)
+		c.SetDisk(twin, c.CopyDisk(2))
+	}
 	c.awaitLife(2, 0)
+	c.requireServedBy(2, "v")
 }

@@ -157,7 +157,9 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.onClose(inc.liveness.Close)
 	inc.chooseWitnesses() // before any heartbeat, or a few peers would pass for a majority at either end
 	if !n.diskCurrent {
-		inc.heedSuccessor(n)
+		if err := inc.heedSuccessor(n); err != nil {
+			return err
+		}
 	}
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
