@@ -72,6 +72,7 @@ The model has one range, no leases and no changes of replicas.
 | Splits | The new range gets a seal of its own, milliseconds later | Inheriting the parent's, which was not modelled |
 | Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
 | The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |
+| More than two promised stores | A farewell that is passed on counts only between those two stores, as in the model | Believing it for all, which [lost a write](../bugs/590-farewell-from-a-third-store.md) |
 | Late requests to a keeper | The keeper issues a ticket before the seal exists, so to lift is to forget | The model's record of ended seals, which could never be dropped |
 | Messages that reach a later run | A farewell counts only for the incarnation that it names. A vote says where its sender's log ends, since the candidate that asked may have had more | |
 

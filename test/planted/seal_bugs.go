@@ -70,4 +70,9 @@ var sealBugs = []bug{
 		[]edit{{"internal/ranges/seal/promise.go", "b.announceReturn(ctx, slices.Collect(maps.Keys(first)))", "maps.Clone(first)"}},
 		storeTests, "TestLeaveTakesTwoRounds",
 	},
+	{
+		"R16", "a farewell that one store passes on counts with every other",
+		[]edit{{"internal/ranges/seal/book.go", "Promised: parties}", "Promised: append(parties, s.Farewell.Promised...)}"}},
+		storeTests, "TestFarewellFromAThirdStoreDoesNotUndoALeave",
+	},
 }

@@ -51,7 +51,8 @@ type Book struct {
 	duties    map[id]*duty
 	reliances map[id]*reliance
 	// ended has the highest number in each series that this store must not rely on.
-	ended     map[series]uint64
+	ended map[series]uint64
+	// farewells lists, as promised, only the stores with which this one may rely on each.
 	farewells map[wire.StoreID]*wire.Farewell
 	// returned has, for each store, the latest incarnation that is known to have outlived its farewells.
 	returned map[wire.StoreID]uint64
@@ -114,6 +115,7 @@ func (b *Book) Quiet() bool { return !b.parted.Load() }
 
 // Inherit takes a seal that the other party relies on or offers. This store may have forgotten it in a crash.
 // A farewell is believed only if the note was meant for this run: an older one may be from before the leave.
+// It then counts only for these two stores, since this one may have given leave together with a third, and forgotten that.
 func (b *Book) Inherit(note *wire.SealNote) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -122,7 +124,8 @@ func (b *Book) Inherit(note *wire.SealNote) {
 	}
 	for _, s := range []*wire.Seal{note.Relied, note.Offered} {
 		if s.GetFarewell() != nil && note.To == b.self.Incarnation {
-			b.hearFarewell(s.Absent, s.Farewell)
+			parties := []wire.StoreID{s.Maker.GetStore(), s.Taker.GetStore()}
+			b.hearFarewell(s.Absent, &wire.Farewell{Incarnation: s.Farewell.Incarnation, Promised: parties})
 		}
 	}
 }
@@ -196,7 +199,8 @@ func (b *Book) Standing(s *wire.Seal) (stands bool, cleared uint64) {
 
 func (b *Book) stands(s *wire.Seal) bool {
 	if s.Farewell != nil {
-		return b.farewellOf(s.Absent).GetIncarnation() == s.Farewell.Incarnation
+		f := b.farewellOf(s.Absent)
+		return f.GetIncarnation() == s.Farewell.Incarnation && f.Covers(s.Maker.GetStore(), s.Taker.GetStore())
 	}
 	return s.Number > b.ended[idOf(s).series]
 }

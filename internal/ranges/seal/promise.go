@@ -62,9 +62,17 @@ func (b *Book) SayFarewell(p Parting) {
 }
 
 func (b *Book) hearFarewell(from wire.StoreID, f *wire.Farewell) {
-	if f.Incarnation > b.farewells[from].GetIncarnation() && f.Incarnation >= b.returned[from] && !b.gone(from) {
+	if f.Incarnation < max(b.farewells[from].GetIncarnation(), b.returned[from]) || b.gone(from) {
+		return
+	}
+	var known []wire.StoreID
+	if b.farewells[from].GetIncarnation() == f.Incarnation {
+		known = b.farewells[from].GetPromised()
+	}
+	if !includes(known, f.Promised) {
 		farewellHeard.Hit()
-		b.farewells[from] = f.CloneVT()
+		promised := slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, f.Promised))))
+		b.farewells[from] = &wire.Farewell{Incarnation: f.Incarnation, Promised: promised}
 		b.parted.Store(true)
 		b.wake()
 	}

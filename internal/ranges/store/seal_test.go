@@ -274,6 +274,39 @@ func TestLeaveTakesTwoRounds(t *testing.T) {
 	})
 }
 
+// R16: stores 2 and 3 give leave before any heartbeat of store 1 has reached them, and restart. Store 4 has given none,
+// and still tells store 3 of the farewell, in another range.
+func TestFarewellFromAThirdStoreDoesNotUndoALeave(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		c.Split("k")
+		c.ChangeReplicas("a", 4, 2)
+		c.Transfer("a", 4)
+		c.Must(Put("k", "old"))
+		c.Stop(1)
+		c.SetFilter(func(from, to wire.StoreID, _ *wire.RangeMessage) bool { return from != 1 && to != 1 })
+		c.Sever(1, 4, true)
+		c.Restart(1)
+		time.Sleep(time.Second)
+		c.Cut(1, true)
+		c.SetFilter(nil)
+		for _, id := range []wire.StoreID{2, 3} {
+			time.Sleep(sealTime)
+			c.Stop(id)
+			c.CrashAndForget(id, 1)
+			c.Restart(id)
+		}
+		for _, holder := range []wire.StoreID{3, 2} {
+			time.Sleep(sealTime)
+			c.Transfer("k", holder)
+		}
+		c.Sever(1, 3, true)
+		c.Cut(1, false)
+		time.Sleep(sealTime)
+		require.True(t, c.Store(1).Vouched(c.Route("k").Range.Id))
+		goOnUnseen(c, 1)
+	})
+}
+
 // R14: store 3's votes are made to look as if they had been given to an earlier run of store 2, which had a longer log.
 func TestVoteForALongerLogClearsNobody(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
