@@ -2860,8 +2860,10 @@ type ImportStep struct {
 	// NOT_FOUND if it cannot.
 	Offer *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
 	// For a standby's steps: when its job began. For SEAL: the time that the last SEAL had, or zero.
-	Created       uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
-	Sealed        uint64 `protobuf:"fixed64,41,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Created uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
+	Sealed  uint64 `protobuf:"fixed64,41,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For RELEASE: where the cluster's own times begin.
+	OwnFrom       uint64 `protobuf:"fixed64,42,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2976,6 +2978,13 @@ func (x *ImportStep) GetCreated() uint64 {
 func (x *ImportStep) GetSealed() uint64 {
 	if x != nil {
 		return x.Sealed
+	}
+	return 0
+}
+
+func (x *ImportStep) GetOwnFrom() uint64 {
+	if x != nil {
+		return x.OwnFrom
 	}
 	return 0
 }
@@ -3693,7 +3702,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\x95\x06\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xb0\x06\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3710,7 +3719,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"statusTime\x12)\n" +
 	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\x12\x18\n" +
 	"\acreated\x18( \x01(\x06R\acreated\x12\x16\n" +
-	"\x06sealed\x18) \x01(\x06R\x06sealed\"\xcd\x01\n" +
+	"\x06sealed\x18) \x01(\x06R\x06sealed\x12\x19\n" +
+	"\bown_from\x18* \x01(\x06R\aownFrom\"\xcd\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +

@@ -135,8 +135,10 @@ type StandbyCheckpoint struct {
 	Cluster string `protobuf:"bytes,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Key     []byte `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	// It takes over at applied, whatever happens.
-	Promoting     bool       `protobuf:"varint,9,opt,name=promoting,proto3" json:"promoting,omitempty"`
-	Problem       *api.Error `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	Promoting bool       `protobuf:"varint,9,opt,name=promoting,proto3" json:"promoting,omitempty"`
+	Problem   *api.Error `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Set with promoting: where the cluster's own times begin.
+	OwnFrom       uint64 `protobuf:"fixed64,11,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *StandbyCheckpoint) GetProblem() *api.Error {
 	return nil
 }
 
+func (x *StandbyCheckpoint) GetOwnFrom() uint64 {
+	if x != nil {
+		return x.OwnFrom
+	}
+	return 0
+}
+
 // Replay has a unit of a restore store versions under their own timestamps, in a standby.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +317,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x1a\n" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
-	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\"\xc3\x02\n" +
+	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\"\xde\x02\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -320,7 +329,8 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\x03key\x18\b \x01(\fR\x03key\x12\x1c\n" +
 	"\tpromoting\x18\t \x01(\bR\tpromoting\x12+\n" +
 	"\aproblem\x18\n" +
-	" \x01(\v2\x11.waybill.v1.ErrorR\aproblem\"S\n" +
+	" \x01(\v2\x11.waybill.v1.ErrorR\aproblem\x12\x19\n" +
+	"\bown_from\x18\v \x01(\x06R\aownFrom\"S\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +

@@ -71,6 +71,7 @@ func (m *StandbyCheckpoint) CloneVT() *StandbyCheckpoint {
 	r.Link = m.Link
 	r.Cluster = m.Cluster
 	r.Promoting = m.Promoting
+	r.OwnFrom = m.OwnFrom
 	if rhs := m.Scope; rhs != nil {
 		tmpContainer := make([]*chainpb.Span, len(rhs))
 		for k, v := range rhs {
@@ -277,6 +278,12 @@ func (m *StandbyCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnFrom))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Problem != nil {
 		if vtmsg, ok := interface{}(m.Problem).(interface {
@@ -562,6 +569,9 @@ func (m *StandbyCheckpoint) SizeVT() (n int) {
 			l = proto.Size(m.Problem)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwnFrom != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1114,6 +1124,16 @@ func (m *StandbyCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnFrom", wireType)
+			}
+			m.OwnFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1770,6 +1790,16 @@ func (m *StandbyCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnFrom", wireType)
+			}
+			m.OwnFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ const (
 	standbyReads  = "TestStandbyReadsItsPastRefusesWritesAndKnowsCallersIDs"
 	standbyHalf   = "TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport"
 	standbyStops  = "TestStandbyStopsAtDamageAndGoesOnThroughExpiries"
+	standbyLoss   = "TestPromotedStandbyTrustsNoTimeThatItLeftWithThePrimary"
 	standbyFaults = "TestStandbyShowsOnlyThePrimarysStatesUnderFaults"
 )
 
@@ -91,5 +92,30 @@ var standbyBugs = []bug{
 			{"internal/backups/chain/follow.go", "case c.CheckPosition(f.At, l.End, 0) != nil:", "case false:"},
 		},
 		"./test/sim", "TestStandbyStopsWhereThePrimaryLostHistory",
+	},
+	{
+		"S8", "a promoted standby trusts reads from the period that it lacks",
+		[]edit{{"internal/ranges/command/lost.go", " || s.Standby.GaveUp(ts)", ""}},
+		"./test/sim", standbyLoss,
+	},
+	{
+		"S8", "a promoted standby is read as of a time that it lacks",
+		[]edit{{"internal/ranges/holder/track.go", "h.state.Standby.GaveUp(r.at)", "false"}},
+		"./test/sim", standbyLoss,
+	},
+	{
+		"S8", "a promoted standby gives out a time that it takes for the primary's",
+		[]edit{{standbyHolder, "case step.OwnFrom > now:", "case false:"}, {standbyHolder, "Timestamp: step.OwnFrom, ", ""}},
+		"./test/sim", "TestStandbysOwnTimesStayGoodThroughItsPromotion",
+	},
+	{
+		"X1", "a recovered range trusts a read from before its recovery",
+		[]edit{{"internal/ranges/holder/track.go", "from < to && state.MayLack(from)", "false"}},
+		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
+	},
+	{
+		"I12", "an import takes keys for unchanged whose writes were lost",
+		[]edit{{"internal/ranges/holder/unchanged.go", "r.state.MayLack(imp.UnchangedSince)", "false"}},
+		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
 	},
 }

@@ -30,19 +30,24 @@ func (p *Protocol) StageDeletions(ctx context.Context, id uint64, author string,
 	})
 }
 
-// Versions yields, in key order, the versions in s that appeared in (since, until]. Each is valid until the next.
+// Versions yields, in key order, the versions in s that appeared in (since, until]. Each is valid until the next. Like a feed,
+// it fails if s may have lost some that it had at since.
 func (p *Protocol) Versions(ctx context.Context, s span.Span, since, until hlc.Timestamp) iter.Seq2[rows.Entry, error] {
+	return p.export(ctx, s, &wire.Export{Start: since, End: until, ChangesOnly: true})
+}
+
+func (p *Protocol) export(ctx context.Context, s span.Span, period *wire.Export) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		stopped := errors.New("the caller has had enough")
 		err := p.router.Each(ctx, s, 1, func(span.Span) *wire.Request {
-			return &wire.Request{Export: &wire.Export{Start: since, End: until}}
+			return &wire.Request{Export: period.CloneVT()}
 		}, func(_ span.Span, page *wire.Response) error {
 			for version, err := range rows.All(page.Block) {
 				if err != nil {
 					return err
 				}
 				// A page that introduces its keys has older rows too.
-				if version.Timestamp > since && !yield(version, nil) {
+				if version.Timestamp > period.Start && !yield(version, nil) {
 					return stopped
 				}
 			}
@@ -61,7 +66,7 @@ func (p *Protocol) Deleted(ctx context.Context, id uint64) (count uint64, _ erro
 		return 0, err
 	}
 	at := entry.GetTimestamp()
-	for version, err := range p.Versions(ctx, spanOf(entry).Intersect(keys.Users), at-1, at) {
+	for version, err := range p.export(ctx, spanOf(entry).Intersect(keys.Users), &wire.Export{Start: at - 1, End: at}) {
 		if err != nil {
 			return 0, errUncounted(entry, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -165,6 +166,8 @@ func (s *standby) heed(ctx context.Context) error {
 		return nil
 	case decided:
 		s.saved.Standby.Promoting, s.saved.Standby.Problem = true, nil
+		// The primary's clocks may have been ahead of this one (S8).
+		s.saved.Standby.OwnFrom = hlc.Add(s.DB.Router().Time(), hlc.MaxOffset)
 		return s.checkpoint(ctx)
 	case err != nil && order != nil:
 		s.refuse(ctx, order, err)
@@ -288,7 +291,7 @@ func (s *standby) promote(ctx context.Context) error {
 	s.handle.Report("promoting", 0, 0, "")
 	at := s.saved.Standby.Applied
 	for _, step := range []wire.ImportStep_Step{wire.ImportStep_REWIND, wire.ImportStep_RELEASE} {
-		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: step, Timestamp: at}); err != nil {
+		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: step, Timestamp: at, OwnFrom: s.saved.Standby.OwnFrom}); err != nil {
 			return err
 		}
 	}

@@ -307,8 +307,10 @@ type Standby struct {
 	Created uint64                 `protobuf:"fixed64,2,opt,name=created,proto3" json:"created,omitempty"`
 	Phase   Standby_Phase          `protobuf:"varint,3,opt,name=phase,proto3,enum=waybill.command.Standby_Phase" json:"phase,omitempty"`
 	// All ranges have every version up to sealed, and know that of shown. Both are zero during the first load.
-	Sealed        uint64 `protobuf:"fixed64,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Shown         uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	Sealed uint64 `protobuf:"fixed64,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Shown  uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	// From RELEASED on, the same in all ranges: where the cluster's own times begin.
+	OwnFrom       uint64 `protobuf:"fixed64,6,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *Standby) GetSealed() uint64 {
 func (x *Standby) GetShown() uint64 {
 	if x != nil {
 		return x.Shown
+	}
+	return 0
+}
+
+func (x *Standby) GetOwnFrom() uint64 {
+	if x != nil {
+		return x.OwnFrom
 	}
 	return 0
 }
@@ -1707,13 +1716,14 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xd9\x01\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf4\x01\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1e.waybill.command.Standby.PhaseR\x05phase\x12\x16\n" +
 	"\x06sealed\x18\x04 \x01(\x06R\x06sealed\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\x06R\x05shown\">\n" +
+	"\x05shown\x18\x05 \x01(\x06R\x05shown\x12\x19\n" +
+	"\bown_from\x18\x06 \x01(\x06R\aownFrom\">\n" +
 	"\x05Phase\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\r\n" +
 	"\tREWINDING\x10\x01\x12\f\n" +

@@ -30,3 +30,9 @@ func (s *State) Recovered() hlc.Timestamp {
 	}
 	return s.KnownFrom
 }
+
+// MayLack reports whether someone who read at ts may have seen versions that the range does not have. That it has
+// none after ts then proves nothing.
+func (s *State) MayLack(ts hlc.Timestamp) bool {
+	return ts < s.KnownFrom && ts < s.Recovered() || s.Standby.GaveUp(ts)
+}

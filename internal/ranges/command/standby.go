@@ -24,3 +24,6 @@ func (s *Standby) Serves(ts hlc.Timestamp) bool { return ts <= s.Sealed || s.Pha
 func (s *Standby) agrees(other *Standby) bool {
 	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetSealed() == other.GetSealed() && s.GetShown() == other.GetShown()
 }
+
+// GaveUp reports whether ts lies in the period that a promotion has left with the primary (S8). The standby may be nil.
+func (s *Standby) GaveUp(ts hlc.Timestamp) bool { return s != nil && s.Sealed < ts && ts < s.OwnFrom }

@@ -123,7 +123,7 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 	if e.contested != nil {
 		return nil, txn.Conflict(e.contested)
 	}
-	if t := e.plan.Txn; t.ReadTimestamp < e.written {
+	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.MayLack(t.ReadTimestamp) {
 		for _, read := range t.Reads {
 			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
 				e.contested = read.Start

@@ -32,8 +32,8 @@ func (h *reader) export(c *Call) Wait {
 		if export.Witnessed && !h.state.HasWitnessed(export.End, req.Span().Intersect(h.state.Range.Span())) {
 			return respond(&wire.Response{Diverged: true})
 		}
-		if recovered := h.state.Recovered(); export.ChangesOnly && export.Start < recovered {
-			return refuse(errRecovered(recovered))
+		if export.ChangesOnly && h.state.MayLack(export.Start) {
+			return refuse(errLost(h.state, export.Start, "start again from a new scan, whose cursor a feed can follow"))
 		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
@@ -81,11 +81,4 @@ func (h *reader) export(c *Call) Wait {
 		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,
 		Resume: resume(req, piece, page.Resume), ResumeBelow: page.ResumeBelow, Skipped: uint64(page.Scanned), Reached: reached,
 	}, err)
-}
-
-// errRecovered refuses a feed that may have given versions which the range has lost, or would leave them out (F2).
-// It names no window, so that nobody takes it for a feed that is only behind (F6).
-func errRecovered(at hlc.Timestamp) error {
-	return api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: "+
-		"build the consumer again from a scan, and follow from its cursor", showTime(at))
 }

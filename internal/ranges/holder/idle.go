@@ -10,7 +10,7 @@ import (
 func (h *reader) idle(s span.Span, since, until hlc.Timestamp) (idle span.Span) {
 	c := &Call{Request: &wire.Request{Key: s.Start, End: s.End}}
 	h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
-		if h.newest > since || since < h.state.Recovered() || h.state.LearntSince(since) || h.reach(c.Request, since, now).stops() {
+		if h.newest > since || h.state.MayLack(since) || h.state.LearntSince(since) || h.reach(c.Request, since, now).stops() {
 			return verdict{}
 		}
 		if r, v := h.pick(c, now, until, 0); !v.stops() {

@@ -1,6 +1,10 @@
 package holder
 
-import "github.com/tallowmere/waybill/internal/ranges/command"
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+)
 
 // recordLoss makes a range whose disks were all put back count as recovered (F4), and reports whether that is still to apply.
 // A lease's first Tick comes before its first request, so nothing is served in between.
@@ -19,4 +23,16 @@ func (h *core) recordLoss() (unrecorded bool) {
 		h.change(&command.Command{State: state})
 	}
 	return true
+}
+
+// errLost refuses to go on from a time whose versions the range may lack (F2, I12, S8). It names no window, so that
+// nobody takes it for a feed that is only behind (F6).
+func errLost(state *command.State, ts hlc.Timestamp, remedy string) error {
+	if recovered := state.Recovered(); ts < recovered {
+		return api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: %s",
+			showTime(recovered), remedy)
+	}
+	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this cluster took over as of %s, and lacks what its primary wrote from then until %s. "+
+		"If that was nothing, as in a planned switch, name the time of the takeover; otherwise %s",
+		showTime(ts), showTime(state.Standby.Sealed), showTime(state.Standby.OwnFrom), remedy)
 }

@@ -265,15 +265,20 @@ func (h *importer) rewind(c *Call) Wait {
 	})
 }
 
-func (h *importer) release(c *Call, _ hlc.Timestamp) verdict {
+// release lets reads name later times. No range ends before all have passed the start of the cluster's own times, so none
+// gives out a time that another takes for the primary's (S8).
+func (h *importer) release(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	switch s := h.standing(step); {
 	case s == nil || s.Phase == command.Standby_FOLLOWING:
 		return h.refuseStep(step)
 	case s.Phase != command.Standby_REWINDING:
 		return h.stepTaken(c)
+	case step.OwnFrom > now:
+		return waitFor(waitForClock(now, step.OwnFrom))
 	}
-	return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.Phase = command.Standby_RELEASED })})
+	state := h.state.WithStandby(func(s *command.Standby) { s.Phase, s.OwnFrom = command.Standby_RELEASED, step.OwnFrom })
+	return h.change(&command.Command{Timestamp: step.OwnFrom, State: state})
 }
 
 // endStandby makes the range an ordinary one. It remembers the job, so that no late step of that begins it again.

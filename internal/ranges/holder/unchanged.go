@@ -56,10 +56,14 @@ func (h *importer) checkStillUnchanged(r reading, imp *command.Import, contests 
 	return h.refuseWritten(r, imp, lastJudged(imp), written)
 }
 
-// refuseWritten fails if a search for writes since some time has found keys, or may have missed a deletion that was collected.
+// refuseWritten fails if a search for writes since some time has found keys, or may have missed a deletion that was collected
+// or a write that was lost.
 func (h *importer) refuseWritten(r reading, imp *command.Import, since hlc.Timestamp, written [][]byte) error {
 	if oldest := r.state.OldestIn(r.span); since < oldest {
 		return notCovered(imp.UnchangedSince, oldest, h.env.Clock.Now())
+	}
+	if r.state.MayLack(imp.UnchangedSince) {
+		return errLost(r.state, imp.UnchangedSince, "make the input again from a new snapshot")
 	}
 	if len(written) == 0 {
 		return nil
