@@ -154,7 +154,8 @@ func (x *exporter) exportHeld() (finished bool) {
 }
 
 func (x *exporter) add(v rows.Entry) {
-	if v.Attributes &^= rows.DeletesFlag; !x.Authors {
+	v.Attributes &^= rows.DeletesFlag
+	if !x.Authors {
 		v.Author = nil
 	}
 	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
