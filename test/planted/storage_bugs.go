@@ -32,6 +32,11 @@ var storageBugs = []bug{
 		treeTests, "TestAnErasedEntryMakesNoGarbage",
 	},
 	{
+		"R2", "a compaction uncovers an earlier form of an import's row",
+		[]edit{{"internal/storage/mvcc/sieve.go", "return s.above, tagged", "return s.above, false"}},
+		versionTests, "TestADroppedRowUncoversNoEarlierFormOfItself",
+	},
+	{
 		"R2", "a follower erases a deletion above versions that its holder had dropped",
 		[]edit{{"internal/storage/mvcc/collect.go", "downTo = 0", "downTo = step.DownTo"}},
 		versionTests, "TestAStepThatWasPlannedOnASievedReplicaRevivesNothingOnAnother",

@@ -119,8 +119,15 @@ func (db *DB) Compact() error {
 	if err := db.Flush(); err != nil {
 		return err
 	}
+	return db.CompactRuns(func(runs int) (first, target int) { return 0, runs - 1 })
+}
+
+// CompactRuns merges some neighbouring runs into the lowest of them. The newest is number 0.
+func (db *DB) CompactRuns(choose func(runs int) (first, target int)) error {
 	_, err := db.compact(func(t *tree) (compaction, error) {
-		return compaction{jobs: []job{{target: len(t.runs) - 1, merged: Everything, emptied: Everything}}, workers: 1, urgent: true}, nil
+		j := job{merged: Everything, emptied: Everything}
+		j.first, j.target = choose(len(t.runs))
+		return compaction{jobs: []job{j}, workers: 1, urgent: true}, nil
 	})
 	return err
 }
@@ -225,6 +232,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
 	above := coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
 	defer func() { err = cmp.Or(err, above.Close()) }()
+	below := t.runs[j.target+1:]
 	dead := func(e entry.Entry) bool {
 		if j.sifts && above.cancels(e.Key(), e.Timestamp()) {
 			return true
@@ -232,15 +240,18 @@ func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func()
 		if sieve == nil {
 			return false
 		}
+		beneath, rewritten := sieve(e)
+		if rewritten && mayHold(below, e) {
+			return false
+		}
 		// An entry that has been erased since hides nothing. A job that sifts has shown the sieve none of those.
-		beneath := sieve(e)
 		return beneath != 0 && (j.sifts || !above.cancels(e.Key(), beneath))
 	}
 	it := newIterator(nil, 0, nil, t.runs[j.first:j.target+1], j.merged, 0)
 	for _, over := range it.runs[:it.usedRuns] {
 		over.Once = true
 	}
-	return db.merge(out, it, t.runs[j.target+1:], dead, !j.sifts, hurried)
+	return db.merge(out, it, below, dead, !j.sifts, hurried)
 }
 
 // movable returns the slices in a span if they can go to the last run as they are: they are all of one upper

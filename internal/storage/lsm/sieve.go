@@ -14,7 +14,9 @@ import (
 // Sieve says which entries a merge may leave out. It is shown them in order, though perhaps not a key's only one, and
 // never leaves out a key's first. It returns the timestamp of the key's entry that makes this one garbage, or zero.
 // That counts only if no newer run cancels it, which the merge sees to.
-type Sieve func(entry.Entry) (beneath uint64)
+//
+// An entry that may have been rewritten stays while a lower run may hold its earlier form, which would otherwise show.
+type Sieve func(entry.Entry) (beneath uint64, rewritten bool)
 
 // Sieves reads what it needs from the tables that a compaction starts with, and returns the maker of each merge's Sieve. What it
 // finds there is durable no later than the compaction's result.

@@ -15,12 +15,12 @@ import (
 func allButNewest() Sieve {
 	var key []byte
 	var newest uint64
-	return func(e entry.Entry) uint64 {
+	return func(e entry.Entry) (uint64, bool) {
 		if bytes.Equal(key, e.Key()) {
-			return newest
+			return newest, false
 		}
 		key, newest = bytes.Clone(e.Key()), e.Timestamp()
-		return 0
+		return 0, false
 	}
 }
 

@@ -47,23 +47,25 @@ type sieve struct {
 	dropped bool
 }
 
-func (s *sieve) beneath(stored entry.Entry) hlc.Timestamp {
+// beneath is an lsm.Sieve. An import's row is rewritten where it is when it settles, wakes or turns dormant.
+func (s *sieve) beneath(stored entry.Entry) (_ hlc.Timestamp, rewritten bool) {
 	key := stored.Key()
 	if key[0] != versionSpace || stored.Erasure() || len(stored.Value()) == 0 {
-		return 0
+		return 0, false
 	}
+	tagged := stored.Value()[0]&taggedFlag != 0
 	if bytes.Equal(key, s.key) {
 		if h := s.horizonOf(key[1:]); h != nil && s.above <= h.Oldest {
 			if s.droppable(stored, h.Outcomes) {
-				return s.above
+				return s.above, tagged
 			}
-			return 0
+			return 0, false
 		}
 	}
-	if stored.Value()[0]&taggedFlag == 0 {
+	if !tagged {
 		s.key, s.above = append(s.key[:0], key...), stored.Timestamp()
 	}
-	return 0
+	return 0, false
 }
 
 func (s *sieve) horizonOf(key []byte) *Horizon {
@@ -76,11 +78,10 @@ func (s *sieve) horizonOf(key []byte) *Horizon {
 	return &s.horizons[0]
 }
 
-// droppable spares hidden rows, which their import may yet move up. It also spares settled ones, which may stand in front of
-// their unsettled selves in a lower run.
+// droppable spares hidden rows, which their import may yet move up.
 func (s *sieve) droppable(stored entry.Entry, outcomes Outcomes) bool {
 	var v rows.Entry
-	if decodeVersion(&v, stored) != nil || v.Committed != 0 || outcomes.hides(&v) {
+	if decodeVersion(&v, stored) != nil || outcomes.hides(&v) {
 		return false
 	}
 	if !s.dropped {

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,4 +97,83 @@ func TestALargeSpanIsWorthCollectingOnlyForMuchGarbage(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, worth, threshold)
 	}
+}
+
+// A compaction of the lower runs still finds a version that an upper one has erased. What lies beneath that may be live.
+func TestAnErasedVersionMakesNothingGarbage(t *testing.T) {
+	t.Parallel()
+	const importID, oldest, committed = 7, 30, 40
+	key, filler := []byte("k"), span.Prefix([]byte("z"))
+	outcomes := func(uint64) uint64 { return committed }
+	for name, c := range map[string]struct {
+		store func(*Engine, *Batch) error
+		erase func(*Engine) error
+	}{
+		"a deletion that was collected above an open import's row": {
+			func(e *Engine, b *Batch) error {
+				b.Delete(key, 20)
+				return e.Ingest(rows.Append(nil, rows.Entry{Key: key, Value: []byte("live")}), 10, importID)
+			},
+			func(e *Engine) error { return e.Collect(sieved, oldest, nil) },
+		},
+		"a version that a standby took back": {
+			func(_ *Engine, b *Batch) error {
+				b.Put(key, 10, []byte("live"))
+				b.Put(key, 20, []byte("taken back"))
+				return nil
+			},
+			func(e *Engine) error {
+				return e.Rewind(sieved, rows.Append(nil, rows.Entry{Key: key, Timestamp: 20}))
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, err := Open(Options{FS: vfs.NewMem(), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10})
+			require.NoError(t, err)
+			defer e.Close()
+			b, random := e.NewBatch(), rand.NewChaCha8([32]byte{})
+			require.NoError(t, c.store(e, b))
+			for i := range 200 {
+				value := make([]byte, 1<<10)
+				_, _ = random.Read(value)
+				b.Put(fmt.Append(nil, "z", i), 1, value)
+			}
+			require.NoError(t, b.Commit())
+			require.NoError(t, e.db.Compact())
+			require.NoError(t, c.erase(e))
+			require.NoError(t, e.Flush())
+
+			var sieves atomic.Int32
+			e.CollectInCompactions(func(LocalsFunc) []Horizon {
+				sieves.Add(1)
+				return []Horizon{{sieved, oldest, outcomes}}
+			})
+			// That leaves the lowest table nearly empty, so it is written again where it is.
+			require.NoError(t, e.Remove(filler))
+			require.NoError(t, e.Settle())
+			require.Positive(t, sieves.Load())
+			row, err := e.Get(key, latest, outcomes)
+			require.NoError(t, err)
+			require.Equal(t, "live", string(row.Value))
+		})
+	}
+}
+
+// An import that sends a block again may find a key deleted meanwhile, and so store a live row in place of a dormant one.
+func TestADroppedRowUncoversNoEarlierFormOfItself(t *testing.T) {
+	t.Parallel()
+	e, key := open(t), []byte("k")
+	outcomes := func(uint64) uint64 { return 5 }
+	require.NoError(t, e.Ingest(rows.Append(nil, rows.Entry{Key: key}.WithDormant(true)), 4, 7))
+	require.NoError(t, e.db.Compact())
+	require.NoError(t, e.Ingest(rows.Append(nil, rows.Entry{Key: key}), 4, 7))
+	require.NoError(t, e.Flush())
+	commit(t, e, func(b *Batch) { b.Put(key, 10, nil) })
+	require.NoError(t, e.Flush())
+
+	e.CollectInCompactions(func(LocalsFunc) []Horizon { return []Horizon{{sieved, 20, outcomes}} })
+	require.NoError(t, e.db.CompactRuns(func(runs int) (first, target int) { return 0, runs - 2 }))
+	require.NoError(t, e.Collect(sieved, 20, outcomes))
+	require.Equal(t, []uint64{10}, storedTimes(t, e, "k"), "a collection leaves a dormant row, which no other replica has")
 }
