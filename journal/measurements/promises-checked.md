@@ -364,3 +364,38 @@ The fixes of 207, 234 and 258 held, and that of 252 had the hole 262. Another te
 A third tried those of 215, 255, 259 to 261, 265, 267 and 268, and found bug 270. The exact cases of 267 and 268 were not seen to occur there, and nobody has tried the fixes of 263, 266 and 270.
 Of 4,000 runs of the simulator at 2c19e26, half of them on new seeds, one failed: bug 268. None of 1,600 did after the fixes.
 The fault suite, with seed 7301 and `--wide` at f309a22, passed ten minutes of faults and 1.7 million operations, and was then stopped. [Its first try](../bugs/test-changes.md) had failed.
+
+## Since the third release
+
+A model that wrote none of the code recorded six nodes in three zones, each its own process, with wall clocks 200 ms apart. The recorder is that of the last section. It gained purges,
+imports that delete, replace a span or need unchanged keys, counts, cursors, and crashes beside an absent node. It also starts one standby of three processes after another, reads it, kills its nodes and promotes it.
+New IDs are N for this release's features and G for sentences of the guarantees that had none. All runs shared a 32-core virtual machine at load averages of 140 to 390, which at times lost half of its CPU to its host.
+
+### Records
+
+| Commit | Seed | Operations | Faults | Promotions | Result |
+|---|---|---|---|---|---|
+| fb4efa02 | 5400 | 78,843 | 10 | 4 | Passed, once a rule was mended |
+| 795ea7c4 | 5401 | 214,018 | 37 | 15 | Passed, once another was. The slowest timed failover took 2.34 s, and a crash beside an absent node 2.75 s from the start |
+
+Each of those records first failed by one operation: a replay that `Update` then threw away. Nobody but their author has read these changes to the rules.
+
+| Rule | Why it was wrong |
+|---|---|
+| A run's first read sees what was acknowledged before that read | A replay's values are fetched before its function runs. The rule now counts from the end of the run before |
+| Only a call that never committed has a failed attempt | A one-shot's first attempt was read early and failed, and a later one committed the same value. The call must now have been unanswered when the run began |
+| Only a first `GetForUpdate` is early | A replay may have one early read among others. The rest must be one snapshot, of which that attempt wrote no key |
+| A crash 3.6 s or more after another node's death makes the range wait | A seal may be made after 4 s. The crash now comes at 3 s, and new faults require service after a stop, or 10 s after a death |
+
+The checker caught 44 of 45 corruptions of the second record. The other changed a purge's count of spared rows, which no record can judge.
+
+### Verdicts
+
+"Held" means in those records and in the runs below. It says nothing of scenes that they do not set.
+
+| Verdict | Promises |
+|---|---|
+| Held | Durability through crashes (P1.1, P1.3). Serializability and early reads (P2.1 to P2.5). The past (P3). Exactly once (P4). Fresh reads (P5, G6). Imports (P6.1 to P6.5, G4). Restores (P7.1 to P7.5). No partial answers (P8). Empty disks, restarts and waits (P9.1, P9.3, P9.4, G2). Recovery (R1 to R5, R8). Feeds (F1 to F3). Bulk changes (N1, N8). A standby's reads and promotion (N10). Exit codes of data commands (C1) |
+| Held in the part that was tried | Power loss (P1.2) and full disks (P10.5), on simulated disks. No starving (P2.6), with 48 callers. Own writes (P2.7). Lost history (P7.6, N3), after all disks went back. Joined links (P7.8). Memory (P10.2), without overload. Rebuilds (R6), adopted jobs (R7) and slow nodes (N5), untimed. Damage (N6), without the scrubber. Fingerprints (C2). HTTP and gRPC (C3). The thin clients (N7), under the ledger's checker. Counts (N13) |
+| Broken in other testers' aimed scenes at 795ea7c4, and held in the records | One old disk loses no write (P9.2, G1): 590. A replica keeps its live rows (P1.1, N2): 570. A promoted standby is exactly its time, to a transaction that began on the primary (N2): 520. A revoked certificate stays refused (N4, N16): 521 |
+| Not judged | Bad files (P6.6), exports among tombstones (P7.7), overload (P10.1, P10.3, P10.4), the runbook (R9, N17), upgrades (U), mixing (M1), security (S, the rest of N4), `status` (C4), size (Z), purge schedules (N9), IDs and cursors after a promotion (N11), `tx.Add` (N12), parts (N14), comparing replicas (N15), returns (N18), G3, G5, G7 to G10 |
