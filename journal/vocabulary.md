@@ -16,7 +16,9 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Life | Only the number of a node's store. One run of a store is an *incarnation* |
 | Ledger | Only the workload. Imports' outcomes are in the *import status table* |
 | Main job | The [ledger workload](../docs/workload.md) with lease moves, imports, backups and faults all running |
-| Seal | Only the agreement to keep an absent store out. A backup's file is *wrapped*; a chain whose signing key is lost is *keyless* |
+| Seal | Only the agreement to keep an absent store out. A backup's file is *wrapped*; a chain whose signing key is lost is *keyless*; a standby's time is *complete* |
+| Replay | In the manual, only a transaction's. A standby *mirrors* versions |
+| Clear | Only to remove rows. A party to a seal *endorses* the other's restart |
 | Errand, atlas, annex | A holder's background *task*; the *key map* of a store's replicas; a log entry's *side file* |
 | Course, tour, scout, roster | A call's *picker* of replicas; a *walk* over a span; a *search* for a holder; a client's *node list* |
 | Lobby, front, door, desk, letter | A node that is *joining*; the *shared listener* and one *server's listener*; an *inline reader*; an *envelope* |

@@ -839,7 +839,7 @@ type RestoreUnitRequest struct {
 	Import uint64 `protobuf:"fixed64,4,opt,name=import,proto3" json:"import,omitempty"`
 	// The answer is to have an original.
 	SumOriginal   bool    `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
-	Replay        *Replay `protobuf:"bytes,40,opt,name=replay,proto3" json:"replay,omitempty"`
+	Mirror        *Mirror `protobuf:"bytes,40,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,9 +909,9 @@ func (x *RestoreUnitRequest) GetSumOriginal() bool {
 	return false
 }
 
-func (x *RestoreUnitRequest) GetReplay() *Replay {
+func (x *RestoreUnitRequest) GetMirror() *Mirror {
 	if x != nil {
-		return x.Replay
+		return x.Mirror
 	}
 	return nil
 }
@@ -1494,7 +1494,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"intoPrefix\x12\x16\n" +
 	"\x06import\x18\x04 \x01(\x06R\x06import\x12!\n" +
 	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\x12,\n" +
-	"\x06replay\x18( \x01(\v2\x14.waybill.wire.ReplayR\x06replay\"~\n" +
+	"\x06mirror\x18( \x01(\v2\x14.waybill.wire.MirrorR\x06mirror\"~\n" +
 	"\n" +
 	"RestoreSum\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
@@ -1593,7 +1593,7 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*api.BackupSchedule)(nil),  // 24: waybill.v1.BackupSchedule
 	(*api.Job)(nil),             // 25: waybill.v1.Job
 	(*chainpb.Ref)(nil),         // 26: waybill.chain.Ref
-	(*Replay)(nil),              // 27: waybill.wire.Replay
+	(*Mirror)(nil),              // 27: waybill.wire.Mirror
 	(*chainpb.Pin)(nil),         // 28: waybill.chain.Pin
 	(*chainpb.Setup)(nil),       // 29: waybill.chain.Setup
 	(*StandbyCheckpoint)(nil),   // 30: waybill.wire.StandbyCheckpoint
@@ -1618,7 +1618,7 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	20, // 15: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
 	26, // 16: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
 	23, // 17: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	27, // 18: waybill.wire.RestoreUnitRequest.replay:type_name -> waybill.wire.Replay
+	27, // 18: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
 	21, // 19: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
 	20, // 20: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
 	20, // 21: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span

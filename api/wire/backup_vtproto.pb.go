@@ -376,7 +376,7 @@ func (m *RestoreUnitRequest) CloneVT() *RestoreUnitRequest {
 	r.Url = m.Url
 	r.Import = m.Import
 	r.SumOriginal = m.SumOriginal
-	r.Replay = m.Replay.CloneVT()
+	r.Mirror = m.Mirror.CloneVT()
 	if rhs := m.Plan; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chainpb.Plan }); ok {
 			r.Plan = vtpb.CloneVT()
@@ -1562,8 +1562,8 @@ func (m *RestoreUnitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Replay != nil {
-		size, err := m.Replay.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Mirror != nil {
+		size, err := m.Mirror.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2561,8 +2561,8 @@ func (m *RestoreUnitRequest) SizeVT() (n int) {
 	if m.SumOriginal {
 		n += 2
 	}
-	if m.Replay != nil {
-		l = m.Replay.SizeVT()
+	if m.Mirror != nil {
+		l = m.Mirror.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5148,7 +5148,7 @@ func (m *RestoreUnitRequest) UnmarshalVT(dAtA []byte) error {
 			m.SumOriginal = bool(v != 0)
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirror", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5175,10 +5175,10 @@ func (m *RestoreUnitRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Replay == nil {
-				m.Replay = &Replay{}
+			if m.Mirror == nil {
+				m.Mirror = &Mirror{}
 			}
-			if err := m.Replay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Mirror.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8849,7 +8849,7 @@ func (m *RestoreUnitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SumOriginal = bool(v != 0)
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirror", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8876,10 +8876,10 @@ func (m *RestoreUnitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Replay == nil {
-				m.Replay = &Replay{}
+			if m.Mirror == nil {
+				m.Mirror = &Mirror{}
 			}
-			if err := m.Replay.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Mirror.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

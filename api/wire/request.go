@@ -33,7 +33,7 @@ func (r *Request) Begins() bool {
 // Bulk reports whether the request is a page of background work, which clients' requests go before.
 func (r *Request) Bulk() bool {
 	switch r.ImportStep.GetStep() {
-	case ImportStep_INGEST, ImportStep_REPLAY, ImportStep_DELETE, ImportStep_RECONCILE, ImportStep_COUNT, ImportStep_CLEAR:
+	case ImportStep_INGEST, ImportStep_MIRROR, ImportStep_DELETE, ImportStep_RECONCILE, ImportStep_COUNT, ImportStep_CLEAR:
 		return true
 	default:
 		return r.Export != nil || r.Collect != nil

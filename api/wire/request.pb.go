@@ -102,12 +102,12 @@ const (
 	// Refuses writes from now on. It fails with ALREADY_EXISTS if the range stores any version.
 	ImportStep_FOLLOW ImportStep_Step = 20
 	// Stores the versions of block, none of which lies after timestamp, under their own timestamps.
-	ImportStep_REPLAY ImportStep_Step = 21
+	ImportStep_MIRROR ImportStep_Step = 21
 	// Says that all ranges have every version up to timestamp, so reads may name times up to there.
-	ImportStep_SEAL ImportStep_Step = 22
+	ImportStep_COMPLETE ImportStep_Step = 22
 	// Makes timestamp the range's present.
 	ImportStep_SHOW ImportStep_Step = 23
-	// Refuses REPLAY for good, and removes the versions after timestamp.
+	// Refuses MIRROR for good, and removes the versions after timestamp.
 	ImportStep_REWIND ImportStep_Step = 24
 	// Lets reads name any time.
 	ImportStep_RELEASE ImportStep_Step = 25
@@ -129,8 +129,8 @@ var (
 		7:  "COUNT",
 		8:  "INQUIRE",
 		20: "FOLLOW",
-		21: "REPLAY",
-		22: "SEAL",
+		21: "MIRROR",
+		22: "COMPLETE",
 		23: "SHOW",
 		24: "REWIND",
 		25: "RELEASE",
@@ -148,8 +148,8 @@ var (
 		"COUNT":     7,
 		"INQUIRE":   8,
 		"FOLLOW":    20,
-		"REPLAY":    21,
-		"SEAL":      22,
+		"MIRROR":    21,
+		"COMPLETE":  22,
 		"SHOW":      23,
 		"REWIND":    24,
 		"RELEASE":   25,
@@ -2859,9 +2859,9 @@ type ImportStep struct {
 	// INGEST: stands for a large block, which the holder's node fetches once it has room. The step fails with
 	// NOT_FOUND if it cannot.
 	Offer *Offer `protobuf:"bytes,15,opt,name=offer,proto3" json:"offer,omitempty"`
-	// For a standby's steps: when its job began. For SEAL: the time that the last SEAL had, or zero.
-	Created uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
-	Sealed  uint64 `protobuf:"fixed64,41,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For a standby's steps: when its job began. For COMPLETE: the time that the last COMPLETE had, or zero.
+	Created  uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
+	Complete uint64 `protobuf:"fixed64,41,opt,name=complete,proto3" json:"complete,omitempty"`
 	// For RELEASE: where the cluster's own times begin.
 	OwnFrom       uint64 `protobuf:"fixed64,42,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2975,9 +2975,9 @@ func (x *ImportStep) GetCreated() uint64 {
 	return 0
 }
 
-func (x *ImportStep) GetSealed() uint64 {
+func (x *ImportStep) GetComplete() uint64 {
 	if x != nil {
-		return x.Sealed
+		return x.Complete
 	}
 	return 0
 }
@@ -3702,7 +3702,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xb0\x06\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xb8\x06\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3718,9 +3718,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"statusTime\x12)\n" +
 	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\x12\x18\n" +
-	"\acreated\x18( \x01(\x06R\acreated\x12\x16\n" +
-	"\x06sealed\x18) \x01(\x06R\x06sealed\x12\x19\n" +
-	"\bown_from\x18* \x01(\x06R\aownFrom\"\xcd\x01\n" +
+	"\acreated\x18( \x01(\x06R\acreated\x12\x1a\n" +
+	"\bcomplete\x18) \x01(\x06R\bcomplete\x12\x19\n" +
+	"\bown_from\x18* \x01(\x06R\aownFrom\"\xd1\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -3738,8 +3738,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06FOLLOW\x10\x14\x12\n" +
 	"\n" +
-	"\x06REPLAY\x10\x15\x12\b\n" +
-	"\x04SEAL\x10\x16\x12\b\n" +
+	"\x06MIRROR\x10\x15\x12\f\n" +
+	"\bCOMPLETE\x10\x16\x12\b\n" +
 	"\x04SHOW\x10\x17\x12\n" +
 	"\n" +
 	"\x06REWIND\x10\x18\x12\v\n" +

@@ -729,7 +729,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.StatusTime = m.StatusTime
 	r.Offer = m.Offer.CloneVT()
 	r.Created = m.Created
-	r.Sealed = m.Sealed
+	r.Complete = m.Complete
 	r.OwnFrom = m.OwnFrom
 	if rhs := m.Block; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -3273,9 +3273,9 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if m.Sealed != 0 {
+	if m.Complete != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sealed))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -4671,7 +4671,7 @@ func (m *ImportStep) SizeVT() (n int) {
 	if m.Created != 0 {
 		n += 10
 	}
-	if m.Sealed != 0 {
+	if m.Complete != 0 {
 		n += 10
 	}
 	if m.OwnFrom != 0 {
@@ -10354,13 +10354,13 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 41:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
 			}
-			m.Sealed = 0
+			m.Complete = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Complete = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 42:
 			if wireType != 1 {
@@ -16664,13 +16664,13 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 41:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
 			}
-			m.Sealed = 0
+			m.Complete = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Complete = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 42:
 			if wireType != 1 {

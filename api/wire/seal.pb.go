@@ -553,9 +553,9 @@ type SealNote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation of the receiver that the sender knew.
 	To uint64 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
-	// The seal that the sender relies on. If cleared, the sender has all that earlier runs of the receiver may have acknowledged.
-	Relied  *Seal `protobuf:"bytes,2,opt,name=relied,proto3" json:"relied,omitempty"`
-	Cleared bool  `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// The seal that the sender relies on. If endorsed, the sender has all that earlier runs of the receiver may have acknowledged.
+	Relied   *Seal `protobuf:"bytes,2,opt,name=relied,proto3" json:"relied,omitempty"`
+	Endorsed bool  `protobuf:"varint,3,opt,name=endorsed,proto3" json:"endorsed,omitempty"`
 	// SEAL and SEALED: the seal in question.
 	Offered *Seal `protobuf:"bytes,4,opt,name=offered,proto3" json:"offered,omitempty"`
 	// With relied: where the sender's log ends.
@@ -609,9 +609,9 @@ func (x *SealNote) GetRelied() *Seal {
 	return nil
 }
 
-func (x *SealNote) GetCleared() bool {
+func (x *SealNote) GetEndorsed() bool {
 	if x != nil {
-		return x.Cleared
+		return x.Endorsed
 	}
 	return false
 }
@@ -680,11 +680,11 @@ const file_api_wire_seal_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x03(\rR\bpromised\x12+\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x13.waybill.wire.LeaveR\x06leaves\"\x1f\n" +
 	"\x05Leave\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\rR\x06stores\"\xca\x01\n" +
+	"\x06stores\x18\x01 \x03(\rR\x06stores\"\xcc\x01\n" +
 	"\bSealNote\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12*\n" +
-	"\x06relied\x18\x02 \x01(\v2\x12.waybill.wire.SealR\x06relied\x12\x18\n" +
-	"\acleared\x18\x03 \x01(\bR\acleared\x12,\n" +
+	"\x06relied\x18\x02 \x01(\v2\x12.waybill.wire.SealR\x06relied\x12\x1a\n" +
+	"\bendorsed\x18\x03 \x01(\bR\bendorsed\x12,\n" +
 	"\aoffered\x18\x04 \x01(\v2\x12.waybill.wire.SealR\aoffered\x12\x1b\n" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +

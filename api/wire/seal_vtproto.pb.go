@@ -235,7 +235,7 @@ func (m *SealNote) CloneVT() *SealNote {
 	r := new(SealNote)
 	r.To = m.To
 	r.Relied = m.Relied.CloneVT()
-	r.Cleared = m.Cleared
+	r.Endorsed = m.Endorsed
 	r.Offered = m.Offered.CloneVT()
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
@@ -830,9 +830,9 @@ func (m *SealNote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Cleared {
+	if m.Endorsed {
 		i--
-		if m.Cleared {
+		if m.Endorsed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1071,7 +1071,7 @@ func (m *SealNote) SizeVT() (n int) {
 		l = m.Relied.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Cleared {
+	if m.Endorsed {
 		n += 2
 	}
 	if m.Offered != nil {
@@ -2448,7 +2448,7 @@ func (m *SealNote) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cleared", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Endorsed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2465,7 +2465,7 @@ func (m *SealNote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Cleared = bool(v != 0)
+			m.Endorsed = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Offered", wireType)
@@ -3922,7 +3922,7 @@ func (m *SealNote) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cleared", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Endorsed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3939,7 +3939,7 @@ func (m *SealNote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Cleared = bool(v != 0)
+			m.Endorsed = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Offered", wireType)

@@ -250,8 +250,8 @@ func (x *StandbyCheckpoint) GetOwnFrom() uint64 {
 	return 0
 }
 
-// Replay has a unit of a restore store versions under their own timestamps, in a standby.
-type Replay struct {
+// Mirror has a unit of a restore store versions under their own timestamps, in a standby.
+type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unit's plan gives the versions after this time. If it is zero, the plan gives a state.
 	Since uint64 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -261,20 +261,20 @@ type Replay struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Replay) Reset() {
-	*x = Replay{}
+func (x *Mirror) Reset() {
+	*x = Mirror{}
 	mi := &file_api_wire_standby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Replay) String() string {
+func (x *Mirror) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Replay) ProtoMessage() {}
+func (*Mirror) ProtoMessage() {}
 
-func (x *Replay) ProtoReflect() protoreflect.Message {
+func (x *Mirror) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_standby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -286,19 +286,19 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
-func (*Replay) Descriptor() ([]byte, []int) {
+// Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
+func (*Mirror) Descriptor() ([]byte, []int) {
 	return file_api_wire_standby_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Replay) GetSince() uint64 {
+func (x *Mirror) GetSince() uint64 {
 	if x != nil {
 		return x.Since
 	}
 	return 0
 }
 
-func (x *Replay) GetIntroduced() *chainpb.Plan {
+func (x *Mirror) GetIntroduced() *chainpb.Plan {
 	if x != nil {
 		return x.Introduced
 	}
@@ -331,7 +331,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\aproblem\x18\n" +
 	" \x01(\v2\x11.waybill.v1.ErrorR\aproblem\x12\x19\n" +
 	"\bown_from\x18\v \x01(\x06R\aownFrom\"S\n" +
-	"\x06Replay\x12\x14\n" +
+	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +
 	"introduced\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\n" +
@@ -353,7 +353,7 @@ var file_api_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_wire_standby_proto_goTypes = []any{
 	(*StandbyPolicy)(nil),             // 0: waybill.wire.StandbyPolicy
 	(*StandbyCheckpoint)(nil),         // 1: waybill.wire.StandbyCheckpoint
-	(*Replay)(nil),                    // 2: waybill.wire.Replay
+	(*Mirror)(nil),                    // 2: waybill.wire.Mirror
 	(*api.PromoteStandbyRequest)(nil), // 3: waybill.v1.PromoteStandbyRequest
 	(*api.Error)(nil),                 // 4: waybill.v1.Error
 	(*chainpb.Span)(nil),              // 5: waybill.chain.Span
@@ -366,7 +366,7 @@ var file_api_wire_standby_proto_depIdxs = []int32{
 	5, // 2: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
 	6, // 3: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
 	4, // 4: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
-	7, // 5: waybill.wire.Replay.introduced:type_name -> waybill.chain.Plan
+	7, // 5: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name

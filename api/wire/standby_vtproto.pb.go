@@ -113,11 +113,11 @@ func (m *StandbyCheckpoint) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Replay) CloneVT() *Replay {
+func (m *Mirror) CloneVT() *Mirror {
 	if m == nil {
-		return (*Replay)(nil)
+		return (*Mirror)(nil)
 	}
-	r := new(Replay)
+	r := new(Mirror)
 	r.Since = m.Since
 	if rhs := m.Introduced; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chainpb.Plan }); ok {
@@ -133,7 +133,7 @@ func (m *Replay) CloneVT() *Replay {
 	return r
 }
 
-func (m *Replay) CloneMessageVT() proto.Message {
+func (m *Mirror) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -402,7 +402,7 @@ func (m *StandbyCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Replay) MarshalVT() (dAtA []byte, err error) {
+func (m *Mirror) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -415,12 +415,12 @@ func (m *Replay) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Replay) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Mirror) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Mirror) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -577,7 +577,7 @@ func (m *StandbyCheckpoint) SizeVT() (n int) {
 	return n
 }
 
-func (m *Replay) SizeVT() (n int) {
+func (m *Mirror) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1156,7 +1156,7 @@ func (m *StandbyCheckpoint) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Replay) UnmarshalVT(dAtA []byte) error {
+func (m *Mirror) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1179,10 +1179,10 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Replay: wiretype end group for non-group")
+			return fmt.Errorf("proto: Mirror: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Replay: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Mirror: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1822,7 +1822,7 @@ func (m *StandbyCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Mirror) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1845,10 +1845,10 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Replay: wiretype end group for non-group")
+			return fmt.Errorf("proto: Mirror: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Replay: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Mirror: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -12,7 +12,7 @@ C needs proof that no earlier run of A has formed a majority with B since C last
 ## The rule
 
 A *seal* is made by the leader and the other replica, the *parties*, when both are vouched for. It names their incarnations and the absent replica. The leader offers it with the end of its log.
-The follower *relies* on it once it has that log, and the leader once it hears so. A replica that relies on a seal, and has *cleared* the other party's present incarnation, is decisive together with that one, though that is in doubt. Either may be the candidate.
+The follower *relies* on it once it has that log, and the leader once it hears so. A replica that relies on a seal, and has *endorsed* the other party's present incarnation, is decisive together with that one, though that is in doubt. Either may be the candidate.
 
 | | B stopped cleanly | B is silent |
 |---|---|---|
@@ -20,7 +20,7 @@ The follower *relies* on it once it has that log, and the leader once it hears s
 | Before the offer | The farewell has come, from B or from the other party | Two of three *keepers*, which are other nodes, have the seal in memory |
 | To let B in | B needs *leave*: the same incarnations of A and C must answer two rounds of asking, one after the other | A party has the seal *lifted*, by the other party or by two keepers |
 | A party stops relying | When it hears a later incarnation of B, so before it answers one | When it asks for a lifting, or is asked |
-| To clear A's incarnation | Nothing more | Two keepers, asked after C has heard that incarnation, say that the seal stands |
+| To endorse A's incarnation | Nothing more | Two keepers, asked after C has heard that incarnation, say that the seal stands |
 | Nodes needed | 3 | 6, or 9 with a zone down |
 
 Every message of a party carries the seal that it relies on, so a restarted party has the duty before it can be vouched for. A clean stop saves its duties, since a voucher may end the next run's doubt.
@@ -38,7 +38,7 @@ Nothing else is stored. A keeper that has restarted knows no seal, so any number
 ## The model
 
 `test/sim/rules` has Raft under R6, with the real `lease.Decisive`, and the rule in `seal_test.go`. Nodes crash, stop and are cut off, also in one direction, and messages are lost, repeated and late.
-One replica's disk is put back again and again, and it takes each of the three parts in turn. So are the keepers' disks. No write may be lost, no term may have two leaders, and a replica that clears another must have all that this acknowledged without it.
+One replica's disk is put back again and again, and it takes each of the three parts in turn. So are the keepers' disks. No write may be lost, no term may have two leaders, and a replica that endorses another must have all that this acknowledged without it.
 
 Seeds 1 to 100,000 passed, with 1.7 million old disks and 29,000 elections under a seal. That is a search, and no exhaustive check. To see how deep it goes, each clause was left out in turn:
 
@@ -68,7 +68,7 @@ The model has one range, no leases and no changes of replicas.
 | Left out | Built | Not chosen |
 |---|---|---|
 | Leases | The holder drops B's backing, and a party relies only once it has granted the holder as high a ceiling as B had. The reports of a pair that was elected under a seal are then decisive (L9) | Waiting for B's support to lapse, which leaves 1.8 s after a stop uncovered |
-| Changes of voters | They end reliance. A replica also clears nobody while it has committed entries to apply: A can go on with a new voter only after the second step, and whoever has that knows that the first is committed | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
+| Changes of voters | They end reliance. A replica also endorses nobody while it has committed entries to apply: A can go on with a new voter only after the second step, and whoever has that knows that the first is committed | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
 | Splits | The new range gets a seal of its own, milliseconds later | Inheriting the parent's, which was not modelled |
 | Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
 | The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |

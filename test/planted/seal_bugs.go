@@ -11,7 +11,7 @@ var sealBugs = []bug{
 	},
 	{
 		"R14", "the keepers' answer counts for later crashes too",
-		[]edit{{"internal/ranges/seal/book.go", "r.cleared == present {", "r.cleared != b.Partner(s).Incarnation {"}},
+		[]edit{{"internal/ranges/seal/book.go", "r.endorsed == present {", "r.endorsed != b.Partner(s).Incarnation {"}},
 		storeTests, oldDiskUnderSeal + "lifted_after",
 	},
 	{

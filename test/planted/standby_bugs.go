@@ -22,7 +22,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"S2", "a standby serves a time that it has not applied",
-		[]edit{{"internal/ranges/command/standby.go", "ts <= s.Sealed || s.Phase == Standby_RELEASED", "true"}},
+		[]edit{{"internal/ranges/command/standby.go", "ts <= s.Complete || s.Phase == Standby_RELEASED", "true"}},
 		"./test/sim", standbyReads,
 	},
 	{
@@ -37,7 +37,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"S3", "a late block changes a standby's past",
-		[]edit{{standbyHolder, "case v.Timestamp <= sealed:", "case false:"}},
+		[]edit{{standbyHolder, "case v.Timestamp <= complete:", "case false:"}},
 		"./test/sim", "TestStandbyGoesByIntroductions",
 	},
 	{
@@ -62,7 +62,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"S5", "scans still pass over the rows that half of a link had deleted",
-		[]edit{{"internal/storage/mvcc/replay.go", "e.dead.forget(s)", ""}},
+		[]edit{{"internal/storage/mvcc/mirror.go", "e.dead.forget(s)", ""}},
 		"./internal/storage/mvcc", "TestRewindBringsBackWhatWasCachedAsNewerOrDeleted",
 	},
 	{

@@ -61,9 +61,9 @@ func (s stage) step(part span.Span, step *wire.ImportStep) error {
 		func(span.Span) *wire.Request { return &wire.Request{ImportStep: step} }, func(span.Span, *wire.Response) error { return nil })
 }
 
-func (s stage) replay(key string, at waybill.Timestamp) error {
+func (s stage) mirror(key string, at waybill.Timestamp) error {
 	row := rows.Entry{Key: keys.User([]byte(key)), Value: []byte("stray"), Timestamp: uint64(at)}
-	return s.step(span.Key(row.Key), &wire.ImportStep{Step: wire.ImportStep_REPLAY, Timestamp: uint64(at), Block: rows.Append(nil, row)})
+	return s.step(span.Key(row.Key), &wire.ImportStep{Step: wire.ImportStep_MIRROR, Timestamp: uint64(at), Block: rows.Append(nil, row)})
 }
 
 // cutOffStorage keeps the site from the blob server until mend is called.
@@ -195,7 +195,7 @@ func TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport(t *testing.T) {
 				half = rows.Append(half, rows.Entry{Key: keys.User(e.Key), Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted})
 			}
 		}
-		require.NoError(t, site.step(keys.Users, &wire.ImportStep{Step: wire.ImportStep_REPLAY, Timestamp: uint64(next.End), Block: half}))
+		require.NoError(t, site.step(keys.Users, &wire.ImportStep{Step: wire.ImportStep_MIRROR, Timestamp: uint64(next.End), Block: half}))
 		time.Sleep(time.Second)
 		require.Equal(t, want, site.fingerprint(0))
 		require.Equal(t, applied, site.promote(waybill.PromoteOptions{AsApplied: true}))
@@ -205,7 +205,7 @@ func TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport(t *testing.T) {
 		require.Contains(t, string(value), "first")
 
 		// Nothing that an earlier owner sends late has any effect.
-		require.ErrorIs(t, site.replay("stray", next.End), waybill.ErrRefused)
+		require.ErrorIs(t, site.mirror("stray", next.End), waybill.ErrRefused)
 		require.ErrorIs(t, site.step(keys.Users, &wire.ImportStep{Step: wire.ImportStep_FOLLOW}), waybill.ErrRefused)
 		site.requireTookOver(primary, applied)
 		require.NoError(t, site.step(keys.Users, &wire.ImportStep{Step: wire.ImportStep_REWIND, Timestamp: uint64(applied)}))
@@ -221,11 +221,11 @@ func TestStandbyGoesByIntroductions(t *testing.T) {
 		first := primary.link(waybill.BackupOptions{Span: new(waybill.Prefix("r/"))}).End
 		site.follow()
 		site.awaitApplied(first)
-		require.NoError(t, site.replay("r/past", first))
-		require.EqualValues(t, 600, site.fingerprint(0).Rows, "what is sealed stays as it is")
+		require.NoError(t, site.mirror("r/past", first))
+		require.EqualValues(t, 600, site.fingerprint(0).Rows, "what is complete stays as it is")
 
 		// The standby gets a row that the primary never had, as from a link with an aborted import's row.
-		require.NoError(t, site.replay("r/stray", first+1))
+		require.NoError(t, site.mirror("r/stray", first+1))
 		primary.write(waybill.NewTxn().Delete([]byte("r/001")))
 		second := primary.link(waybill.BackupOptions{}).End
 		site.awaitApplied(second)

@@ -9,22 +9,22 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// NewReplayer returns a Writer for a standby's versions up to a time. Give it those with Replay.
-func (p *Protocol) NewReplayer(ctx context.Context, job uint64, until hlc.Timestamp) *Writer {
+// NewMirror returns a Writer for a standby's versions up to a time. Give it those with Mirror.
+func (p *Protocol) NewMirror(ctx context.Context, job uint64, until hlc.Timestamp) *Writer {
 	w := p.NewWriter(ctx, job, nil)
 	w.until, w.keepsAuthors = until, true // All nodes of a standby can read them.
 	return w
 }
 
-// Replay is Add for a version that has appeared, whatever import it came from. A key may have several.
-func (w *Writer) Replay(v rows.Entry) error {
+// Mirror is Add for a version that has appeared, whatever import it came from. A key may have several.
+func (w *Writer) Mirror(v rows.Entry) error {
 	v.Import, v.Attributes, w.Author = 0, 0, v.Author
 	return w.add(v)
 }
 
 func (w *Writer) step() *wire.ImportStep {
 	if w.until != 0 {
-		return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_REPLAY, Timestamp: w.until}
+		return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_MIRROR, Timestamp: w.until}
 	}
 	return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_INGEST}
 }

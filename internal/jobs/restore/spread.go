@@ -117,7 +117,7 @@ func (p *progress) report(bytes uint64) {
 
 func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, plan *chainpb.Plan, unit archive.Unit) error {
 	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: p.narrower.Clip(ctx, plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
-	req.SumOriginal, req.Replay = p.sumsOriginal(), replayOf(p.stretch, unit.Span)
+	req.SumOriginal, req.Mirror = p.sumsOriginal(), mirrorOf(p.stretch, unit.Span)
 	if !p.req.DryRun {
 		req.Import = p.handle.ID()
 	}

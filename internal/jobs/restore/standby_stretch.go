@@ -243,7 +243,7 @@ func (s *standby) publish(ctx context.Context) error {
 	if err := s.checkpoint(ctx); err != nil {
 		return err
 	}
-	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_SEAL, Timestamp: at.Complete, Sealed: at.Applied}); err != nil {
+	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_COMPLETE, Timestamp: at.Complete, Complete: at.Applied}); err != nil {
 		return err
 	}
 	at.Applied = at.Complete

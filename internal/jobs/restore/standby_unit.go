@@ -21,31 +21,31 @@ import (
 
 var probeIntroductionDeleted = probe.New("standby_deleted_what_an_introduction_lacks")
 
-// replayOf returns what makes a unit a standby's, or nil for a restore's.
-func replayOf(stretch *chain.Stretch, unit span.Span) *wire.Replay {
+// mirrorOf returns what makes a unit a standby's, or nil for a restore's.
+func mirrorOf(stretch *chain.Stretch, unit span.Span) *wire.Mirror {
 	if stretch == nil {
 		return nil
 	}
-	replay := &wire.Replay{Since: stretch.Since}
+	mirror := &wire.Mirror{Since: stretch.Since}
 	if stretch.Introduced != nil {
-		replay.Introduced = chain.Clip(stretch.Introduced, unit)
+		mirror.Introduced = chain.Clip(stretch.Introduced, unit)
 	}
-	return replay
+	return mirror
 }
 
-// replayUnit is RestoreUnit for a standby. Its sum is that of the first load's rows.
-func (s *Service) replayUnit(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest) (*wire.RestoreSum, error) {
+// mirrorUnit is RestoreUnit for a standby. Its sum is that of the first load's rows.
+func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest) (*wire.RestoreSum, error) {
 	var sum fingerprint.Sum
 	store := func(versions iter.Seq2[rows.Entry, error]) (err error) {
-		w := s.cfg.Protocol.NewReplayer(ctx, req.Import, req.Plan.AsOf)
+		w := s.cfg.Protocol.NewMirror(ctx, req.Import, req.Plan.AsOf)
 		for v, failure := range versions {
 			if err = failure; err == nil {
-				err = w.Replay(v)
+				err = w.Mirror(v)
 			}
 			if err != nil {
 				break
 			}
-			if req.Replay.Since == 0 && keys.Users.Contains(v.Key) {
+			if req.Mirror.Since == 0 && keys.Users.Contains(v.Key) {
 				sum.Add(keys.Bare(v.Key), v.Value)
 			}
 		}
@@ -53,12 +53,12 @@ func (s *Service) replayUnit(ctx context.Context, src pack.Source, req *wire.Res
 		return cmp.Or(err, closeErr)
 	}
 	versions := liveRows(ctx, src, req.Plan)
-	if req.Replay.Since != 0 {
-		versions = archive.VersionsAfter(ctx, src, req.Plan, req.Replay.Since)
+	if req.Mirror.Since != 0 {
+		versions = archive.VersionsAfter(ctx, src, req.Plan, req.Mirror.Since)
 	}
-	for _, introduced := range chainpb.Set(req.Replay.Introduced.GetSpans()) {
-		own := s.cfg.DB.Scan(ctx, introduced, kv.ScanOptions{At: req.Replay.Since})
-		if err := store(corrections(own, liveRows(ctx, src, chain.Clip(req.Replay.Introduced, introduced)), req.Replay.Since+1)); err != nil {
+	for _, introduced := range chainpb.Set(req.Mirror.Introduced.GetSpans()) {
+		own := s.cfg.DB.Scan(ctx, introduced, kv.ScanOptions{At: req.Mirror.Since})
+		if err := store(corrections(own, liveRows(ctx, src, chain.Clip(req.Mirror.Introduced, introduced)), req.Mirror.Since+1)); err != nil {
 			return nil, err
 		}
 	}

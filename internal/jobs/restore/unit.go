@@ -27,8 +27,8 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 		return nil, err
 	}
 	src := archive.OnNode(store, s.cfg.Spool)
-	if req.Replay != nil {
-		return s.replayUnit(ctx, src, req)
+	if req.Mirror != nil {
+		return s.mirrorUnit(ctx, src, req)
 	}
 	if req.Import == 0 {
 		return copyRows(ctx, src, req, func(_, _, _ []byte) error { return nil })

@@ -152,7 +152,7 @@ func checkImportStep(step *wire.ImportStep) error {
 		if err := cmp.Or(checkKey(row.Key), checkValue(row.Key, row.Value)); err != nil {
 			return err
 		}
-		if order := bytes.Compare(last, row.Key); order > 0 || order == 0 && step.Step != wire.ImportStep_REPLAY {
+		if order := bytes.Compare(last, row.Key); order > 0 || order == 0 && step.Step != wire.ImportStep_MIRROR {
 			return invalid("the import's block is out of order at the key %q", keys.Bare(row.Key))
 		}
 		last = row.Key

@@ -26,9 +26,9 @@ const (
 type Standby_Phase int32
 
 const (
-	// Versions may be replayed.
+	// Versions may be mirrored.
 	Standby_FOLLOWING Standby_Phase = 0
-	// Those after sealed are being removed.
+	// Those after complete are being removed.
 	Standby_REWINDING Standby_Phase = 1
 	// No range has one left.
 	Standby_RELEASED Standby_Phase = 2
@@ -306,9 +306,9 @@ type Standby struct {
 	Job     uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	Created uint64                 `protobuf:"fixed64,2,opt,name=created,proto3" json:"created,omitempty"`
 	Phase   Standby_Phase          `protobuf:"varint,3,opt,name=phase,proto3,enum=waybill.command.Standby_Phase" json:"phase,omitempty"`
-	// All ranges have every version up to sealed, and know that of shown. Both are zero during the first load.
-	Sealed uint64 `protobuf:"fixed64,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Shown  uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	// All ranges have every version up to complete, and know that of shown. Both are zero during the first load.
+	Complete uint64 `protobuf:"fixed64,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Shown    uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
 	// From RELEASED on, the same in all ranges: where the cluster's own times begin.
 	OwnFrom       uint64 `protobuf:"fixed64,6,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -366,9 +366,9 @@ func (x *Standby) GetPhase() Standby_Phase {
 	return Standby_FOLLOWING
 }
 
-func (x *Standby) GetSealed() uint64 {
+func (x *Standby) GetComplete() uint64 {
 	if x != nil {
-		return x.Sealed
+		return x.Complete
 	}
 	return 0
 }
@@ -1180,7 +1180,7 @@ type Ingest struct {
 	// A block of rows, compressed with S2, unless the command has a table.
 	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// The rows are a standby's versions instead, which are stored untagged and under their own timestamps.
-	Replayed      bool `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Mirrored      bool `protobuf:"varint,4,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,9 +1236,9 @@ func (x *Ingest) GetPacked() []byte {
 	return nil
 }
 
-func (x *Ingest) GetReplayed() bool {
+func (x *Ingest) GetMirrored() bool {
 	if x != nil {
-		return x.Replayed
+		return x.Mirrored
 	}
 	return false
 }
@@ -1252,7 +1252,7 @@ type Clear struct {
 	Keys   []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	Search bool   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`
 	// The keys name a standby's versions instead.
-	Replayed      bool `protobuf:"varint,5,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Mirrored      bool `protobuf:"varint,5,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,9 +1315,9 @@ func (x *Clear) GetSearch() bool {
 	return false
 }
 
-func (x *Clear) GetReplayed() bool {
+func (x *Clear) GetMirrored() bool {
 	if x != nil {
-		return x.Replayed
+		return x.Mirrored
 	}
 	return false
 }
@@ -1716,12 +1716,12 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf4\x01\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf8\x01\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
-	"\x05phase\x18\x03 \x01(\x0e2\x1e.waybill.command.Standby.PhaseR\x05phase\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\x06R\x06sealed\x12\x14\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x1e.waybill.command.Standby.PhaseR\x05phase\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\x06R\bcomplete\x12\x14\n" +
 	"\x05shown\x18\x05 \x01(\x06R\x05shown\x12\x19\n" +
 	"\bown_from\x18\x06 \x01(\x06R\aownFrom\">\n" +
 	"\x05Phase\x12\r\n" +
@@ -1811,13 +1811,13 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x1a\n" +
-	"\breplayed\x18\x04 \x01(\bR\breplayed\"\x8f\x01\n" +
+	"\bmirrored\x18\x04 \x01(\bR\bmirrored\"\x8f\x01\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06search\x18\x04 \x01(\bR\x06search\x12\x1a\n" +
-	"\breplayed\x18\x05 \x01(\bR\breplayed\"7\n" +
+	"\bmirrored\x18\x05 \x01(\bR\bmirrored\"7\n" +
 	"\x05Locks\x12.\n" +
 	"\x04held\x18\x01 \x03(\v2\x1a.waybill.command.HeldLocksR\x04held\"\x98\x01\n" +
 	"\tHeldLocks\x12\x14\n" +

@@ -85,7 +85,7 @@ func (m *Standby) CloneVT() *Standby {
 	r.Job = m.Job
 	r.Created = m.Created
 	r.Phase = m.Phase
-	r.Sealed = m.Sealed
+	r.Complete = m.Complete
 	r.Shown = m.Shown
 	r.OwnFrom = m.OwnFrom
 	if len(m.unknownFields) > 0 {
@@ -378,7 +378,7 @@ func (m *Ingest) CloneVT() *Ingest {
 	}
 	r := new(Ingest)
 	r.Import = m.Import
-	r.Replayed = m.Replayed
+	r.Mirrored = m.Mirrored
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wire.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -409,7 +409,7 @@ func (m *Clear) CloneVT() *Clear {
 	r := new(Clear)
 	r.Import = m.Import
 	r.Search = m.Search
-	r.Replayed = m.Replayed
+	r.Mirrored = m.Mirrored
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wire.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -838,9 +838,9 @@ func (m *Standby) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.Sealed != 0 {
+	if m.Complete != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sealed))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Complete))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1663,9 +1663,9 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Replayed {
+	if m.Mirrored {
 		i--
-		if m.Replayed {
+		if m.Mirrored {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1741,9 +1741,9 @@ func (m *Clear) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Replayed {
+	if m.Mirrored {
 		i--
-		if m.Replayed {
+		if m.Mirrored {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2355,7 +2355,7 @@ func (m *Standby) SizeVT() (n int) {
 	if m.Phase != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Phase))
 	}
-	if m.Sealed != 0 {
+	if m.Complete != 0 {
 		n += 9
 	}
 	if m.Shown != 0 {
@@ -2709,7 +2709,7 @@ func (m *Ingest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Replayed {
+	if m.Mirrored {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2742,7 +2742,7 @@ func (m *Clear) SizeVT() (n int) {
 	if m.Search {
 		n += 2
 	}
-	if m.Replayed {
+	if m.Mirrored {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3374,13 +3374,13 @@ func (m *Standby) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
 			}
-			m.Sealed = 0
+			m.Complete = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Complete = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 1 {
@@ -5263,7 +5263,7 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrored", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5280,7 +5280,7 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Replayed = bool(v != 0)
+			m.Mirrored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5442,7 +5442,7 @@ func (m *Clear) UnmarshalVT(dAtA []byte) error {
 			m.Search = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrored", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5459,7 +5459,7 @@ func (m *Clear) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Replayed = bool(v != 0)
+			m.Mirrored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6826,13 +6826,13 @@ func (m *Standby) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
 			}
-			m.Sealed = 0
+			m.Complete = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sealed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Complete = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 1 {
@@ -8691,7 +8691,7 @@ func (m *Ingest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrored", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8708,7 +8708,7 @@ func (m *Ingest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Replayed = bool(v != 0)
+			m.Mirrored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8867,7 +8867,7 @@ func (m *Clear) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Search = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replayed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirrored", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8884,7 +8884,7 @@ func (m *Clear) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Replayed = bool(v != 0)
+			m.Mirrored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,12 +18,14 @@ func (s *State) WithStandby(change func(*Standby)) *State {
 }
 
 // Serves reports whether a read at ts would see a state that the primary had, or the one at the promotion (S2).
-func (s *Standby) Serves(ts hlc.Timestamp) bool { return ts <= s.Sealed || s.Phase == Standby_RELEASED }
+func (s *Standby) Serves(ts hlc.Timestamp) bool {
+	return ts <= s.Complete || s.Phase == Standby_RELEASED
+}
 
 // agrees reports whether two ranges have come equally far, as they must have to merge. Either may be nil.
 func (s *Standby) agrees(other *Standby) bool {
-	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetSealed() == other.GetSealed() && s.GetShown() == other.GetShown()
+	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetComplete() == other.GetComplete() && s.GetShown() == other.GetShown()
 }
 
 // GaveUp reports whether ts lies in the period that a promotion has left with the primary (S8). The standby may be nil.
-func (s *Standby) GaveUp(ts hlc.Timestamp) bool { return s != nil && s.Sealed < ts && ts < s.OwnFrom }
+func (s *Standby) GaveUp(ts hlc.Timestamp) bool { return s != nil && s.Complete < ts && ts < s.OwnFrom }

@@ -132,7 +132,7 @@ func (g *gate) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
 		oldest = g.state.OldestIn(req.Span())
 	}
 	if g.standby != nil && (ts < oldest || !g.standby.Serves(ts)) {
-		return refuse(notApplied(ts, oldest, g.standby.Sealed))
+		return refuse(notApplied(ts, oldest, g.standby.Complete))
 	}
 	if ts < oldest || ts > hlc.Add(g.highWater.Present(now), hlc.MaxOffset) {
 		return refuse(notCovered(ts, oldest, now))

@@ -34,5 +34,5 @@ func errLost(state *command.State, ts hlc.Timestamp, remedy string) error {
 	}
 	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this cluster took over as of %s, and lacks what its primary wrote from then until %s. "+
 		"If that was nothing, as in a planned switch, name the time of the takeover; otherwise %s",
-		showTime(ts), showTime(state.Standby.Sealed), showTime(state.Standby.OwnFrom), remedy)
+		showTime(ts), showTime(state.Standby.Complete), showTime(state.Standby.OwnFrom), remedy)
 }

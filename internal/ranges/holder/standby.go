@@ -18,7 +18,7 @@ import (
 
 var (
 	standbyRewound = probe.New("standby_removed_half_applied_versions")
-	replayedLate   = probe.New("standby_passed_over_sealed_versions")
+	mirroredLate   = probe.New("standby_passed_over_versions_it_had")
 )
 
 var (
@@ -42,12 +42,12 @@ func (h *core) shown(c *Call, r reading) (reading, verdict) {
 	return r, verdict{}
 }
 
-func notApplied(ts, oldest, sealed hlc.Timestamp) error {
-	if sealed == 0 {
+func notApplied(ts, oldest, complete hlc.Timestamp) error {
+	if complete == 0 {
 		return errLoading
 	}
-	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this standby covers %s to %s", showTime(ts), showTime(oldest), showTime(sealed))
-	err.Windows = []*api.Window{{Start: oldest, End: sealed}}
+	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this standby covers %s to %s", showTime(ts), showTime(oldest), showTime(complete))
+	err.Windows = []*api.Window{{Start: oldest, End: complete}}
 	return err
 }
 
@@ -55,10 +55,10 @@ func (h *importer) standbyStep(c *Call) Wait {
 	switch step := c.Request.ImportStep.Step; step {
 	case wire.ImportStep_FOLLOW:
 		return h.follow(c)
-	case wire.ImportStep_REPLAY:
-		return h.replay(c)
-	case wire.ImportStep_SEAL:
-		return h.locked(c, h.seal)
+	case wire.ImportStep_MIRROR:
+		return h.mirror(c)
+	case wire.ImportStep_COMPLETE:
+		return h.locked(c, h.complete)
 	case wire.ImportStep_SHOW:
 		return h.locked(c, h.show)
 	case wire.ImportStep_REWIND:
@@ -136,8 +136,8 @@ func (h *importer) follow(c *Call) Wait {
 	return h.finish(c, r, &wire.Response{Resume: resume(c.Request, r.span, nil)}, err)
 }
 
-// replay stores versions where no read can see them yet. They are the same whoever sends them, and however often.
-func (h *importer) replay(c *Call) Wait {
+// mirror stores versions where no read can see them yet. They are the same whoever sends them, and however often.
+func (h *importer) mirror(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
 	ready := func(_ *Call, now hlc.Timestamp) verdict {
@@ -160,12 +160,12 @@ func (h *importer) replay(c *Call) Wait {
 		return c.conclude(v)
 	}
 	checked, response := r, &wire.Response{Resume: resume(req, r.span, nil)}
-	block, err := versionsIn(step.Block, r.span, r.state.Standby.Sealed, step.Timestamp)
+	block, err := versionsIn(step.Block, r.span, r.state.Standby.Complete, step.Timestamp)
 	if err != nil || len(block) == 0 {
 		return h.finish(c, r, response, err)
 	}
 	cmd := &command.Command{Timestamp: step.Timestamp, Ingest: command.NewIngest(step.Import, r.span, block)}
-	cmd.Ingest.Replayed = true
+	cmd.Ingest.Mirrored = true
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
 			return v
@@ -177,9 +177,9 @@ func (h *importer) replay(c *Call) Wait {
 	})
 }
 
-// versionsIn returns the versions of a block that lie in s and after sealed. An earlier one is there already, or has been
+// versionsIn returns the versions of a block that lie in s and after complete. An earlier one is there already, or has been
 // collected with the deletion that hid it (S3).
-func versionsIn(block []byte, s span.Span, sealed, until hlc.Timestamp) (kept []byte, err error) {
+func versionsIn(block []byte, s span.Span, complete, until hlc.Timestamp) (kept []byte, err error) {
 	kept = make([]byte, 0, len(block))
 	for rest := block; len(rest) > 0; {
 		v, after, err := rows.Cut(rest)
@@ -190,8 +190,8 @@ func versionsIn(block []byte, s span.Span, sealed, until hlc.Timestamp) (kept []
 			return nil, api.Errorf(api.Code_INVALID, "a standby's versions must have timestamps within their stretch, and no tags")
 		case bytes.Compare(v.Key, s.End) >= 0:
 			return kept, nil
-		case v.Timestamp <= sealed:
-			replayedLate.Hit()
+		case v.Timestamp <= complete:
+			mirroredLate.Hit()
 		case s.Contains(v.Key):
 			kept = append(kept, rest[:len(rest)-len(after)]...)
 		}
@@ -200,21 +200,21 @@ func versionsIn(block []byte, s span.Span, sealed, until hlc.Timestamp) (kept []
 	return kept, nil
 }
 
-// seal lets reads name later times. The first one is where the range's history begins.
-func (h *importer) seal(c *Call, now hlc.Timestamp) verdict {
+// complete lets reads name later times. The first one is where the range's history begins.
+func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	s := h.standing(step)
 	switch {
-	case s != nil && s.Sealed >= step.Timestamp:
+	case s != nil && s.Complete >= step.Timestamp:
 		return h.stepTaken(c)
 	// A range that was recovered may have lost versions that it had taken (S7).
-	case !h.isIn(step, command.Standby_FOLLOWING) || s.Sealed < step.Sealed || h.state.KnownFrom > s.Created:
+	case !h.isIn(step, command.Standby_FOLLOWING) || s.Complete < step.Complete || h.state.KnownFrom > s.Created:
 		return h.refuseStep(step)
 	case step.Timestamp > now:
 		return waitFor(waitForClock(now, step.Timestamp))
 	}
-	state := h.state.WithStandby(func(s *command.Standby) { s.Sealed = step.Timestamp })
-	if s.Sealed == 0 {
+	state := h.state.WithStandby(func(s *command.Standby) { s.Complete = step.Timestamp })
+	if s.Complete == 0 {
 		state.Oldest, state.Collected, state.Deeper = step.Timestamp, step.Timestamp, nil
 	}
 	return h.change(&command.Command{Timestamp: step.Timestamp, State: state})
@@ -223,7 +223,7 @@ func (h *importer) seal(c *Call, now hlc.Timestamp) verdict {
 func (h *importer) show(c *Call, _ hlc.Timestamp) verdict {
 	step := c.Request.ImportStep
 	switch s := h.standing(step); {
-	case s == nil || s.Sealed < step.Timestamp:
+	case s == nil || s.Complete < step.Timestamp:
 		return h.refuseStep(step)
 	case s.Shown >= step.Timestamp:
 		return h.stepTaken(c)
@@ -237,11 +237,11 @@ func (h *importer) rewind(c *Call) Wait {
 	var r reading
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
 		switch s := h.standing(step); {
-		case s == nil || step.Timestamp == 0 || step.Timestamp < s.Shown || step.Timestamp > s.Sealed:
+		case s == nil || step.Timestamp == 0 || step.Timestamp < s.Shown || step.Timestamp > s.Complete:
 			return h.refuseStep(step)
 		case s.Phase == command.Standby_FOLLOWING:
 			return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) {
-				s.Phase, s.Sealed, s.Shown = command.Standby_REWINDING, step.Timestamp, step.Timestamp
+				s.Phase, s.Complete, s.Shown = command.Standby_REWINDING, step.Timestamp, step.Timestamp
 			})})
 		case s.Phase != command.Standby_REWINDING:
 			return h.stepTaken(c) // Later versions are the cluster's own.
@@ -261,7 +261,7 @@ func (h *importer) rewind(c *Call) Wait {
 			return waitFor(again)
 		}
 		standbyRewound.Hit()
-		return h.proposeBulk(c, &command.Command{Clear: &command.Clear{Import: step.Import, Span: wire.NewSpan(r.span), Keys: names, Replayed: true}}, response)
+		return h.proposeBulk(c, &command.Command{Clear: &command.Clear{Import: step.Import, Span: wire.NewSpan(r.span), Keys: names, Mirrored: true}}, response)
 	})
 }
 
@@ -288,7 +288,7 @@ func (h *importer) endStandby(c *Call, now hlc.Timestamp) verdict {
 	switch {
 	case h.isIn(step, command.Standby_ENDED):
 		return h.stepTaken(c)
-	case promotes && !h.isIn(step, command.Standby_RELEASED) || !promotes && s.GetSealed() != 0:
+	case promotes && !h.isIn(step, command.Standby_RELEASED) || !promotes && s.GetComplete() != 0:
 		return h.refuseStep(step)
 	case s == nil:
 		if v, ok := h.enlist(step, command.Standby_ENDED); ok {

@@ -112,7 +112,7 @@ func (r *Replica) couldWin() bool {
 	if doubtful && onlyVoter(d) && (slices.ContainsFunc(d.Replicas, r.unchecked) || r.Unvouched() && r.env.Liveness.Inquiring()) {
 		return false
 	}
-	if by := r.sealing.clearedBy; by != 0 && r.inTouch(by) {
+	if by := r.sealing.endorsedBy; by != 0 && r.inTouch(by) {
 		return true
 	}
 	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {

@@ -15,7 +15,7 @@ import (
 )
 
 // While a voter is absent, the holder offers the other one a seal (package seal). Each relies on it once both have all that the
-// absent one helped with: its entries, and its ceilings. If one of the two then crashes, the other can clear it (R14).
+// absent one helped with: its entries, and its ceilings. If one of the two then crashes, the other can endorse it (R14).
 
 var (
 	sealTaken        = probe.New("range_relies_on_seal")
@@ -25,8 +25,8 @@ var (
 type sealing struct {
 	// relied may be nil, or no longer stand. It may be read on any goroutine.
 	relied atomic.Pointer[wire.Seal]
-	// clearedBy has said that it clears this run, so a campaign may succeed.
-	clearedBy wire.StoreID
+	// endorsedBy has said that it endorses this run, so a campaign may succeed.
+	endorsedBy wire.StoreID
 }
 
 // offer is the seal that a leader wants its follower to rely on.
@@ -153,12 +153,12 @@ func (r *Replica) rely(s *wire.Seal) bool {
 	return s != nil
 }
 
-// standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it clears.
-func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, cleared uint64) {
+// standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it endorses.
+func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, endorsed uint64) {
 	if s = r.sealing.relied.Load(); s == nil || r.env.Seals.Partner(s).Store != partner {
 		return nil, 0
 	}
-	stands, cleared := r.env.Seals.Standing(s)
+	stands, endorsed := r.env.Seals.Standing(s)
 	switch {
 	case !stands:
 		r.sealing.relied.Store(nil)
@@ -167,7 +167,7 @@ func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, cleared uint
 		// A change of voters may have let the partner go on with a new one. This replica then knows that its first step has committed.
 		return s, 0
 	}
-	return s, cleared
+	return s, endorsed
 }
 
 // carrySeal adds the seal to any message that could help to end its receiver's doubt, so that a restarted party has the duty first.
@@ -175,8 +175,8 @@ func (r *Replica) carrySeal(to wire.StoreID, m *wire.RangeMessage) {
 	if m.Kind == wire.RangeMessage_RAFT && (r.sealing.relied.Load() == nil || consensus.PurposeOf(m) == consensus.Replication) {
 		return
 	}
-	if s, cleared := r.standingSeal(to); s != nil {
-		m.Seal = &wire.SealNote{To: cleared, Relied: s, Cleared: cleared != 0, Offered: m.Seal.GetOffered()}
+	if s, endorsed := r.standingSeal(to); s != nil {
+		m.Seal = &wire.SealNote{To: endorsed, Relied: s, Endorsed: endorsed != 0, Offered: m.Seal.GetOffered()}
 		m.Seal.LastTerm, m.Seal.LastIndex = r.logEnd()
 	}
 	if m.Seal != nil {
@@ -185,19 +185,19 @@ func (r *Replica) carrySeal(to wire.StoreID, m *wire.RangeMessage) {
 }
 
 func (r *Replica) heedSeal(from wire.StoreID, note *wire.SealNote) {
-	if r.env.Seals.Inherit(note); r.clearsThisRun(note) {
-		r.sealing.clearedBy = from
+	if r.env.Seals.Inherit(note); r.endorsesThisRun(note) {
+		r.sealing.endorsedBy = from
 	}
 }
 
-func (r *Replica) clearsThisRun(note *wire.SealNote) bool {
-	return note.GetCleared() && note.To == r.env.Liveness.Incarnation()
+func (r *Replica) endorsesThisRun(note *wire.SealNote) bool {
+	return note.GetEndorsed() && note.To == r.env.Liveness.Incarnation()
 }
 
-// sealedWith reports whether a store's vote and this replica's own are decisive, because one of the two clears the other.
+// sealedWith reports whether a store's vote and this replica's own are decisive, because one of the two endorses the other.
 func (r *Replica) sealedWith(voter wire.StoreID, vote *wire.RangeMessage) bool {
-	if _, cleared := r.standingSeal(voter); cleared != 0 || !r.clearsThisRun(vote.Seal) {
-		return cleared != 0
+	if _, endorsed := r.standingSeal(voter); endorsed != 0 || !r.endorsesThisRun(vote.Seal) {
+		return endorsed != 0
 	}
 	// The vote may answer an earlier run, whose log was longer.
 	term, index := r.logEnd()

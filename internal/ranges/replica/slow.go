@@ -136,11 +136,11 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 			return err
 		}
 		defer rows.Recycle(block)
-		if c.Ingest.Replayed {
-			return engine.Replay(block, locals...)
+		if c.Ingest.Mirrored {
+			return engine.Mirror(block, locals...)
 		}
 		return engine.Ingest(block, c.Timestamp, c.Ingest.Import, locals...)
-	case c.Clear.GetReplayed():
+	case c.Clear.GetMirrored():
 		return engine.Rewind(c.Clear.Span.Span(), c.Clear.Keys, locals...)
 	case c.Clear != nil && !c.Clear.Search:
 		return engine.Erase(c.Clear.Keys, locals...)

@@ -146,9 +146,9 @@ func (b *Book) Address(note *wire.SealNote, to wire.StoreID) {
 // reliance is a seal that some replica here has relied on.
 type reliance struct {
 	seal *wire.Seal
-	// cleared is the other party's latest incarnation whose earlier runs are known not to have had the seal lifted.
-	cleared uint64
-	due     time.Duration
+	// endorsed is the other party's latest incarnation whose earlier runs are known not to have had the seal lifted.
+	endorsed uint64
+	due      time.Duration
 }
 
 // Undertake takes on a seal's duty, and reports whether it has. The seal must stand, and name both parties' present runs.
@@ -177,21 +177,21 @@ func (b *Book) Rely(s *wire.Seal) *wire.Seal {
 	}
 	r := b.reliances[idOf(s)]
 	if r == nil {
-		r = &reliance{seal: s.CloneVT(), cleared: b.Partner(s).Incarnation}
+		r = &reliance{seal: s.CloneVT(), endorsed: b.Partner(s).Incarnation}
 		b.reliances[idOf(s)] = r
 	}
 	return r.seal
 }
 
-// Standing reports whether a seal may still be relied on, and returns the other party's present incarnation if that is cleared.
-func (b *Book) Standing(s *wire.Seal) (stands bool, cleared uint64) {
+// Standing reports whether a seal may still be relied on, and returns the other party's present incarnation if that is endorsed.
+func (b *Book) Standing(s *wire.Seal) (stands bool, endorsed uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	present := b.live.Peer(b.Partner(s).Store).Incarnation()
 	if !b.stands(s) {
 		return false, 0
 	}
-	if r := b.reliances[idOf(s)]; s.Farewell != nil || r != nil && r.cleared == present {
+	if r := b.reliances[idOf(s)]; s.Farewell != nil || r != nil && r.endorsed == present {
 		return true, present
 	}
 	return true, 0

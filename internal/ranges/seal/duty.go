@@ -11,7 +11,7 @@ import (
 var (
 	liftedByPartner = probe.New("seal_lifted_by_other_party")
 	liftedByKeepers = probe.New("seal_lifted_by_keepers")
-	keepersCleared  = probe.New("restart_cleared_by_keepers")
+	keepersEndorsed = probe.New("restart_endorsed_by_keepers")
 )
 
 // confirmations is how many keepers must still have their tickets for a seal to stand. A lifting leaves fewer.
@@ -113,20 +113,20 @@ func (b *Book) release(d *duty) (news bool) {
 	return news
 }
 
-// clear asks the keepers whether the earlier runs of a party that has restarted had a seal lifted. The incarnation is read
+// endorse asks the keepers whether the earlier runs of a party that has restarted had a seal lifted. The incarnation is read
 // before they are asked, so any such lifting has already ended (R14).
-func (b *Book) clear(r round, now time.Duration) {
+func (b *Book) endorse(r round, now time.Duration) {
 	for _, relied := range b.reliances {
 		present := b.live.Peer(b.Partner(relied.seal).Store).Incarnation()
-		if relied.seal.Farewell != nil || relied.cleared == present || now < relied.due {
+		if relied.seal.Farewell != nil || relied.endorsed == present || now < relied.due {
 			continue
 		}
 		relied.due = now + retryTime
 		confirmed := 0
 		r.confirm(relied.seal, func() {
-			if confirmed++; confirmed == confirmations && present > relied.cleared {
-				keepersCleared.Hit()
-				relied.cleared, relied.due = present, 0
+			if confirmed++; confirmed == confirmations && present > relied.endorsed {
+				keepersEndorsed.Hit()
+				relied.endorsed, relied.due = present, 0
 			}
 		})
 	}

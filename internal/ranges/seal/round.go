@@ -14,7 +14,7 @@ import (
 const (
 	// callTime is how long a store may take to answer.
 	callTime = 2 * liveness.Period
-	// retryTime separates the tries at a lifting or a clearing. They overlap, so that a silent store holds up nothing else.
+	// retryTime separates the tries at a lifting or an endorsement. They overlap, so that a silent store holds up nothing else.
 	retryTime = 2 * liveness.Tick
 	// never is when something that is under way is next due.
 	never = time.Duration(1<<63 - 1)
@@ -48,7 +48,7 @@ func (b *Book) tend(ctx context.Context) (pending bool) {
 	b.forgetEnded()
 	urgent := round{}
 	b.lift(urgent, now)
-	b.clear(urgent, now)
+	b.endorse(urgent, now)
 	if len(urgent) > 0 {
 		b.calls.Go(func() { b.finish(ctx, urgent) })
 	}

@@ -176,7 +176,7 @@ func dropSeals(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Kind != 
 func TestOldDiskUnderASealLosesNothing(t *testing.T) {
 	for name, before := range map[string]func(*Cluster){
 		"lifted": func(c *Cluster) { shutOut(c, 1) },
-		"lifted after an earlier crash was cleared": func(c *Cluster) {
+		"lifted after an earlier crash was endorsed": func(c *Cluster) {
 			shutOut(c, 1)
 			c.SetFilter(dropSeals)
 			c.Crash(2)

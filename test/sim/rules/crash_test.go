@@ -72,10 +72,10 @@ func (v *voter) checkClearances() {
 	missed := v.missed[v.id]
 	last := len(missed.log) - 1
 	for _, peer := range v.others() {
-		if v.down || last < 0 || v.clears(peer) <= missed.by[peer.id] || v.third(peer).wentBack && v.stopped(v.third(peer)) {
+		if v.down || last < 0 || v.endorses(peer) <= missed.by[peer.id] || v.third(peer).wentBack && v.stopped(v.third(peer)) {
 			continue
 		}
-		v.reached["clearance checked"]++
+		v.reached["endorsement checked"]++
 		v.check(len(v.log) > last && v.log[last] == missed.log[last], "node %d lacks a write that node %d may have forgotten", v.id, peer.id)
 	}
 }
@@ -106,7 +106,7 @@ func (v *voter) bootFrom(old disk) {
 
 // P1 and P9: one replica's disk, and those of all keepers, are put back again and again.
 func TestSecondCrash(t *testing.T) {
-	simulate(t, secondCrash, "elected under a seal", "lifted by the keepers", "lifted by the other party", "given leave", "old disk", "clearance checked")
+	simulate(t, secondCrash, "elected under a seal", "lifted by the keepers", "lifted by the other party", "given leave", "old disk", "endorsement checked")
 }
 
 func secondCrash(r *run) { crashAtRandom(r, "") }

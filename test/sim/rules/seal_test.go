@@ -25,9 +25,9 @@ type seals struct {
 	// duties keep it from working with their absent nodes, until they are lifted.
 	duties []*seal
 	lifted map[*seal]bool
-	// trusted is the seal that it relies on, and cleared the other party's incarnation for which the keepers have said that this stands.
-	trusted *seal
-	cleared int
+	// trusted is the seal that it relies on, and endorsed the other party's incarnation for which the keepers have said that this stands.
+	trusted  *seal
+	endorsed int
 	// recorded has the seals that it keeps, and ended those that anyone has asked it to lift.
 	recorded, ended map[*seal]bool
 	farewells       [3]int
@@ -67,8 +67,8 @@ func (v *voter) shuns(peer *voter) bool {
 	return len(v.promisedTo) > 0 || slices.ContainsFunc(v.duties, func(s *seal) bool { return s.absent == peer })
 }
 
-// clears returns an incarnation of a peer that can have forgotten nothing which this replica lacks, or zero.
-func (v *voter) clears(peer *voter) int {
+// endorses returns an incarnation of a peer that can have forgotten nothing which this replica lacks, or zero.
+func (v *voter) endorses(peer *voter) int {
 	s, absent := v.trusted, v.third(peer)
 	switch {
 	case v.flaw == farewellIsEnough && v.sure && v.stopped(absent):
@@ -76,7 +76,7 @@ func (v *voter) clears(peer *voter) int {
 	case s == nil || s.absent != absent:
 		return 0
 	case s.farewell == 0:
-		return v.cleared
+		return v.endorsed
 	case s.farewell >= v.known[absent.id]:
 		return v.known[peer.id]
 	}
@@ -169,7 +169,7 @@ func (v *voter) accept(s *seal) bool {
 
 func (v *voter) trust(s *seal) {
 	if !v.ended[s] && v.trusted != s {
-		v.trusted, v.cleared = s, 0
+		v.trusted, v.endorsed = s, 0
 	}
 }
 
@@ -193,13 +193,13 @@ func (v *voter) inherit(s *seal) {
 func (v *voter) askKeepers(s *seal) {
 	latest := v.known[v.third(s.absent).id]
 	switch {
-	case v.cleared == latest:
-	case v.flaw == asksNobody, v.flaw == asksOnce && v.cleared != 0:
-		v.cleared = latest
+	case v.endorsed == latest:
+	case v.flaw == asksNobody, v.flaw == asksOnce && v.endorsed != 0:
+		v.endorsed = latest
 	default:
 		v.poll(2, func(keeper *voter) bool { return keeper.recorded[s] && !keeper.ended[s] }, func() {
 			if v.trusted == s {
-				v.cleared = max(v.cleared, latest)
+				v.endorsed = max(v.endorsed, latest)
 			}
 		})
 	}

@@ -62,8 +62,8 @@ type memory struct {
 type ballotPaper struct {
 	sure        bool
 	incarnation int
-	// clears is an incarnation of the other voter that can have forgotten nothing which this one lacks.
-	clears int
+	// endorses is an incarnation of the other voter that can have forgotten nothing which this one lacks.
+	endorses int
 }
 
 type tenure struct {
@@ -160,7 +160,7 @@ func behind(a, b []write) bool {
 }
 
 func (v *voter) paper(beside *voter) ballotPaper {
-	return ballotPaper{v.sure, v.incarnation, v.clears(beside)}
+	return ballotPaper{v.sure, v.incarnation, v.endorses(beside)}
 }
 
 func (v *voter) campaign() {
@@ -190,7 +190,7 @@ func (v *voter) count(from *voter, paper ballotPaper) {
 	v.votes[from], v.votes[v] = paper, own
 	switch {
 	case lease.Decisive(v.desc, v.weigh):
-	case own.clears == paper.incarnation || paper.clears == own.incarnation:
+	case own.endorses == paper.incarnation || paper.endorses == own.incarnation:
 		v.note("elected under a seal", v.id, v.term)
 	default:
 		return

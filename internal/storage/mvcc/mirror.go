@@ -8,8 +8,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Replay stores a block's versions under their own timestamps and with no import's tag, atomically with the locals.
-func (e *Engine) Replay(block []byte, locals ...Local) error {
+// Mirror stores a block's versions under their own timestamps and with no import's tag, atomically with the locals.
+func (e *Engine) Mirror(block []byte, locals ...Local) error {
 	b := e.bulkBatch()
 	defer b.recycle()
 	for v, err := range rows.All(block) {

@@ -25,7 +25,7 @@ func TestRewindBringsBackWhatWasCachedAsNewerOrDeleted(t *testing.T) {
 		block = rows.Append(block, rows.Entry{Key: key, Timestamp: 20, Value: []byte("later"), Deleted: i > 0})
 		block = rows.Append(block, rows.Entry{Key: key, Timestamp: 10, Value: []byte("kept"), Deleted: i == 1, Author: []byte("clerk")})
 	}
-	require.NoError(t, e.Replay(block))
+	require.NoError(t, e.Mirror(block))
 	read := func() (value string, live int) {
 		v, err := e.Get(first, hlc.Max, nil)
 		require.NoError(t, err)
