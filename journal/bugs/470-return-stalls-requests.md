@@ -22,7 +22,18 @@ These show a direction, and no more. The stall is shorter, and not gone.
 | Before | 4.8, 6.3 | 11.3, 7.5 |
 | After | 8.0, 3.4, 5.6, 2.0 | 2.2, 1.4, 2.6, 4.0 |
 
-One more run of the new version failed: after the return, a list of nodes went unanswered for most of a minute. Another process got 8% of a core in that minute, so the machine may be the cause. Its logs were not kept.
+One more run of the new version failed: after the return, a list of nodes went unanswered for most of a minute. Another process got 8% of a core in that minute. Its logs were not kept, so the drill was repeated,
+on the same machine with a load average of 110 to 410. The suite's own process sends the traffic, and carries all packets between nodes, heartbeats too.
+
+| Cores | Runs | After the return |
+|---|---|---|
+| Three, for all | 16 | All passed. The longest wait was 0.4 to 16 s, and over 5 s in three |
+| One, for all | 2 | Both failed in that way. Each process had about a tenth of a core. Nodes kept losing each other's heartbeats, and had not settled after 70 s |
+| One for the nodes, and one for the suite | 1 | Passed, with a wait of 14 s. No node went unheard. The suite used 27% of its core |
+| One for all, and a second for the suite from 18 s after the return | 2 | Heartbeats were heard again within 2 s. But some ranges went unserved now and then for another minute, one node fell silent once in each run, and commits took up to 33 s. Neither run had ended by then, and both were given up |
+
+So starvation brings the hang about, and the suite's starved proxies are part of it. They are not all of it: nodes with a tenth of a core each may need minutes to work off a backlog, and that is not mended.
+In profiles of two such nodes, a third of the time went to replicas' ticks. No finished run had a wrong answer.
 
 **Wrong guess.** That the pace was too high. Counting messages by kind showed that most ranges were not paced at all.
 
