@@ -787,7 +787,9 @@ type Response struct {
 	// than the request's room.
 	WantsRoom uint32 `protobuf:"varint,50,opt,name=wants_room,json=wantsRoom,proto3" json:"wants_room,omitempty"`
 	// Observe: the range is a standby's, so timestamp is the time that it shows.
-	Standby       bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Observe: the range was promoted, and the cluster's own times begin here.
+	OwnFrom       uint64 `protobuf:"fixed64,96,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *Response) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Response) GetOwnFrom() uint64 {
+	if x != nil {
+		return x.OwnFrom
+	}
+	return 0
 }
 
 // Row is one version of a key.
@@ -3510,7 +3519,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x99\t\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xb4\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3556,7 +3565,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x1d\n" +
 	"\n" +
 	"wants_room\x182 \x01(\rR\twantsRoom\x12\x18\n" +
-	"\astandby\x18_ \x01(\bR\astandby\"\x95\x01\n" +
+	"\astandby\x18_ \x01(\bR\astandby\x12\x19\n" +
+	"\bown_from\x18` \x01(\x06R\aownFrom\"\x95\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +

@@ -127,6 +127,7 @@ func (m *Response) CloneVT() *Response {
 	r.VoteUntil = m.VoteUntil
 	r.WantsRoom = m.WantsRoom
 	r.Standby = m.Standby
+	r.OwnFrom = m.OwnFrom
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1312,6 +1313,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OwnFrom))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Standby {
 		i--
@@ -4045,6 +4054,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Standby {
 		n += 3
 	}
+	if m.OwnFrom != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6775,6 +6787,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 96:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnFrom", wireType)
+			}
+			m.OwnFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13123,6 +13145,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 96:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnFrom", wireType)
+			}
+			m.OwnFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

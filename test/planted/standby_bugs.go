@@ -109,6 +109,11 @@ var standbyBugs = []bug{
 		"./test/sim", "TestStandbysOwnTimesStayGoodThroughItsPromotion",
 	},
 	{
+		"S8", "a promoted standby's backup covers the times that it left with the primary",
+		[]edit{{"internal/jobs/backup/witness.go", "resp.Oldest, resp.OwnFrom)", "resp.Oldest)"}},
+		"./test/sim", "TestPromotedStandbysBackupCoversNoTimeThatItLeftWithThePrimary",
+	},
+	{
 		"X1", "a recovered range trusts a read from before its recovery",
 		[]edit{{"internal/ranges/holder/track.go", "from < to && state.MayLack(from)", "false"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // commitAfterReading writes some keys as a transaction does that has read them at a time.
@@ -73,6 +75,43 @@ func TestPromotedStandbyTrustsNoTimeThatItLeftWithThePrimary(t *testing.T) {
 		_, err = site.db.Purge(site.within(patience), waybill.Prefix("r/"), waybill.PurgeOptions{Before: lost})
 		require.NoError(t, err)
 		require.EqualValues(t, 3, site.fingerprint(0).Rows)
+	})
+}
+
+// S8.
+func TestPromotedStandbysBackupCoversNoTimeThatItLeftWithThePrimary(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		primary.fillRows("first")
+		primary.link(waybill.BackupOptions{})
+		site.follow()
+		lost := primary.fillRows("lost")
+		site.promote(waybill.PromoteOptions{})
+		want := site.fingerprint(0)
+		own := site.fillRows("own")
+
+		const url = "s3://backups/promoted"
+		store, err := archive.Opener(site.blobs.Open, archive.KeyFile)(site.within(patience), url)
+		require.NoError(t, err)
+		for _, full := range []bool{false, false, true} {
+			_, err := site.db.Backup(site.within(patience), url, waybill.BackupOptions{Full: full})
+			require.NoError(t, err)
+			catalog, err := archive.Load(site.within(patience), store)
+			require.NoError(t, err)
+			windows := catalog.Windows(nil)
+			require.Len(t, windows, 1)
+			require.Greater(t, windows[0].Start, uint64(lost))
+			_, err = catalog.Plan(uint64(lost), nil)
+			require.Equal(t, api.Code_NOT_COVERED, api.AsError(err).GetCode())
+			_, err = catalog.Periods(uint64(lost), chain.Latest, nil)
+			require.Equal(t, api.Code_NOT_COVERED, api.AsError(err).GetCode())
+			_, err = site.db.Restore(site.within(patience), url, waybill.RestoreOptions{AsOf: lost, IntoPrefix: []byte("copy/")})
+			require.ErrorIs(t, err, waybill.ErrNotCovered)
+		}
+
+		// The state that it took over is covered, from before its first write.
+		_, err = site.db.Restore(site.within(patience), url, waybill.RestoreOptions{AsOf: own - 1, Span: new(waybill.Prefix("r/")), ReplaceSpan: true})
+		require.NoError(t, err)
+		require.Equal(t, want, site.fingerprint(0))
 	})
 }
 

@@ -124,12 +124,14 @@ func (r *run) prove(ctx context.Context, end hlc.Timestamp, proofs []proof) (lac
 	return lacking, nil
 }
 
+// oldest returns the time from which all ranges of a scope have every state. A link has no holes, so on a promoted
+// standby that is the end of the period that it left with the primary (S8).
 func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp, err error) {
 	for _, s := range scope {
 		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
 		}, func(_ span.Span, resp *wire.Response) error {
-			oldest = max(oldest, resp.Oldest)
+			oldest = max(oldest, resp.Oldest, resp.OwnFrom)
 			return nil
 		})
 		if err != nil {

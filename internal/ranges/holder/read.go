@@ -162,7 +162,10 @@ func (h *reader) observe(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
-	return c.answer(&wire.Response{Timestamp: r.at, Oldest: r.state.OldestIn(c.Request.Span()), Resume: resume(c.Request, r.span, nil), Standby: r.state.AsStandby() != nil})
+	return c.answer(&wire.Response{
+		Timestamp: r.at, Oldest: r.state.OldestIn(c.Request.Span()), Resume: resume(c.Request, r.span, nil),
+		Standby: r.state.AsStandby() != nil, OwnFrom: r.state.Standby.GetOwnFrom(),
+	})
 }
 
 func (h *reader) refresh(c *Call) Wait {
