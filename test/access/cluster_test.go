@@ -38,8 +38,9 @@ type cluster struct {
 	*servertest.Cluster
 	t               *testing.T
 	authority, blob string
-	// http is that of the node that started last.
-	http string
+	// https has the HTTP address of each start of a node, and http the last.
+	https []string
+	http  string
 	// servers has the nodes' certificate, and vault the blob server's.
 	admin, servers, vault *caller
 }
@@ -55,6 +56,7 @@ func startCluster(t *testing.T, nodes int) *cluster {
 	c.Cluster = servertest.Start(t, nodes, func(cfg *server.Config) {
 		cfg.Certs = c.servers.load()
 		cfg.HTTP, c.http = listen()
+		c.https = append(c.https, c.http)
 	})
 	blobs, err := blobserver.Open(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

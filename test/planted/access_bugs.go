@@ -29,13 +29,23 @@ var accessBugs = []bug{
 	},
 	{
 		"W4", "an open connection outlasts a revocation",
-		[]edit{{"internal/network/auth/trust.go", "return revoked", "return sound"}},
+		[]edit{{"internal/network/auth/trust.go", "return revoked", "return sound"}, {"internal/network/auth/revoked.go", "refused = append(refused, conn)", "_ = conn"}},
 		"./test/access", "TestNoCallGetsThroughWithARevokedCertificate",
 	},
 	{
 		"W4", "a node listens before it has read its revocations",
 		[]edit{{"internal/node/server/node.go", "n.heedSavedRevocations()", ""}},
 		"./test/access", "TestStartingNodeRefusesARevokedCertificate",
+	},
+	{
+		"W4", "a connection from a node's start outlasts a revocation that the node then learns of",
+		[]edit{{"internal/network/auth/revoked.go", "refused = append(refused, conn)", "_ = conn"}},
+		"./test/access", "TestReturningNodeRefusesWhatWasRevokedMeanwhile",
+	},
+	{
+		"W4", "a returning node serves before it has its peers' revocations",
+		[]edit{{"internal/node/server/copied.go", "inc.members.SetPolicy(table.GetPolicy())", ""}},
+		"./test/access", "TestReturningNodeRefusesWhatWasRevokedMeanwhile",
 	},
 	{
 		"W5", "every refusal is stored",

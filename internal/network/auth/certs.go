@@ -37,6 +37,8 @@ type Certs struct {
 	ending map[string]*x509.Certificate
 	// revoked has the serial numbers that the cluster refuses.
 	revoked map[string]bool
+	// callers has the serial number that was shown on each open connection from a caller.
+	callers map[*Conn]string
 }
 
 type material struct {
@@ -64,7 +66,7 @@ func Load(dir, name string) (*Certs, error) {
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
 	}
-	return &Certs{dir: dir, name: name, last: first, ending: map[string]*x509.Certificate{}}, nil
+	return &Certs{dir: dir, name: name, last: first, ending: map[string]*x509.Certificate{}, callers: map[*Conn]string{}}, nil
 }
 
 func has(dir, name string) bool {
@@ -126,7 +128,7 @@ func (c *Certs) Server() *tls.Config {
 		return &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.own},
 			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: m.roots, SessionTicketsDisabled: true,
-			VerifyConnection: func(state tls.ConnectionState) error { return c.admit(conn, state, m.own.Leaf) },
+			VerifyConnection: func(state tls.ConnectionState) error { return c.admit(conn.base(), state, m.own.Leaf) },
 		}, nil
 	}}
 }

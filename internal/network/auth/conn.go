@@ -53,7 +53,9 @@ const (
 )
 
 // watched is a Conn, or embeds one.
-type watched interface{ watch(check func() standing) }
+type watched interface{ base() *Conn }
+
+func (c *Conn) base() *Conn { return c }
 
 func (c *Conn) watch(check func() standing) {
 	time.AfterFunc(checkEvery, func() {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -47,11 +48,33 @@ func HolderOf(path string) (Caller, error) {
 	return Caller{}, api.Errorf(api.Code_INVALID, "cannot use %s: %v", path, err)
 }
 
-// Revoke makes these the serial numbers that are refused, beside those in RevokedFile.
+// Revoke makes these the serial numbers that are refused, beside those in RevokedFile. It returns once it has closed their holders' connections.
 func (c *Certs) Revoke(serials []string) {
+	var refused []*Conn
+	c.mu.Lock()
+	c.revoked = setOf(serials)
+	for conn, serial := range c.callers {
+		if c.revoked[serial] {
+			refused = append(refused, conn)
+		}
+	}
+	c.mu.Unlock()
+	for _, conn := range refused {
+		conn.retire()
+		_ = conn.Close()
+	}
+}
+
+// track lets Revoke find a caller's connection for as long as it is open.
+func (c *Certs) track(conn *Conn, cert *x509.Certificate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.revoked = setOf(serials)
+	c.callers[conn] = serialOf(cert)
+	context.AfterFunc(conn.open, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.callers, conn)
+	})
 }
 
 func setOf(serials []string) map[string]bool {

@@ -92,7 +92,7 @@ type RefusedError struct {
 func (e *RefusedError) Error() string { return e.Reason.Error() }
 
 // admit judges a caller at its handshake, in which the server has shown own, and has its connection watched.
-func (c *Certs) admit(conn watched, state tls.ConnectionState, own *x509.Certificate) error {
+func (c *Certs) admit(conn *Conn, state tls.ConnectionState, own *x509.Certificate) error {
 	// Package tls has just verified the chain, by the present files.
 	state.HandshakeComplete = true
 	callerEnds := func() (time.Time, error) {
@@ -100,6 +100,9 @@ func (c *Certs) admit(conn watched, state tls.ConnectionState, own *x509.Certifi
 			return own.NotAfter, nil
 		}
 		return c.trust(state, asCaller)
+	}
+	if len(state.VerifiedChains) > 0 {
+		c.track(conn, state.PeerCertificates[0]) // first, so that no revocation falls between this and the verdict
 	}
 	until, err := callerEnds()
 	if err != nil {

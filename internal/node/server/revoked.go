@@ -7,7 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
-// heedSavedRevocations comes before the node listens, since a connection is judged again only after a second (W4).
+// heedSavedRevocations comes before the node listens, so that it never admits what it once knew to be revoked (W4).
 func (n *Node) heedSavedRevocations() {
 	saved, _ := member.Load(n.cfg.FS, n.dir.Store().Members) // The store's start deals with a failure.
 	n.cfg.refuseRevoked(saved.GetPolicy())
