@@ -371,3 +371,6 @@ Someone who wrote none of them read these from the diff, up to 795ea7c4.
 | The simulator's copy of a disk knows whether its node had rejoined; its operator collects no own IDs beside a backup of all keys | Both matter only in the new scenes of a standby |
 | `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit` is no longer expected to fail | The known issue has another test |
 | Two tests of formats draw authors' names, not numbers; `/v1/get` moved from the brief requests to those with lists; three planted bugs follow moved code | So did what they test |
+
+`TestStandbyShowsOnlyThePrimarysStatesUnderFaults` failed on 4 of 56 new seeds, since its promotion never ended. In each, a disk was emptied and the other nodes then crashed, so ranges rightly waited for `node abandon`.
+The test's operator came only after the promotion, and now comes when the faults end. Those seeds then passed twice each, with one `abandon` every time. No assertion changed, and nobody else has read this.

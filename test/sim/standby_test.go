@@ -192,7 +192,10 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 
 		// The promotion has faults of its own, and comes while links do.
 		own := d.fork()
-		faults.Go(func() { site.injectFaults(own) })
+		faults.Go(func() {
+			site.injectFaults(own)
+			_ = site.awaitHealth() // Ranges may wait until an empty disk's node is abandoned (P9). Health is required below.
+		})
 		time.Sleep(between(d, time.Second, 4*time.Second))
 		var at waybill.Timestamp
 		options := waybill.PromoteOptions{AsApplied: d.oneIn(2)}
