@@ -374,3 +374,6 @@ Someone who wrote none of them read these from the diff, up to 795ea7c4.
 
 `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` failed on 4 of 56 new seeds, since its promotion never ended. In each, a disk was emptied and the other nodes then crashed, so ranges rightly waited for `node abandon`.
 The test's operator came only after the promotion, and now comes when the faults end. Those seeds then passed twice each, with one `abandon` every time. No assertion changed, and nobody else has read this.
+
+From 795ea7c4 to 4912129a the diffs were read more quickly, and most change only names. **`TestOnlyEventsPastTheirTimeAreSwept` was lost** when 6f1c7e5e gave its file to another test, and is back unchanged.
+The simulator compares replicas' entries in place of their digests, which is as strict. A copy at its original's address must now be refused at its start, twice, which is stricter.

@@ -367,9 +367,9 @@ The fault suite, with seed 7301 and `--wide` at f309a22, passed ten minutes of f
 
 ## Since the third release
 
-A model that wrote none of the code recorded six nodes in three zones, each its own process, with wall clocks 200 ms apart. The recorder is that of the last section. It gained purges,
+A model that wrote none of the code recorded six nodes in three zones, each its own process, with wall clocks 200 ms apart. The recorder, which uses only public interfaces, was written for the third release. It gained purges,
 imports that delete, replace a span or need unchanged keys, counts, cursors, and crashes beside an absent node. It also starts one standby of three processes after another, reads it, kills its nodes and promotes it.
-New IDs are N for this release's features and G for sentences of the guarantees that had none. All runs shared a 32-core virtual machine at load averages of 140 to 390, which at times lost half of its CPU to its host.
+New IDs are N for this release's features and G for sentences of the guarantees that had none. All runs shared a 32-core virtual machine at load averages of 65 to 390, which at times lost half of its CPU to its host.
 
 ### Records
 
@@ -377,8 +377,11 @@ New IDs are N for this release's features and G for sentences of the guarantees 
 |---|---|---|---|---|---|
 | fb4efa02 | 5400 | 78,843 | 10 | 4 | Passed, once a rule was mended |
 | 795ea7c4 | 5401 | 214,018 | 37 | 15 | Passed, once another was. The slowest timed failover took 2.34 s, and a crash beside an absent node 2.75 s from the start |
+| 584a12b1 | 5402, with 5 s of history | 197,462 | 23 | 9 | Passed; 2.30 s |
+| 2f03bcf9 | 5403, mostly crashes beside an absent node | 203,585 | 20 | 9 | Passed; 1.97 s, and 2.42 s from the start. An `abandon` took 3.79 s to serve |
+| d3c22a3c | 5404, on three nodes | 63,579 | 10 | 3 | Passed; 2.01 s, and 3.57 s from the start |
 
-Each of those records first failed by one operation: a replay that `Update` then threw away. Nobody but their author has read these changes to the rules.
+A fault with several steps counts for each. The first two records each failed at first by one operation: a replay that `Update` then threw away. Nobody but their author has read these changes to the rules.
 
 | Rule | Why it was wrong |
 |---|---|
@@ -387,15 +390,35 @@ Each of those records first failed by one operation: a replay that `Update` then
 | Only a first `GetForUpdate` is early | A replay may have one early read among others. The rest must be one snapshot, of which that attempt wrote no key |
 | A crash 3.6 s or more after another node's death makes the range wait | A seal may be made after 4 s. The crash now comes at 3 s, and new faults require service after a stop, or 10 s after a death |
 
-The checker caught 44 of 45 corruptions of the second record. The other changed a purge's count of spared rows, which no record can judge.
+The checker caught 44 of 45 corruptions of the second record, and 40 of 41 of the last. One changed a purge's count of spared rows, which is not judged. The other gave a replay the early read that is now allowed.
+Aimed at an import and at a first run, both are caught, and so are all 41 of the last record.
+
+### The fault suite and the simulator
+
+| Run | Commit | Result |
+|---|---|---|
+| Faults, seed 5411, `--wide --harsh`, 8 min | 795ea7c4 | No violation in 283,326 operations and 163 faults. **Failed** on time: after `crash-beside-stopped` the old rate took 11.2 s to return, and may take 5 |
+| The same seed with that fault alone, five times | 2f03bcf9 | Passed; the old rate was back at once |
+| Faults, seed 5412, `--wide --continuous --moves 50`, 6 min | 584a12b1 | Passed: 545,027 operations and 138 faults. The slowest of five failovers took 2.12 s |
+| Simulator, 200 new seeds | 795ea7c4 | **Six ran out of their three minutes.** Each was still running, on about 3% of a core. They passed twice each on the same program with more CPU |
+| Simulator, 2,000 more, from all four families | 10c13deb, 584a12b1, 2f03bcf9 | Passed. 800 ran on the last |
+| The rules alone, 3,000 new seeds | 584a12b1 | Passed |
+| The standby under faults, 56 new seeds | 584a12b1, 2f03bcf9 | **Four failed,** since [the test lacked its operator](../bugs/test-changes.md). With it, those passed, and 112 of 113 more. **Seed 540208 failed once in nine runs:** see below |
+
+The slow return was probably starvation, but that is not proved. It ran at a low priority on seven shared cores, at a load average of 250, and did a third of the other run's work in a round. The nodes' logs show requests
+slowing only about 6 s after the node was back, on all five nodes. No whole `--harsh` run has passed on this code.
+
+In seed 540208, one replica of the cluster's own tables had six old versions that another lacked. That range had merged, and kept more history in its left half. The simulator collects a whole replica at its deepest horizon before
+it compares, and all six lay in the right half, below that half's horizon. So they are very likely garbage that one store's compactions had dropped, and the check is at fault. That is not proved, and the check is unchanged.
 
 ### Verdicts
 
-"Held" means in those records and in the runs below. It says nothing of scenes that they do not set.
+"Held" means in those records and runs, the last of them at d3c22a3c. It says nothing of scenes that they do not set.
 
 | Verdict | Promises |
 |---|---|
-| Held | Durability through crashes (P1.1, P1.3). Serializability and early reads (P2.1 to P2.5). The past (P3). Exactly once (P4). Fresh reads (P5, G6). Imports (P6.1 to P6.5, G4). Restores (P7.1 to P7.5). No partial answers (P8). Empty disks, restarts and waits (P9.1, P9.3, P9.4, G2). Recovery (R1 to R5, R8). Feeds (F1 to F3). Bulk changes (N1, N8). A standby's reads and promotion (N10). Exit codes of data commands (C1) |
+| Held | Durability through crashes (P1.1, P1.3). Serializability and early reads (P2.1 to P2.5). The past (P3). Exactly once (P4). Fresh reads (P5, G6). Imports (P6.1 to P6.5, G4). Restores (P7.1 to P7.5). No partial answers (P8). Empty disks, restarts and waits (P9.1, P9.3, P9.4, G2). Recovery (R1 to R5, R8). Feeds (F1 to F3). Bulk changes (N1, N8). Counters (N12). A feed's parts (N14), without a stop inside an import. A standby's reads and promotion (N10). Repeats under a short history (G5). Exit codes of data commands (C1) |
 | Held in the part that was tried | Power loss (P1.2) and full disks (P10.5), on simulated disks. No starving (P2.6), with 48 callers. Own writes (P2.7). Lost history (P7.6, N3), after all disks went back. Joined links (P7.8). Memory (P10.2), without overload. Rebuilds (R6), adopted jobs (R7) and slow nodes (N5), untimed. Damage (N6), without the scrubber. Fingerprints (C2). HTTP and gRPC (C3). The thin clients (N7), under the ledger's checker. Counts (N13) |
-| Broken in other testers' aimed scenes at 795ea7c4, and held in the records | One old disk loses no write (P9.2, G1): 590. A replica keeps its live rows (P1.1, N2): 570. A promoted standby is exactly its time, to a transaction that began on the primary (N2): 520. A revoked certificate stays refused (N4, N16): 521 |
-| Not judged | Bad files (P6.6), exports among tombstones (P7.7), overload (P10.1, P10.3, P10.4), the runbook (R9, N17), upgrades (U), mixing (M1), security (S, the rest of N4), `status` (C4), size (Z), purge schedules (N9), IDs and cursors after a promotion (N11), `tx.Add` (N12), parts (N14), comparing replicas (N15), returns (N18), G3, G5, G7 to G10 |
+| Broken at 795ea7c4 in other testers' aimed scenes. The fixes have tests, but these runs do not aim at them | One old disk loses no write (P9.2, G1): 590. A replica keeps its live rows (P1.1, N2): 570. No compaction uncovers an import's row (P6): 580. A promoted standby is exactly its time, to a transaction that began on the primary, and in its backups (N2): 520, 524. A revoked certificate stays refused (N4, N16): 521 |
+| In doubt | The old rate returns after a fault (P10.1): held in two runs of three, as above |
+| Not judged | Bad files (P6.6), exports among tombstones (P7.7), overload (the rest of P10.1, P10.3, P10.4), the runbook (R9, N17), upgrades (U), mixing (M1), security (S, the rest of N4), `status` (C4), size (Z), purge schedules (N9), IDs and cursors after a promotion (N11), comparing replicas (N15), returns (N18), G3, G7 to G10 |
