@@ -53,7 +53,37 @@ Interactive commits are slower in every pair, by 2 to 8%. The cause was not trac
 | Peer size, one handle, 200,000 requests/s | 467199276 | 118,426 | 5.6; 12.4 | 1.9, 2.6 |
 | `waybill demo`, on two cores of a busy machine, with seven exact restores | 1346309455 | 5,189 | 23; 69, over the limits | 0.25, 0.14 |
 
-None had a failed request. Not run: a short `history`, half of the top rate, the peers, `bench payments`, `bench bulk`, the stream and a standby.
+None had a failed request. Not run: a short `history`, half of the top rate, the peers' traffic, the stream and a standby.
+
+## Payments and bulk work
+
+`bench bulk` and `bench payments --duration 1s` ran alternately at `b03b4a0b`, beside PostgreSQL 18.6, on a third machine. No run had a second of waiting. Each cell has the three runs in order.
+
+| | Waybill | PostgreSQL |
+|---|---|---|
+| Import, s | 2.61; 1.09; 1.13 | 5.04; 4.96; 5.21 |
+| Full backup, s | 0.30; 0.25; 0.29 | 0.95; 0.93; 1.12 |
+| Restore, s | 1.04; 0.66; 0.64 | 2.32; 2.50; 2.46 |
+| Held import, s; its abort | 1.01; 1.08; 1.05 and 0.16; 0.17; 0.17 | |
+| `transfer`, 1 caller, commits/s | 415; 463; 450 | 700; 569; 619 |
+| 16 | 2,919; 2,896; 2,902 | 3,503; 3,040; 3,463 |
+| 64 | 5,232; 5,324; 5,350 | 3,345; 3,303; 3,218 |
+| 512 | 7,393; 7,431; 6,522 | 3,309; 3,657; 3,419 |
+| `total`, 1 caller | 489; 469; 515 | 731; 729; 734 |
+| 16 | 3,475; 3,417; 3,350 | 851; 928; 803 |
+| 64 | 10,817; 10,110; 10,119 | 857; 924; 884 |
+| 512 | 14,117; 13,296; 13,599 | 854; 898; 838 |
+
+At `54b4732d`, before [written parts](../decisions/written-parts.md), the medians were:
+
+| Shape | Callers | Waybill | PostgreSQL | Times | Target | Met |
+|---|---|---|---|---|---|---|
+| `transfer` | 1 | 415 (412–492) | 655 (556–680) | 0.63 | 0.75 | No |
+| | 16 | 2,920 (2,230–3,040) | 3,490 (3,330–3,680) | 0.84 | 1 | No |
+| | 64 | 5,740 (5,610–5,830) | 3,390 (3,190–3,570) | 1.7 | 2 | No |
+| | 512 | 7,840 (7,540–8,560) | 3,460 (3,440–3,680) | 2.3 | 3 | No |
+| `total` | 16 | 3,060 (2,840–3,170) | 895 (797–943) | 3.4 | 3 | Yes |
+| | 512 | 13,200 (12,500–14,800) | 908 (806–917) | 14.5 | 15 | No |
 
 ## As the last release published them
 
@@ -75,3 +105,15 @@ One handle's backlogs below were [bug 334](../decisions/client-backlog.md).
 | Waybill, 64 handles in 16 processes | 350,000 | 69,300 (68,200–71,500) | 7.2 (7.0–7.3) | 23 (23–24) | 3 runs of 3 |
 | Waybill, one handle | 250,000 | 102,000 (101,900–103,700) | 1,180 (8.3–1,700) | 1,450 (20–1,630) | 1 of 3 |
 | The same, on another machine whose host was overcommitted in two runs | 200,000 | 85,300 (81,300–87,700) | 1,120 (960–3,360) | 1,180 (1,160–4,330) | None |
+
+Bulk work, in seconds:
+
+| | Waybill | The first release | Peer | |
+|---|---|---|---|---|
+| Import of a CSV file | 1.39 (1.33–1.41) | 1.35 (1.33–1.41) | 5.46 (5.46–5.97) | `COPY` into a table with a primary key |
+| Abort of such an import | 0.17 (0.17–0.18) | 0.24 (0.22–0.24) | | |
+| Full backup | 0.25 (0.24–0.26) | 0.26 (0.24–0.32) | 0.99 (0.98–0.99) | `pg_dump`, uncompressed |
+| Restore into a new cluster | 0.55 (0.55–0.58) | 0.79 (0.71–0.90) | 0.98 (0.97–1.09) | etcd, to one member's directory, without starting it |
+| | | | 2.50 (2.34–2.54) | `pg_restore` |
+
+The backup was timed with five exports at once on each node. With the present four, and no peer beside it, it took 0.22 (0.21–0.23).
