@@ -373,7 +373,17 @@ Someone who wrote none of them read these from the diff, up to 795ea7c4.
 | Two tests of formats draw authors' names, not numbers; `/v1/get` moved from the brief requests to those with lists; three planted bugs follow moved code | So did what they test |
 
 `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` failed on 4 of 56 new seeds, since its promotion never ended. In each, a disk was emptied and the other nodes then crashed, so ranges rightly waited for `node abandon`.
-The test's operator came only after the promotion, and now comes when the faults end. Those seeds then passed twice each, with one `abandon` every time. No assertion changed, and nobody else has read this.
+The test's operator came only after the promotion, and now comes when the faults end. Those seeds then passed twice each, with one `abandon` every time. No assertion changed.
 
 From 795ea7c4 to 4912129a the diffs were read more quickly, and most change only names. **`TestOnlyEventsPastTheirTimeAreSwept` was lost** when 6f1c7e5e gave its file to another test, and is back unchanged.
 The simulator compares replicas' entries in place of their digests, which is as strict. A copy at its original's address must now be refused at its start, twice, which is stricter.
+
+A second reader judged these three.
+
+| Change | Verdict |
+|---|---|
+| `TestCopyWithTheSameAdvertisedAddressStops` | Stricter: the copy must not start, and the original must keep its life and still serve. The copy no longer meets its peers, so the test says nothing of one that cannot reach the address ([501](501-fresh-copy-ends-its-original.md)) |
+| The operator in `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` | As strict on data and on the promotion's deadline. It abandons only a node that the status names, and whose disk the test took. Looser in one respect: its wait may fail unnoticed, so the standby has up to one more period of patience to become healthy |
+| The planted bug "an open connection outlasts a revocation" has a second edit | The test is unchanged. Nodes now close such connections in two ways, and the bug removes both. The new way has a planted bug of its own. The old edit alone was run, and is still caught, at the blob server |
+
+The simulator now collects each part of a merged range at its own horizon before it compares replicas ([541](541-merged-replicas-seemed-to-differ.md)). It passes over only versions that no read can see. Nobody else has read this.

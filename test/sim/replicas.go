@@ -140,7 +140,7 @@ func (m *machine) readReplicas() (replicas []stored, err error) {
 func readReplica(engine *mvcc.Engine, id uint64) (stored, error) {
 	m, err := replica.Load(engine.Local, id)
 	if err == nil {
-		err = engine.Collect(m.State.Range.Span(), m.State.Deepest(), m.State.Committed)
+		err = collectParts(engine, m.State)
 	}
 	if err != nil {
 		return stored{}, err
@@ -156,6 +156,18 @@ func readReplica(engine *mvcc.Engine, id uint64) (stored, error) {
 		return nil
 	})
 	return stored{Machine: m, contents: contents}, err
+}
+
+// collectParts takes each part of a merged range at its own horizon, as compactions may have before the merge.
+func collectParts(engine *mvcc.Engine, s *command.State) (err error) {
+	var deeper []span.Span
+	for _, d := range s.Deeper {
+		deeper = append(deeper, d.Span.Span())
+	}
+	for _, part := range append(span.NewSet(deeper...).Gaps(s.Range.Span()), deeper...) {
+		err = errors.Join(err, engine.Collect(part, s.OldestIn(part), s.Committed))
+	}
+	return err
 }
 
 type lines []string
