@@ -386,4 +386,4 @@ A second reader judged these three.
 | The operator in `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` | As strict on data and on the promotion's deadline. It abandons only a node that the status names, and whose disk the test took. Looser in one respect: its wait may fail unnoticed, so the standby has up to one more period of patience to become healthy |
 | The planted bug "an open connection outlasts a revocation" has a second edit | The test is unchanged. Nodes now close such connections in two ways, and the bug removes both. The new way has a planted bug of its own. The old edit alone was run, and is still caught, at the blob server |
 
-The simulator now collects each part of a merged range at its own horizon before it compares replicas ([541](541-merged-replicas-seemed-to-differ.md)). It passes over only versions that no read can see. Nobody else has read this.
+The simulator now collects each part of a merged range at its own horizon before it compares replicas ([541](541-merged-replicas-seemed-to-differ.md)). A second reader agrees that it passes over only versions that no read can see.

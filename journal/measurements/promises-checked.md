@@ -409,7 +409,7 @@ The slow return was probably starvation, but that is not proved. It ran at a low
 slowing only about 6 s after the node was back, on all five nodes. No whole `--harsh` run has passed on this code.
 
 In seed 540208, one replica of the cluster's own tables had six old versions that another lacked. That range had merged, and kept more history in its left half. The simulator collects a whole replica at its deepest horizon before
-it compares, and all six lay in the right half, below that half's horizon. So they are very likely garbage that one store's compactions had dropped, and the check is at fault. That is not proved, and the check is unchanged.
+it compares, and all six lay in the right half, below that half's horizon. So they are very likely garbage that one store's compactions had dropped, and the check is at fault. [The check has since been mended](../bugs/541-merged-replicas-seemed-to-differ.md).
 
 ### Verdicts
 
