@@ -76,6 +76,24 @@ func TestTwoDamagedReplicasAndARestartOfTheSoundOne(t *testing.T) {
 	})
 }
 
+func TestReadOfABadBlockWaitsForTheSoundReplicaToReturn(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.fillTables()
+		s.node(3).crash()
+		s.rotRow(s.node(1), 2, 1)
+		s.rotRow(s.node(2), 2, 1)
+		read := make(chan error, 1)
+		go func() {
+			_, err := s.db.Get(s.within(time.Minute), blockKey(2, blockRows/2))
+			read <- err
+		}()
+		time.Sleep(25 * time.Second) // Until then, news of the damage is itself a reason to wait.
+		s.node(3).start(0)
+		require.NoError(t, <-read)
+		require.Positive(t, probe.Counts()["damaged_replica_asked_for_a_copy"])
+	})
+}
+
 func TestTwoDamagedReplicasAndRestartsOfTheirs(t *testing.T) {
 	besideTwoDamagedReplicas(t, 5*time.Second, func(s stage, round int) {
 		s.node(1 + round%2).crash()

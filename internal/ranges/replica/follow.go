@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -264,7 +265,9 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
 	if r.Unsound() && r.Shared() {
-		return 2 * len(replicas) // It would only yield again, and two such would take turns ahead of the sound one.
+		// It would only yield again, and two such would take turns ahead of the sound one. Nor may they split the vote:
+		// they apply no leases, so their next campaigns are stretched to half a minute.
+		return 2*len(replicas) + slices.IndexFunc(replicas, func(m *wire.Replica) bool { return m.Store == r.env.Store })
 	}
 	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {
 		return len(replicas)

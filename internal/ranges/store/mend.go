@@ -57,11 +57,12 @@ func (s *Store) KeepMending(ctx context.Context, sound func(wire.StoreID) bool) 
 	}
 }
 
-// hasSoundPeer reports whether a range has another voter that is in touch, and that Mend would give the lease to.
+// hasSoundPeer reports whether a range has another voter that Mend would give the lease to. One that is away counts,
+// since it may only be restarting.
 func (s *Store) hasSoundPeer(d *wire.Descriptor) bool {
 	sound := s.sound.Load()
 	return sound != nil && slices.ContainsFunc(d.Replicas, func(other *wire.Replica) bool {
-		return other.Store != s.cfg.ID && other.Role != wire.Replica_LEARNER && s.Heard(other.Store) && (*sound)(other.Store)
+		return other.Store != s.cfg.ID && other.Role != wire.Replica_LEARNER && (*sound)(other.Store)
 	})
 }
 
