@@ -387,3 +387,6 @@ A second reader judged these three.
 | The planted bug "an open connection outlasts a revocation" has a second edit | The test is unchanged. Nodes now close such connections in two ways, and the bug removes both. The new way has a planted bug of its own. The old edit alone was run, and is still caught, at the blob server |
 
 The simulator now collects each part of a merged range at its own horizon before it compares replicas ([541](541-merged-replicas-seemed-to-differ.md)). A second reader agrees that it passes over only versions that no read can see.
+
+`TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` let its planted bug through in 4 of 20 runs. It now sets the same scene on four clusters, and caught the bug 24 times of 24; without the bug, 120 of 120 passed.
+Five slow spells in one run caught it too, but then 5 of 120 runs lost their locks without the bug. That was not traced; the spells may cost the holder its lease. Nobody else has read this change.

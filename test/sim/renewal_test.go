@@ -68,11 +68,16 @@ func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
 
 // X10: so long a run is likely to keep its client or its holder from a renewal now and then.
 func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
-	disturbEachRun(t, func(s stage) {
-		s.slowDown(time.Second)
-		time.Sleep(200 * time.Millisecond)
-		s.slowDown(time.Millisecond)
-	})
+	t.Parallel()
+	for i := range 4 { // One run in five passes even without the longer locks.
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			disturbEachRun(t, func(s stage) {
+				s.slowDown(time.Second)
+				time.Sleep(200 * time.Millisecond)
+				s.slowDown(time.Millisecond)
+			})
+		})
+	}
 }
 
 // A restart stands for a lease that lapses because the run keeps its holder so busy.
