@@ -16,7 +16,7 @@ import (
 // poller is an epoll instance. Go's own would wake a thread for each packet, even while a runner is about to look.
 type poller struct {
 	fd, waker int
-	// gate is a second instance, which holds the first and which Go polls. It passes one event on each time that it is armed.
+	// gate is a second instance, which holds the first and which Go polls. It passes events on only while a runner is parked.
 	gate *os.File
 	// quiet says that the last sleep was too long for a nap. The next then goes through Go's scheduler, so that
 	// an idle process comes to rest. Only the sleeper uses it.
@@ -35,7 +35,7 @@ func newPoller() (*poller, error) {
 	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err = errors.Join(err, wakerErr, gateErr, unix.SetNonblock(gate, true),
 		unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, waker, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(waker)}),
-		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{}))
 	p := &poller{fd: fd, waker: waker, gate: os.NewFile(uintptr(gate), "epoll")}
 	if err != nil {
 		p.close()
@@ -80,7 +80,7 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 		n = look(p.fd, into)
 	case p.quiet || !mayNap:
 		if n = look(p.fd, into); n == 0 {
-			p.park(into, patience)
+			p.park(patience)
 			n, w.parked = look(p.fd, into), true
 		}
 		p.quiet = time.Since(began) >= longestNap
@@ -99,18 +99,22 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 	return into.ready[:n]
 }
 
-func (p *poller) park(scratch *events, patience time.Duration) {
+// park waits in Go's scheduler. The gate must not stay open afterwards, or each packet would also wake a thread of Go's.
+func (p *poller) park(patience time.Duration) {
 	// These fail only at the deadline, since the files are open.
 	raw, _ := p.gate.SyscallConn()
 	_ = p.gate.SetReadDeadline(time.Now().Add(min(patience, time.Hour)))
-	armed := false
+	pass := func(gate uintptr, events uint32) {
+		_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.fd, &unix.EpollEvent{Events: events})
+	}
+	open := false
 	_ = raw.Read(func(gate uintptr) (over bool) {
-		if over, armed = armed, true; !over {
-			look(int(gate), scratch)
-			_ = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		if over, open = open, true; !over {
+			pass(gate, unix.EPOLLIN)
 		}
 		return over
 	})
+	_ = raw.Control(func(gate uintptr) { pass(gate, 0) })
 }
 
 // doze waits on the caller's own thread.
