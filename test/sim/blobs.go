@@ -11,7 +11,7 @@ import (
 
 // beforeBlob delays each request and reply of the blob server, and loses some while it is failing.
 func (w *world) beforeBlob(ctx context.Context, _ blobtest.Call) error {
-	delay, failing := w.network.latency, w.blobFaults.Load() > 0
+	delay, failing := w.network.currentLatency(), w.blobFaults.Load() > 0
 	if failing && w.dice.oneIn(8) {
 		delay = between(w.dice, time.Millisecond, 2*time.Second)
 	}

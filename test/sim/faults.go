@@ -86,7 +86,8 @@ func (f fault) aim(running *sync.WaitGroup) {
 		case <-f.ctx.Done():
 		}
 	}
-	time.Sleep(between(f.dice, f.network.latency, 20*(f.network.latency+5*time.Millisecond)))
+	latency := f.network.currentLatency()
+	time.Sleep(between(f.dice, latency, 20*(latency+5*time.Millisecond)))
 }
 
 // last waits while the fault lasts, which is often about as long as support between stores does.

@@ -24,10 +24,10 @@ type path struct{ from, to address }
 // network behaves as TCP does: bytes arrive in order or the connection breaks. A blocked path keeps
 // its bytes, which come late once it opens, unless the connection is reset first.
 type network struct {
-	dice    dice
-	latency time.Duration
+	dice dice
 
 	mu        sync.Mutex
+	latency   time.Duration
 	listeners map[address]*rpc.Listener
 	conns     []*conn
 	// Faults overlap, so each path counts those that block it and sums their delays.
@@ -43,6 +43,13 @@ func newNetwork(d dice) *network {
 		listeners: map[address]*rpc.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
 		distances: map[path]time.Duration{},
 	}
+}
+
+// currentLatency takes the lock, since a scene may change the latency while nodes run.
+func (n *network) currentLatency() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.latency
 }
 
 // socket is one process's access to the network.
@@ -79,7 +86,7 @@ func (s *socket) unplug(silent bool) {
 }
 
 func (s *socket) dial(ctx context.Context, to string) (net.Conn, error) {
-	for pace.Sleep(ctx, 2*s.network.latency) {
+	for pace.Sleep(ctx, 2*s.network.currentLatency()) {
 		near, listener, err := s.connect(address(to))
 		if err != nil {
 			return nil, err
