@@ -390,3 +390,6 @@ The simulator now collects each part of a merged range at its own horizon before
 
 `TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` let its planted bug through in 4 of 20 runs. It now sets the same scene on four clusters, and caught the bug 24 times of 24; without the bug, 120 of 120 passed.
 Five slow spells in one run caught it too, but then 5 of 120 runs lost their locks without the bug. That was not traced; the spells may cost the holder its lease. Nobody else has read this change.
+
+`TestBatchAnswersEachCallAndHintsAtTheHolder` failed in 47 of 180 runs under the race detector on a busy machine. A trace showed the new cluster spreading its leases between two of the test's streams, so that two nodes rightly answered as the holder.
+The leases now stay put, and the test requires that exactly the two other nodes name the holder. It passed 201 of 201 such runs.

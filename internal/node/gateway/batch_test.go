@@ -87,7 +87,8 @@ func list(names ...string) (all [][]byte) {
 
 func TestBatchAnswersEachCallAndHintsAtTheHolder(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 3)
+	// A new cluster would spread its leases meanwhile, and two nodes could each answer as the holder.
+	c := servertest.Start(t, 3, func(c *server.Config) { c.Limits.NoLevelling = true })
 	streams := map[uint32]*batch{}
 	var b *batch
 	for _, addr := range c.Endpoints() {
@@ -97,7 +98,7 @@ func TestBatchAnswersEachCallAndHintsAtTheHolder(t *testing.T) {
 	large := bytes.Repeat([]byte("x"), api.MaxValueBytes)
 	written := b.put("small", []byte("1"))
 	b.put("large", large)
-	hinted := 0
+	var hinted, silent []uint32
 	for _, b := range streams {
 		answers := b.all(getCall("small"), getCall("absent"), getCall(""), &api.Call{}, getCall("large"), &api.Call{Count: &api.CountRequest{}})
 		require.Equal(t, "1", string(answers[0].Rows[0].Value))
@@ -108,13 +109,14 @@ func TestBatchAnswersEachCallAndHintsAtTheHolder(t *testing.T) {
 		require.Equal(t, large, answers[4].Rows[0].Value)
 		require.EqualValues(t, 2, answers[5].Count)
 		if hint := answers[0].Hint; hint != nil {
-			hinted++
-			require.NotEqual(t, b.node, hint.Node)
-			require.Contains(t, streams, hint.Node)
+			hinted = append(hinted, hint.Node)
 			require.Empty(t, hint.Span.To)
+		} else {
+			silent = append(silent, b.node)
 		}
 	}
-	require.GreaterOrEqual(t, hinted, 2)
+	require.Len(t, silent, 1, "only the holder gives no hint")
+	require.Equal(t, []uint32{silent[0], silent[0]}, hinted)
 }
 
 func TestBatchScansAPageAtATimeInOneSnapshot(t *testing.T) {
