@@ -14,6 +14,11 @@ var outcomeBugs = []bug{
 		"./internal/node/rescue", "TestRecoveredRangeCallsNoLostCommitAborted",
 	},
 	{
+		"X6", "a whole recovery keeps an outcome whose attempt may have been barred",
+		[]edit{{"internal/node/rescue/doubts.go", "p.lowerWhole(c.From.Unconfirmed - 1)", ""}},
+		"./internal/node/rescue", "TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted",
+	},
+	{
 		"R20", "a recovered node serves clients while it reverts",
 		[]edit{{"internal/node/kvservice/service.go", "if s.checkOpen != nil {", "if false {"}},
 		"./internal/node/rescue", "TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd",

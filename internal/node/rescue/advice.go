@@ -2,14 +2,19 @@ package rescue
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // Advice says, a sentence at a time, which transactions may show in part and how to make them whole.
 func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	if slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.Span.Overlaps(keys.Txns) }) {
+		say("outcomes under callers' own IDs may be lost, so a repeat can apply twice: where 'waybill txn status' says unknown, check the keys' history first")
+	}
 	empty := p.leavesEmpty()
 	if p.Whole == 0 {
 		if empty {

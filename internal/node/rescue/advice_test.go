@@ -56,7 +56,12 @@ func TestPlanAdvisesNoRestoreOfASystemRange(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Len(t, plan.Changes, 1)
-			require.Empty(t, plan.Advice(hlc.Format))
+			advice := plan.Advice(hlc.Format)
+			if hit.Equal(keys.Txns) {
+				require.Contains(t, advice[0], "a repeat can apply twice")
+				advice = advice[1:]
+			}
+			require.Empty(t, advice)
 		}
 	}
 }

@@ -14,11 +14,7 @@ import (
 func (p *Plan) findDoubts(pieces []Change) {
 	p.inherit()
 	admitted := p.Admitted()
-	for _, c := range p.Changes {
-		if c.From != nil && keys.Users.Covers(c.Span) {
-			p.lowerWhole(max(c.From.Floor, 1))
-		}
-	}
+	p.doubtChanges()
 	changed := func(key []byte) bool {
 		return slices.ContainsFunc(admitted, func(c Change) bool { return c.Span.Contains(key) })
 	}
@@ -53,6 +49,28 @@ func (p *Plan) findDoubts(pieces []Change) {
 	p.Doubts = slices.CompactFunc(p.Doubts, func(a, b Part) bool { return order(a, b) == 0 })
 }
 
+// doubtChanges puts the whole time before all that the changed ranges may have wrong. The floor of a range of own IDs does not
+// count: it is old wherever those are seldom used, and the range admits that it may lack outcomes (X7).
+func (p *Plan) doubtChanges() {
+	tablesChange := slices.ContainsFunc(p.Changes, func(c Change) bool { return c.Span.Overlaps(keys.Systems) })
+	for _, c := range p.Changes {
+		if c.From == nil {
+			continue
+		}
+		if keys.Users.Covers(c.Span) {
+			p.lowerWhole(max(c.From.Floor, 1))
+		}
+		// If the lost replicas barred that attempt, its writes are gone, and its outcome would still answer a repeat (X6).
+		if c.From.Unconfirmed != 0 {
+			p.lowerWhole(c.From.Unconfirmed - 1)
+		}
+		// Its commit may have been lost with the tables, and it then fails (I9).
+		if c.From.Promised != 0 && tablesChange {
+			p.lowerWhole(c.From.Promised - 1)
+		}
+	}
+}
+
 // qualifyWhole notes what keeps a revert to that time from making all transactions whole.
 func (p *Plan) qualifyWhole(pieces, admitted []Change) {
 	for _, piece := range pieces {
@@ -68,4 +86,7 @@ func (p *Plan) qualifyWhole(pieces, admitted []Change) {
 	}
 }
 
-func (p *Plan) lowerWhole(to hlc.Timestamp) { p.Whole = min(cmp.Or(p.Whole, to), to) }
+func (p *Plan) lowerWhole(to hlc.Timestamp) { p.Whole = earliest(p.Whole, to) }
+
+// earliest takes a zero for no time so far.
+func earliest(soFar, ts hlc.Timestamp) hlc.Timestamp { return min(cmp.Or(soFar, ts), ts) }

@@ -69,6 +69,10 @@ type Replica struct {
 	Written hlc.Timestamp `json:",string"`
 	// Floor is below every write that it may have missed, or that other replicas may have dropped, but for those of its parts.
 	Floor hlc.Timestamp `json:",string"`
+	// Unconfirmed, unless zero, is the earliest outcome under an own ID that other replicas may have dropped.
+	Unconfirmed hlc.Timestamp `json:",string"`
+	// Promised, unless zero, is the earliest time at which one of its Imports may have committed.
+	Promised hlc.Timestamp `json:",string"`
 	// Oldest is the earliest time at which it can be read, and Recovered is when it last lost history, or zero.
 	Oldest, Recovered hlc.Timestamp `json:",string"`
 	// Frozen says that it waits to be merged into the range on its left.
@@ -148,6 +152,8 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	err := replica.Replay(store.Engine, log, &m, func(c *command.Command) error {
 		if m.Progress.Index <= committed {
 			r.Floor = m.Progress.Floor
+		} else if slices.ContainsFunc(c.Writes, isOutcome) {
+			r.Unconfirmed = earliest(r.Unconfirmed, c.Timestamp)
 		}
 		if d := m.State.Range; d.Generation != r.Range().Generation {
 			r.Descriptors = append(r.Descriptors, d)
@@ -167,6 +173,9 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	for _, imp := range m.State.Imports {
+		if imp.Promised() {
+			r.Promised = earliest(r.Promised, imp.Timestamp)
+		}
 		if imp.Undecided() {
 			r.Imports = append(r.Imports, imp.Id)
 		} else if at := m.State.Committed(imp.Id); at != 0 {
@@ -175,6 +184,8 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	}
 	return err
 }
+
+func isOutcome(w *command.Version) bool { return !w.Deleted && keys.Txns.Contains(w.Key) }
 
 // notePart takes a part's record or, if that is empty, its removal.
 func (s *Survey) notePart(key, id, value []byte) error {

@@ -46,15 +46,16 @@ func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
 	return r.commit(ctx, done.write)
 }
 
-// endImports fails until no import or restore is running. One that committed during the revert would be reverted in part.
+// endImports fails until no import or restore is running or held. One that committed during the revert would be reverted
+// in part, and a replacement would keep it out of its keys (I13).
 func (r *reverter) endImports(ctx context.Context) error {
 	jobs, err := r.Jobs.Unfinished(ctx)
 	for _, j := range jobs {
-		if j.State == api.Job_RUNNING && !j.Parked && (j.Kind == api.KindImport || j.Kind == backup.RestoreKind) {
+		if !j.Parked && (j.Kind == api.KindImport || j.Kind == backup.RestoreKind) {
 			if _, err := r.Jobs.Cancel(ctx, j.Id); err != nil {
 				return err
 			}
-			err = fmt.Errorf("job %d, which was running at the loss, has yet to end", j.Id)
+			err = fmt.Errorf("job %d, which was unfinished at the loss, has yet to end", j.Id)
 		}
 	}
 	return err

@@ -1,0 +1,75 @@
+package rescue_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
+
+// alter cuts the first node's power, and changes its replicas of some keys.
+func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machine)) {
+	c.SetDisk(0, c.CopyDisk(0))
+	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
+	for _, id := range must(replica.Stored(store.Engine)) {
+		if m := must(replica.Load(store.Engine.Local, id)); m.State.Range.Span().Overlaps(s) {
+			change(store, m)
+		}
+	}
+	require.NoError(c.t, store.Close())
+}
+
+// X6: the lost nodes may have barred the attempt and dropped its writes. Its outcome would then acknowledge a repeat that never applies.
+func TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted(t *testing.T) {
+	c := start(t, 3)
+	c.Stop(2)
+	paid := must(c.db.Exec(c.ctx, waybill.NewTxn().WithID("payment").Put(key(1), nil))).Timestamp
+	for range 3 {
+		c.put(key(2), "later")
+	}
+	c.alter(keys.Txns, func(store *server.Stopped, m command.Machine) {
+		d := m.State.Range
+		group := store.Log.Group(raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).Serial})
+		state, synced := group.State(), make(chan struct{})
+		state.Commit = m.Progress.Index
+		store.Log.Append([]raftlog.Write{{Group: group, State: &state, Sync: true}}, func() { close(synced) })
+		<-synced
+	})
+	require.EqualValues(t, paid-1, c.planFor(2, 3).Whole)
+}
+
+// I9: the import fails after the recovery, though it may have committed at any time since its promise.
+func TestWholeTimeIsBeforeAnImportWhoseCommitMayBeLost(t *testing.T) {
+	c := start(t, 3)
+	c.Stop(2)
+	promised := uint64(must(c.db.Put(c.ctx, key(1), nil)))
+	for range 3 {
+		c.put(key(2), "later")
+	}
+	c.Stop(0)
+	c.alter(keys.Users, func(store *server.Stopped, m command.Machine) {
+		m.State = m.State.WithImport(7, func(imp *command.Import) { imp.Enter(command.Import_PROMISED, promised) })
+		require.NoError(t, replica.CommitLocals(store.Engine, replica.Locals(m)))
+	})
+	require.Equal(t, promised-1, c.planFor(2, 3).Whole)
+}
+
+// R20, I13: the cluster's own tables have lost nothing, so nothing else would end the job.
+func TestHeldReplacementDoesNotHoldUpARevert(t *testing.T) {
+	c := start(t, 1)
+	whole := must(c.db.Put(c.ctx, key(1), []byte("kept")))
+	c.put(key(1), "undone")
+	must(c.db.ImportRows(c.ctx, func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: key(2)}, nil) },
+		waybill.ImportOptions{ReplaceSpan: new(waybill.Prefix("k/")), Hold: true}))
+	c.applyWhole(*c.planFor(), 0, whole)
+	c.Restart(0)
+	require.Equal(t, "kept", string(must(c.db.Get(c.ctx, key(1)))))
+}
