@@ -75,7 +75,7 @@ func (p *Plan) doubtChanges() {
 func (p *Plan) qualifyWhole(pieces, admitted []Change) {
 	for _, piece := range pieces {
 		startedEmpty := slices.ContainsFunc(admitted, func(c Change) bool { return c.From == nil && c.Span.Covers(piece.Span) })
-		if p.Whole == 0 || !keys.Users.Covers(piece.Span) || startedEmpty {
+		if p.Whole == 0 || !keys.BackedUp.Covers(piece.Span) || startedEmpty {
 			continue
 		}
 		p.Aged = p.Aged || piece.From.Oldest > p.Whole

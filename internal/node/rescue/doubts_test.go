@@ -1,11 +1,14 @@
 package rescue_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -69,7 +72,34 @@ func TestHeldReplacementDoesNotHoldUpARevert(t *testing.T) {
 	c.put(key(1), "undone")
 	must(c.db.ImportRows(c.ctx, func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: key(2)}, nil) },
 		waybill.ImportOptions{ReplaceSpan: new(waybill.Prefix("k/")), Hold: true}))
-	c.applyWhole(*c.planFor(), 0, whole)
+	c.applyWhole(*c.planFor(), whole)
 	c.Restart(0)
 	require.Equal(t, "kept", string(must(c.db.Get(c.ctx, key(1)))))
+}
+
+// X6, X7: the revert brings back the writes of transactions whose outcomes the restore had replaced.
+func TestRevertOfARestoreBringsItsOutcomesBack(t *testing.T) {
+	c := start(t, 1)
+	endpoint, _ := s3test.Serve(t)
+	url := "s3://backups/ledger?endpoint=" + endpoint
+	pay := func(id string) { must(c.db.Exec(c.ctx, waybill.NewTxn().WithID(id).Add(key(1), 1))) }
+	pay("restored")
+	must(c.db.Backup(c.ctx, url, waybill.BackupOptions{}))
+	pay("dropped")
+	large := waybill.NewTxn().WithID("large").Put(key(0), nil)
+	for i := range 2 {
+		c.put(key(2+i), strings.Repeat("x", api.MaxValueBytes/2))
+		large = large.Get(key(2 + i))
+	}
+	whole := must(c.db.Exec(c.ctx, large)).Timestamp
+	must(c.db.Purge(c.ctx, waybill.Prefix("k/"), waybill.PurgeOptions{}))
+	must(c.db.Restore(c.ctx, url, waybill.RestoreOptions{AsOf: waybill.Latest}))
+	c.Stop(0)
+	c.applyWhole(*c.planFor(), whole)
+	c.Restart(0)
+
+	pay("restored")
+	pay("dropped")
+	require.Equal(t, "2", string(must(c.db.Get(c.ctx, key(1)))))
+	require.Equal(t, waybill.TxnUnknown, must(c.db.TxnStatus(c.ctx, "large")).State)
 }

@@ -32,12 +32,12 @@ func (c *cluster) planFor(lost ...uint32) *rescue.Plan {
 	return must(rescue.NewPlan(surveys, lost))
 }
 
-// applyWhole has a store revert to a time of the test's choosing, as if a survivor had lagged since then.
-func (c *cluster) applyWhole(plan rescue.Plan, i int, to waybill.Timestamp) {
+// applyWhole has the first store revert to a time of the test's choosing, as if a survivor had lagged since then.
+func (c *cluster) applyWhole(plan rescue.Plan, to waybill.Timestamp) {
 	require.NoError(c.t, plan.ChooseWhole())
 	plan.Whole = uint64(to)
-	require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
-	c.Crash(i)
+	require.NoError(c.t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	c.Crash(0)
 }
 
 // R20
@@ -55,7 +55,7 @@ func TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd(t *testing.T) {
 	}
 	first := must(c.db.Exec(c.ctx, undone))
 	must(c.db.CommitImport(c.ctx, c.holdImport("later")))
-	c.applyWhole(*c.planFor(2, 3), 0, whole)
+	c.applyWhole(*c.planFor(2, 3), whole)
 
 	seen := make(chan waybill.Fingerprint, 1)
 	go func() {
@@ -93,7 +93,7 @@ func TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd(t *testing.T) {
 func TestNodeThatOwesARevertRefusesClientsAndNewNodes(t *testing.T) {
 	c := start(t, 3)
 	whole := must(c.db.Put(c.ctx, key(1), nil))
-	c.applyWhole(*c.planFor(3), 0, whole)
+	c.applyWhole(*c.planFor(3), whole)
 	c.Launch(0)
 	conn := must(rpc.Dial(c.Endpoints()[0], rpc.Options{}))
 	defer conn.Close()

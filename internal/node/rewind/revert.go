@@ -36,7 +36,7 @@ type reverter struct {
 
 // run returns the time at which it has marked the record as done.
 func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
-	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.dropOutcomes, r.flush, r.awaitOutcomes} {
+	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.flush, r.awaitOutcomes} {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}
@@ -61,13 +61,14 @@ func (r *reverter) endImports(ctx context.Context) error {
 	return err
 }
 
+// revertRows includes the outcomes under callers' own IDs, so that a repeat applies only if its writes are gone (X6).
 func (r *reverter) revertRows(ctx context.Context) error {
 	router := r.DB.Router()
 	now, err := router.Now(ctx)
 	if err != nil {
 		return err
 	}
-	return router.Each(ctx, keys.Users, rangesAtOnce, func(span.Span) *wire.Request {
+	return router.Each(ctx, keys.BackedUp, rangesAtOnce, func(span.Span) *wire.Request {
 		return &wire.Request{Export: &wire.Export{Start: r.record.To, End: now}}
 	}, func(_ span.Span, page *wire.Response) error {
 		var changed [][]byte
@@ -95,26 +96,25 @@ func (r *reverter) revertKeys(ctx context.Context, changed [][]byte, now hlc.Tim
 	is, err := r.DB.GetMany(ctx, changed, now)
 	for i := 0; i < len(changed) && err == nil; i++ {
 		if was[i].Deleted != is[i].Deleted || !bytes.Equal(was[i].Value, is[i].Value) {
-			err = r.add(ctx, was[i])
+			err = r.putBack(ctx, was[i], now)
 		}
 	}
 	return err
 }
 
-// dropOutcomes removes the later outcomes under callers' own IDs. Their writes are gone, so their repeats must apply (X6).
-func (r *reverter) dropOutcomes(ctx context.Context) error {
-	for row, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
-		if err == nil && row.Timestamp > r.record.To {
-			err = r.add(ctx, &wire.Row{Key: bytes.Clone(row.Key), Deleted: true})
-		}
-		if err != nil {
+// putBack gives up an outcome that is too large for a put, and has its range admit that (X7).
+func (r *reverter) putBack(ctx context.Context, row *wire.Row, now hlc.Timestamp) error {
+	if len(row.Value) > api.MaxValueBytes {
+		admit := &wire.Request{Key: row.Key, End: span.Next(row.Key), OwnIds: &wire.OwnIDs{UnknownUntil: now}}
+		if _, err := r.DB.Router().Do(ctx, admit); err != nil {
 			return err
 		}
+		row = &wire.Row{Key: row.Key, Deleted: true}
 	}
-	return nil
+	return r.add(ctx, row)
 }
 
-// awaitOutcomes returns once the outcomes' ranges have applied the deletions. Those are parts of transactions that another range
+// awaitOutcomes returns once the outcomes' ranges have applied the writes. Those are parts of transactions that another range
 // decides, and apply only after the commit has returned. A scan waits for such parts, but the look-up of an ID's outcome does not.
 func (r *reverter) awaitOutcomes(ctx context.Context) error {
 	for _, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
