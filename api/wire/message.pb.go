@@ -167,14 +167,15 @@ type RangeMessage struct {
 	Term uint64            `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// RAFT: the fields of a Raft message. A CLAIM that vouches has the end of the leader's log in index, and what the
 	// follower has acknowledged in commit.
-	Type       int32    `protobuf:"varint,6,opt,name=type,proto3" json:"type,omitempty"`
-	LogTerm    uint64   `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64   `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
-	Commit     uint64   `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	Entries    []*Entry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
-	Reject     bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64   `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte   `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
+	Type    int32    `protobuf:"varint,6,opt,name=type,proto3" json:"type,omitempty"`
+	LogTerm uint64   `protobuf:"varint,7,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index   uint64   `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	Commit  uint64   `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Entries []*Entry `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	Reject  bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
+	// In a BACKING too, where the follower's log ends.
+	RejectHint uint64 `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// CLAIM and BACKING: the earlier lease whose reads the leader asks about, if any.
 	// RELEASE: the sender's last lease, if any, whose read summary is in ceiling.
 	PriorHolder uint32 `protobuf:"varint,14,opt,name=prior_holder,json=priorHolder,proto3" json:"prior_holder,omitempty"`

@@ -19,6 +19,21 @@ var leaseBugs = []bug{
 		consensusTests, "TestASuccessorWithAShorterLog",
 	},
 	{
+		"R7", "a steady voter does not compare the candidate's log with its own",
+		[]edit{{"internal/ranges/consensus/elect.go", "s.state.Term || behind {", "s.state.Term || behind && false {"}},
+		consensusTests, "TestASteadyVoterRefusesAShorterLog",
+	},
+	{
+		"R7", "a steady voter votes twice in a term",
+		[]edit{{"internal/ranges/consensus/elect.go", "request.Term <= s.state.Term", "request.Term < s.state.Term"}},
+		consensusTests, "TestASteadyVoterVotesOnceInATerm",
+	},
+	{
+		"R7", "a steady candidate asks for a vote before its own is durable",
+		[]edit{{"internal/ranges/consensus/elect.go", "s.reply = s.request(raftpb.MsgVote)", "s.mail = append(s.mail, s.request(raftpb.MsgVote))"}},
+		consensusTests, "TestASteadyCandidateAndItsVoter",
+	},
+	{
 		"R7", "a successor leads before its own vote is durable",
 		[]edit{{"internal/ranges/consensus/handoff.go", "if s.votedForSelf && s.votedFor {", "if s.votedFor {"}},
 		consensusTests, "TestASuccessorLeadsOnly",

@@ -1,6 +1,12 @@
 package consensus
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
+)
 
 // A steady leader may set one follower aside, if the others are enough for a majority. It sends that one nothing, and
 // stays steady. So a lost node costs the others no more than a live one, and when it returns, its ranges can catch up
@@ -23,7 +29,7 @@ func (g *Group) SetAside(absent uint32) {
 
 // Recall has the follower that is set aside catch up.
 func (g *Group) Recall() {
-	if g.absent = 0; g.node == nil && !g.steady.recall() {
+	if g.absent = 0; g.node == nil && !g.resend() {
 		g.unsettle(true)
 	}
 }
@@ -38,11 +44,64 @@ func (s *steady) setAside(serial uint32, end uint64) bool {
 	return true
 }
 
-func (s *steady) recall() bool {
-	if f := s.follower(s.aside); f != nil && f.match < s.last.Index {
+// ProbeLaggards is Probe, but a steady leader spares the followers that have its whole log.
+func (g *Group) ProbeLaggards() {
+	s := &g.steady
+	if g.node != nil {
+		g.Probe()
+		return
+	}
+	s.probe()
+	s.mail = slices.DeleteFunc(s.mail, func(m *wire.RangeMessage) bool { return s.follower(m.To).match == s.last.Index })
+	g.carryOut()
+}
+
+// Locate tells a leader where a follower's log ends. That matters only for one that is set aside, and may be wrong.
+func (g *Group) Locate(follower uint32, end uint64) {
+	if s := &g.steady; g.node == nil && s.aside == follower && end != 0 {
+		s.setAside(follower, end)
+	}
+}
+
+// A steady leader itself resends up to mostResent entries. It tries that mostResends times in a row, since the first may only
+// find out where the follower's log ends.
+const mostResent, mostResends = 256, 2
+
+// resent counts the resends to a follower since it last acknowledged anything.
+type resent struct {
+	to    follower
+	times int
+	// blind says that the last one only asked where its log ends.
+	blind bool
+}
+
+// resend gives the follower that is set aside all that it lacks, if one append can. No other replica then has any work.
+func (g *Group) resend() bool {
+	s := &g.steady
+	f := s.follower(s.aside)
+	if f == nil {
+		return true
+	}
+	if s.resent.to != *f || f.match == s.last.Index {
+		s.resent = resent{to: *f}
+	}
+	has := min(cmp.Or(max(s.asideHas, f.match), s.last.Index), s.last.Index)
+	term, err := g.log.Term(has)
+	if err != nil || s.last.Index-has > mostResent || s.resent.times == mostResends {
 		return false
 	}
-	s.aside, s.announced = 0, 0
+	m := s.appendTo(f.serial, raftlog.Position{Index: has, Term: term}, nil)
+	if has < s.last.Index {
+		entries, err := g.log.Entries(has+1, s.last.Index+1, maxAppendBytes)
+		if err != nil || has+uint64(len(entries)) != s.last.Index {
+			return false
+		}
+		m.Entries = entriesToWire(entries)
+	}
+	m.Notice = f.match == s.last.Index
+	s.aside, s.mail = 0, append(s.mail, m)
+	s.resent.times, s.resent.blind = s.resent.times+1, max(s.asideHas, f.match) == 0
+	g.carryOut()
 	return true
 }
 

@@ -1,8 +1,8 @@
 // Package consensus runs one range's Raft group over the store's shared log.
 //
 // Nearly all the time a group is steady: entries are appended in order and acknowledged, and the lead is handed
-// on by agreement. A small state machine does that. Elections, changes of replicas, lost messages and followers
-// that lag are left to etcd's Raft, which runs only until the group is steady again.
+// on by agreement. A small state machine does that, and copes with one voter's loss and return. Other elections, changes of
+// replicas and followers that lag far are left to etcd's Raft, which runs only until the group is steady again.
 //
 // A group has no timers. It campaigns, probes and steps down only when told to, so an idle one costs
 // nothing. Raft IDs are replicas' serial numbers. Snapshots happen outside Raft: the receiver installs
@@ -118,8 +118,10 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 // Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
-		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.step(m) {
-			g.carryOut()
+		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.elect(m) || s.step(m) {
+			if g.carryOut(); m.Reject && s.resent.blind && s.resent.to.serial == s.aside {
+				g.Recall()
+			}
 			return
 		}
 		g.unsettle(m.Term <= s.state.Term || isPreVote(m))

@@ -61,13 +61,16 @@ func answersCandidate(m *wire.RangeMessage) bool {
 }
 
 func toWire(rangeID uint64, m *raftpb.Message) *wire.RangeMessage {
-	out := &wire.RangeMessage{
+	return &wire.RangeMessage{
 		Range: rangeID, From: uint32(m.GetFrom()), To: uint32(m.GetTo()), Type: int32(m.GetType()),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
-		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context, Entries: entriesToWire(m.Entries),
 	}
-	for _, e := range m.Entries {
-		out.Entries = append(out.Entries, &wire.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType()), Data: e.Data})
+}
+
+func entriesToWire(entries []*raftpb.Entry) (out []*wire.Entry) {
+	for _, e := range entries {
+		out = append(out, &wire.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType()), Data: e.Data})
 	}
 	return out
 }

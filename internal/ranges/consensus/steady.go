@@ -65,6 +65,9 @@ type steady struct {
 	tailRoom      [4]*raftpb.Entry
 	followersRoom [2]follower
 	mailRoom      [3]*wire.RangeMessage
+
+	pairing pairing
+	resent  resent
 }
 
 type follower struct {

@@ -216,7 +216,11 @@ func (w *world) take(i int) *wire.RangeMessage {
 }
 
 func (w *world) misbehave(random *rand.Rand, m *member) {
-	switch n := random.IntN(14); {
+	switch n := random.IntN(17); {
+	case n >= 15:
+		m.CampaignWithout(1 + (m.serial+uint32(n-15))%3)
+	case n == 14:
+		m.Locate(uint32(1+random.IntN(len(w.members))), random.Uint64N(m.LastIndex()+2))
 	case n == 12:
 		m.SetAside(uint32(1 + random.IntN(len(w.members))))
 	case n == 13:

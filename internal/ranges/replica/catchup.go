@@ -83,7 +83,8 @@ func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 	case aside == 0:
 		r.group.SetAside(absent)
 	case !r.inTouch(r.member(aside).Store):
-	case lacks == 0 || absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.mayRecall(r.member(aside).Store, lacks, now):
+	case absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.mayRecall(r.member(aside).Store, lacks, now):
+		r.lead.probes.due, poll = now+retryTime, true
 		if r.group.Recall(); lacks >= mostCatchUp {
 			r.lead.longCatchUp = longCatchUp{aside, r.lead.last, now + longestCatchUp}
 		}
@@ -92,11 +93,14 @@ func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 		r.lead.idlePolls = 0
 	}
 	r.lead.idlePolls++
-	return absent != 0 && !r.group.Steady() && r.lead.idlePolls <= pollsToSettle
+	return poll || absent != 0 && !r.group.Steady() && r.lead.idlePolls <= pollsToSettle
 }
 
 // mayRecall paces recalls by the cores, since each holds a turn until its follower has caught up, and by their entries.
 func (r *Replica) mayRecall(store wire.StoreID, lacks uint64, now time.Duration) bool {
+	if backs := r.lead.Backs(store, now); backs && lacks == 0 || !backs && r.lead.claims.tries < steadyTries {
+		return backs // Its answer to a claim will say where its log ends.
+	}
 	if waited := r.recall.offered; waited || r.recall.giveBack == nil {
 		granted := r.takeTurn(&r.recall, &r.env.Recalls)
 		if waited || !granted {

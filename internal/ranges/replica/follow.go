@@ -160,6 +160,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 		r.askForCopy() // Or the leader's first act may be to hand the lease back.
 	}
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
+	answer.RejectHint = r.group.LastIndex()
 	if answer.Index = r.machine.Progress.Index; prior.Term == 0 {
 		r.tell(leader, answer)
 		return
@@ -251,7 +252,11 @@ func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
 	r.election.postpone(now, r.stretched(campaignGap))
 	r.openBallot()
-	r.group.Campaign()
+	if absent := r.onlyAbsent(); absent != 0 && r.election.backoff < pairedBackoff {
+		r.group.CampaignWithout(absent)
+	} else {
+		r.group.Campaign()
+	}
 }
 
 // inTouch reports whether this store and another support each other, and may work together in this range.

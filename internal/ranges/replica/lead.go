@@ -54,6 +54,8 @@ type leadership struct {
 	last uint64
 	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.
 	idlePolls int
+	// repeated is when a claim or a probe last was.
+	repeated time.Duration
 	// ordered says that the last holder ordered the term, and served that it has had a holder.
 	ordered, served bool
 }
@@ -101,7 +103,10 @@ func (r *Replica) elected(term uint64) {
 		r.lead.Sealed(r.ballot.partner)
 	}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
-	r.setHint(id)
+	if r.setHint(id); r.lastHolderIsLost() {
+		r.askAbout(r.machine)
+		return
+	}
 	r.claim(now)
 	// After a handoff this record is all that it takes. Otherwise it fails, and by then all earlier
 	// entries have applied, so the lease to ask about is known.
@@ -159,7 +164,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 			continue
 		}
 		asked, active = true, active || to.Serial != aside
-		if due {
+		if due = due && (lead.claims.tries == 0 || r.mayRepeat(now)); due {
 			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
 			r.tell(to, r.vouchIn(claim, to, now))
 		}
@@ -184,6 +189,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	}
 	f := lead.follower(by.Serial)
 	f.generation, f.doubtful, f.applied = m.Generation, m.Doubtful, m.Index
+	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
@@ -205,14 +211,7 @@ func (r *Replica) quorum() lease.Quorum {
 // leaseRecord acts on a lease record of this replica's own term, which left the range in state m.
 func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machine) {
 	if !accepted {
-		prior := lease.ID{Holder: m.Progress.Holder, Term: m.Progress.LeaseTerm}
-		r.lead.Ask(prior)
-		own := r.backing.Report(prior)
-		own.Doubtful = !r.Vouched()
-		r.lead.Reported(r.env.Store, own)
-		r.lead.claims = repeat{}
-		r.acquireAboveReports()
-		r.claim(r.env.Mono())
+		r.askAbout(m)
 		return
 	}
 	h, err := holder.New(&r.env.Env, m, &r.records, r.quorum(), r.wake)
@@ -310,13 +309,14 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	}
 	poll := r.paceFollowers(now)
 	if due = Never; r.claim(now) {
-		due = lead.claims.due
+		due = r.nextRepeat(lead.claims)
 	}
 	if h != nil {
 		due = min(due, cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
 	}
-	switch {
-	case r.probe(now) || lead.deadline != 0 || poll:
+	probeDue := r.awaitFollowers(now)
+	switch due = min(due, probeDue); {
+	case probeDue <= now || lead.deadline != 0 || poll:
 		return now
 	case !r.group.OwesCommit():
 		return due
@@ -344,16 +344,16 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 		}
 		known.match = f.Match
 	})
-	if lowest >= lead.last && !r.recall.offered {
+	if lowest >= lead.last && !r.recall.offered && lead.claims.tries == 0 {
 		r.recall.end()
 	}
 	lead.stall.note(r.group.Status().Commit, lead.last, now)
 	lead.last = last
 	if !stuck {
 		lead.probes.heeded(now)
-	} else if now >= lead.probes.due {
+	} else if now >= lead.probes.due && r.mayRepeat(now) {
 		lead.probes.sent(now)
-		r.group.Probe()
+		r.group.ProbeLaggards()
 	}
 	return lowest < last
 }

@@ -48,6 +48,7 @@ type Env struct {
 	Births         Births
 	Elections      Turns
 	Recalls        Turns
+	Repeats        Turns
 	Syncs          Syncs
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
@@ -139,8 +140,8 @@ type Replica struct {
 
 	backing  lease.Backing
 	election election
-	// turn is for an election, and recall for a follower that has returned.
-	turn, recall turn
+	// turn is for an election, recall for a follower that has returned, and repeating for one that does not answer.
+	turn, recall, repeating turn
 	// wantedUntil is how long a request that could not be served is taken to wait. It may be used on any goroutine.
 	wantedUntil atomic.Int64
 	// newborn says that the range began after the store did, so no promise can have been forgotten.

@@ -40,6 +40,7 @@ type loop struct {
 	ticked time.Duration
 	// waking says that an event is on its way to wake all replicas.
 	waking atomic.Bool
+	round  round
 }
 
 func newLoop(s *Store) *loop {

@@ -51,25 +51,6 @@ func (s *Store) horizons(locals mvcc.LocalsFunc) []mvcc.Horizon {
 	return replica.Horizons(locals)
 }
 
-// WakeAll has every replica look again at what it knows of other stores.
-func (s *Store) WakeAll() {
-	for _, l := range s.loops {
-		if !l.waking.Swap(true) {
-			l.post(event{run: l.wakeAll})
-		}
-	}
-}
-
-func (l *loop) wakeAll() {
-	l.waking.Store(false)
-	for _, r := range l.store.index.all() {
-		if l.store.loopOf(r) == l {
-			l.scheduleTick(r, 0)
-		}
-	}
-	l.tick()
-}
-
 // Lost returns how much time the store's loops have lost since it opened, on average: to a lack of CPU, a
 // stalled engine or more work than they can do.
 func (s *Store) Lost() time.Duration {

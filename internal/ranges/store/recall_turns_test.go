@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
@@ -20,14 +19,7 @@ func TestWritesDoNotWaitForAReturnedStoreToCatchUp(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		time.Sleep(sealTime)
-		// Each store has one core, however many loops this machine gives it.
-		cores := map[wire.StoreID]chan struct{}{1: make(chan struct{}, 1), 2: make(chan struct{}, 1), 3: make(chan struct{}, 1)}
-		c.SetFilter(func(from, _ wire.StoreID, _ *wire.RangeMessage) bool {
-			cores[from] <- struct{}{}
-			time.Sleep(messageTime)
-			<-cores[from]
-			return true
-		})
+		starve(c, messageTime)
 		defer c.SetFilter(nil)
 		c.Restart(1)
 		var slowest time.Duration
