@@ -11,19 +11,23 @@ In those, `import run`, `import commit` and `restore` of other keys waited out a
 
 **Test.** `TestCallsThatWaitForAStrandedPartBlameNoSilence`.
 
-## The wait (open)
+## The wait (fixed, but for splits)
 
-**Cause.** `drained` waits for every earlier intent of the range, whatever its keys, at INGEST, RECONCILE and PROMISE.
+**Cause.** `drained` waited for every earlier intent of the range, whatever its keys, at INGEST, RECONCILE and PROMISE.
 
-**What was tried.** Two versions that wait only for intents that write keys of the import's span. Both end the delay, and each hazard got a test.
+**What failed.** Two versions that simply waited only for intents that write keys of the import's span. Each hazard got a test.
 
 | Hazard | Test | Result |
 |---|---|---|
-| A part has only read one of the import's keys | `TestImportWaitsForAPartThatOnlyReadItsKey` | Both vote while that part can still commit above the vote. Counting reads too should mend that |
-| A part commits at the import's position, and `makeWay` moves that away from rows that are there | `TestPartOfOtherKeysLeavesAnImportItsRows` | The first version does so. The test shows no wrong row, but the rows then lie at no position that RECONCILE is told of |
-| The import does not make way, and its span later grows over the part's key | `TestImportThatGrowsOverAPartsKeyLeavesItsVersion` | The second version does so, and **loses the committed write**: a hidden row takes its key and timestamp |
+| A part has only read one of the import's keys | `TestImportWaitsForAPartThatOnlyReadItsKey` | Both voted while that part could still commit above the vote |
+| A part commits at the import's position, and `makeWay` moves that away from rows that are there | `TestPartOfOtherKeysLeavesAnImportItsRows` | The first did so, and the rows then lay at no position that RECONCILE is told of |
+| The import does not make way, and its span later grows over the part's key | `TestImportThatGrowsOverAPartsKeyLeavesItsVersion` | The second did so, and **lost the committed write**: a hidden row took its key and timestamp |
 
-**Why it is open.** A sound version needs a range to record that an import has rows, and then to refuse a wider span. That changes the stored state, and needs a cluster version, since a holder of
-the last release would still make way. A part between the import's keys would hold it up all the same. That was judged too much risk for a delay that lasts only while a range has no majority.
+**Fix (I14).** An import still waits, until every earlier part is out of reach, which takes 3.5 s or more, and reads and writes none of its span. The range then records that it has gone ahead.
+From then on its position stays, and it grows over such a part's keys only once the part is gone. If the part committed at that very position, it may not grow there at all, and the job fails.
+Going ahead at once would expose every import to that failure, to save milliseconds. A cluster version guards the record.
 
-**Test.** `TestImportDoesNotWaitForAPartOfOtherKeys`, expected to fail. It withholds the part's outcome, and kills no anchor.
+**Tests.** `TestImportDoesNotWaitForAPartOfOtherKeys`, `TestImportThatWentAheadKeepsOffThePartsKeys`, `TestImportWaitsForAStrandedPartOfItsKeys`, and with whole nodes `TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart`.
+
+**Still open.** A part is one record, so a split between its keys waits for it, and a large import waits for its splits. Without them one range would take all its rows. `TestSplitDoesNotWaitForAStrandedPart` is expected to fail.
+A part within an import's span holds it up too, whether or not the import has that key.

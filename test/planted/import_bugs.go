@@ -93,6 +93,21 @@ var importBugs = []bug{
 		storeTests, "TestSkipGoesByWhatIsLiveAtTheCommit",
 	},
 	{
+		"I14", "an import goes ahead of a part that has its keys",
+		[]edit{{"internal/ranges/holder/stranded.go", "touches(in.Part, covered)", "touches(in.Part, covered[:0])"}},
+		storeTests, "TestImportWaitsForAStrandedPartOfItsKeys",
+	},
+	{
+		"I14", "an import that has gone ahead grows over a part's keys",
+		[]edit{{"internal/ranges/holder/imports.go", "h.mayGrow(imp, r.span); v.stops()", "h.mayGrow(imp, r.span); false"}},
+		storeTests, "TestImportThatWentAheadKeepsOffThePartsKeys",
+	},
+	{
+		"I14", "an import that has gone ahead leaves its position to a part",
+		[]edit{{"internal/ranges/holder/stranded.go", "\tif imp.IsAhead() {", "\tif false {"}},
+		storeTests, "TestImportDoesNotWaitForAPartOfOtherKeys",
+	},
+	{
 		"I4", "a promise does not wait for earlier parts",
 		[]edit{{"internal/ranges/holder/reconcile.go", "h.drained(imp); v.stops()", "h.drained(imp); false"}},
 		storeTests, "TestFailNoticesAKeyThatIsWrittenAtTheLastMoment",

@@ -15,7 +15,7 @@ import (
 )
 
 // strandPart leaves a part on a key of a range that is served, and takes the majority of its anchor away.
-func (s stage) strandPart() (key string) {
+func (s stage) strandPart(more ...string) (key string) {
 	const lost = "z"
 	key = "m"
 	for _, at := range []string{lost, lost + "z"} {
@@ -33,7 +33,11 @@ func (s stage) strandPart() (key string) {
 	require.NoError(s.t, errors.Join(s.put(lost), s.put(key)))
 	s.node(4).crash()
 	s.node(5).crash()
-	_, err := s.db.Exec(s.within(5*time.Second), waybill.NewTxn().Put([]byte(lost), nil).Put([]byte(key), nil))
+	txn := waybill.NewTxn().Put([]byte(lost), nil)
+	for _, key := range append(more, key) {
+		txn = txn.Put([]byte(key), nil)
+	}
+	_, err := s.db.Exec(s.within(5*time.Second), txn)
 	require.Error(s.t, err)
 	return key
 }
@@ -61,5 +65,29 @@ func TestCallsThatWaitForAStrandedPartBlameNoSilence(t *testing.T) {
 			s.t.Log(name, err)
 			assert.NotRegexp(s.t, "no node|no answer|not answer", err.Error(), name)
 		}
+	})
+}
+
+// I14: the part has keys on both sides of theirs.
+func TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart(t *testing.T) {
+	onStillStage(t, 5, func(s stage) {
+		saved := waybill.Prefix([]byte("c"))
+		require.NoError(s.t, s.put("c1"))
+		_, err := s.db.Backup(s.within(patience), backupURL, waybill.BackupOptions{Span: &saved})
+		require.NoError(s.t, err)
+		key := s.strandPart("b")
+
+		_, err = s.db.ImportRows(s.within(10*time.Second), func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte("d1")}, nil) }, waybill.ImportOptions{})
+		require.NoError(s.t, err)
+		_, err = s.db.Restore(s.within(10*time.Second), backupURL, waybill.RestoreOptions{AsOf: waybill.Latest, Span: &saved, IntoPrefix: []byte("e")})
+		require.NoError(s.t, err)
+		rows := 0
+		for _, err := range s.db.Scan(s.within(time.Second), waybill.Between("d", "f")) {
+			require.NoError(s.t, err)
+			rows++
+		}
+		require.Equal(s.t, 2, rows)
+		_, err = s.db.Get(s.within(2*time.Second), []byte(key))
+		require.Error(s.t, err, "the part is still there")
 	})
 }

@@ -46,6 +46,9 @@ const SharedCounters Feature = V5
 // Seals lets a range go on after a crash beside an absent node. An earlier node would not keep the absent one out.
 const Seals Feature = V5
 
+// ImportsAhead lets an import go ahead of undecided transactions of other keys. An earlier holder could move its position away from its rows.
+const ImportsAhead Feature = V5
+
 // Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
 const Sieves Feature = V5
 

@@ -578,7 +578,7 @@ type Import struct {
 	Stamped    []*wire.Span               `protobuf:"bytes,6,rep,name=stamped,proto3" json:"stamped,omitempty"`
 	OnExisting wire.ImportStep_OnExisting `protobuf:"varint,7,opt,name=on_existing,json=onExisting,proto3,enum=waybill.wire.ImportStep_OnExisting" json:"on_existing,omitempty"`
 	// The positions at which rows are stored while the import is OPEN and CLOSED. Each is the timestamp of
-	// its phase, and no other version in the range has it.
+	// its phase, and no other version of its keys has it.
 	Opened uint64 `protobuf:"fixed64,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	Closed uint64 `protobuf:"fixed64,9,opt,name=closed,proto3" json:"closed,omitempty"`
 	// When the range learnt of the commit, which may be well after the commit timestamp.
@@ -589,8 +589,11 @@ type Import struct {
 	AsOf uint64 `protobuf:"fixed64,12,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// As in the step that began it.
 	UnchangedSince uint64 `protobuf:"fixed64,13,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The timestamp of the last phase that went ahead of undecided parts, and of the last at which one of those then committed.
+	Ahead         uint64 `protobuf:"fixed64,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Shared        uint64 `protobuf:"fixed64,21,opt,name=shared,proto3" json:"shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -710,6 +713,20 @@ func (x *Import) GetAsOf() uint64 {
 func (x *Import) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
+	}
+	return 0
+}
+
+func (x *Import) GetAhead() uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *Import) GetShared() uint64 {
+	if x != nil {
+		return x.Shared
 	}
 	return 0
 }
@@ -1739,7 +1756,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x8b\x04\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb9\x04\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -1755,7 +1772,9 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	" \x01(\x06R\x06learnt\x12\x18\n" +
 	"\adecided\x18\v \x01(\x06R\adecided\x12\x13\n" +
 	"\x05as_of\x18\f \x01(\x06R\x04asOf\x12'\n" +
-	"\x0funchanged_since\x18\r \x01(\x06R\x0eunchangedSince\"F\n" +
+	"\x0funchanged_since\x18\r \x01(\x06R\x0eunchangedSince\x12\x14\n" +
+	"\x05ahead\x18\x14 \x01(\x06R\x05ahead\x12\x16\n" +
+	"\x06shared\x18\x15 \x01(\x06R\x06shared\"F\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

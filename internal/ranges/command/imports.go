@@ -202,10 +202,10 @@ func (s *State) LearntSince(ts hlc.Timestamp) bool {
 	return slices.ContainsFunc(s.Imports, func(imp *Import) bool { return ts < imp.Learnt })
 }
 
-// Occupant returns the undecided import that is about to store its rows at ts, or nil.
+// Occupant returns the undecided import that takes ts to be its rows' alone, or nil.
 func (s *State) Occupant(ts hlc.Timestamp) *Import {
 	for _, imp := range s.undecided() {
-		if imp.Timestamp == ts && !imp.Promised() {
+		if imp.Timestamp == ts && imp.Shared != ts && !imp.Promised() {
 			return imp
 		}
 	}
@@ -239,6 +239,9 @@ func (imp *Import) Undecided() bool {
 
 // Promised reports whether requests wait for the import's outcome.
 func (imp *Import) Promised() bool { return imp.Phase == Import_PROMISED }
+
+// IsAhead reports whether the import, which may be nil, has gone ahead of undecided parts in its present phase.
+func (imp *Import) IsAhead() bool { return imp.GetAhead() != 0 && imp.Ahead == imp.Timestamp }
 
 // Excludes reports whether the import keeps all other writers out of its spans while it is undecided.
 func (imp *Import) Excludes() bool { return imp.OnExisting.Excludes() }

@@ -12,14 +12,12 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
-	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
 var (
-	stepFenced    = probe.New("import_step_met_fence")
-	beganLate     = probe.New("import_began_after_one_was_forgotten")
-	importMadeWay = probe.New("import_made_way_for_part")
+	stepFenced = probe.New("import_step_met_fence")
+	beganLate  = probe.New("import_began_after_one_was_forgotten")
 )
 
 // importer serves the steps of imports.
@@ -78,15 +76,6 @@ func (h *importer) stepDone(c *Call, ts hlc.Timestamp) verdict {
 	return respond(response)
 }
 
-// drained makes a step wait for the parts that were prepared before the import's phase began. After that,
-// nothing more is written at or below the phase's timestamp.
-func (h *importer) drained(imp *command.Import) verdict {
-	if in := h.txns.Intents.Find(func(in *txn.Intent) bool { return in.Timestamp <= imp.Timestamp }); in != nil {
-		return await(in.Gone())
-	}
-	return verdict{}
-}
-
 // openImport adds s to the keys that the range knows an import to cover.
 func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timestamp) verdict {
 	if forgotten := h.state.ImportsForgotten; forgotten != 0 && step.StatusTime <= forgotten && h.state.Import(step.Import) == nil {
@@ -119,6 +108,9 @@ func (h *importer) beginImport(c *Call) Wait {
 		case imp.GetPhase() == command.Import_FENCED || !open && !covered:
 			return outOfStep(step, imp)
 		case !covered:
+			if v := h.mayGrow(imp, r.span); v.stops() {
+				return v
+			}
 			if v := h.closeTime(req, now); v.stops() {
 				return v
 			}

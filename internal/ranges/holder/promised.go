@@ -38,13 +38,6 @@ func (h *core) enterPhase(id uint64, phase command.Import_Phase, ts hlc.Timestam
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(id, func(imp *command.Import) { imp.Enter(phase, ts) })})
 }
 
-// makeWay gives an import another position, because a part has committed at the one that it has. No row
-// is there yet, since the import waits for that part.
-func (h *core) makeWay(imp *command.Import) verdict {
-	importMadeWay.Hit()
-	return h.enterPhase(imp.Id, imp.Phase, h.highWater.Summary()+1)
-}
-
 // pass lets a call that stopped for a promised import go on, if it touches none of the import's rows.
 // Which keys have rows is final before an import is promised, so the answer holds as long as the state does.
 func (h *importer) pass(c *Call, wait Wait, serve func(*Call) Wait) Wait {

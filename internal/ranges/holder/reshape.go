@@ -151,4 +151,5 @@ func driveMerge(ctx context.Context, ask Ask, left *wire.Descriptor, intent *com
 	}
 }
 
+//nolint:unparam // The features differ, though one version has added them all.
 func (h *core) has(f protocol.Feature) bool { return h.env.Has == nil || h.env.Has(f) }
