@@ -90,13 +90,17 @@ func awaitCommits(t *testing.T, stores []store) {
 
 func (c *cluster) loadLedger(t *testing.T, name string, through ledger.Store, shipments uint32, ranges int) (_ *ledger.Ledger, splits []string) {
 	l := ledger.New(through, ledger.Config{Prefix: name + "/", Seed: rand.Uint64(), Shipments: shipments, Mix: ledger.Mixes()[0], Ranges: ranges})
+	return l, c.load(t, l)
+}
+
+func (c *cluster) load(t *testing.T, l *ledger.Ledger) (splits []string) {
 	for _, key := range l.SplitKeys() {
 		splits = append(splits, string(key))
 	}
 	command(t, append([]string{"range", "split", "--endpoints", c.Endpoints[0]}, splits...)...)
 	_, err := l.Load(t.Context())
 	require.NoError(t, err)
-	return l, splits
+	return splits
 }
 
 // The ledger's checker judges every answer, while leases move and each node in turn is paused and then killed.

@@ -43,25 +43,37 @@ func (c *cluster) coreSeconds(t *testing.T) (total float64) {
 	return total
 }
 
+func (c *cluster) spreadLeases(t *testing.T, splits []string) {
+	for i, key := range splits {
+		command(t, "range", "transfer-lease", key, "--to", strconv.Itoa(1+i%3), "--endpoints", c.Endpoints[0])
+	}
+}
+
 // TestNodesCost offers the ledger mix through the Go client and through the batched stream in turn, and prints the nodes' CPU time for a request.
+// A way that has fallen far behind is offered no more.
 func TestNodesCost(t *testing.T) {
 	measuring(t)
 	c := startCluster(t, 3)
 	direct := goclient.New(c.db)
 	l, splits := c.loadLedger(t, "cost", direct, 100_000, 150)
-	for i, key := range splits {
-		command(t, "range", "transfer-lease", key, "--to", strconv.Itoa(1+i%3), "--endpoints", c.Endpoints[0])
-	}
+	c.spreadLeases(t, splits)
 	stores := []ledger.Store{direct, openStreams(t, c.Endpoints, direct)}
 	for i, rate := range append([]string{"20000"}, strings.Split(*offered, ",")...) {
 		for j, name := range []string{"go", "stream"} {
+			if stores[j] == nil {
+				continue
+			}
 			l.SendThrough(stores[j])
 			before, traffic := c.coreSeconds(t), l.Start(t.Context(), float64(number(rate)))
 			time.Sleep(time.Duration(*seconds) * time.Second)
 			tally := traffic.Stop().Calm
 			if i > 0 { // The first only warms up.
 				fmt.Printf("%s at %s/s: %.1f us, p99 %v and %v, %d missed\n",
-					name, rate, (c.coreSeconds(t)-before)*1e6/float64(tally.Requests), tally.Read(99), tally.Txn(99), tally.Misses)
+					name, rate, (c.coreSeconds(t)-before)*1e6/float64(tally.Requests),
+					tally.Read(99).Round(100*time.Microsecond), tally.Txn(99).Round(time.Millisecond), tally.Misses)
+				if tally.Read(99) > 200*time.Millisecond {
+					stores[j] = nil
+				}
 			}
 		}
 	}
