@@ -4,5 +4,5 @@
 // Each language has a driver, which is named by an environment variable as a shell command. It reads lines of words, whose
 // first names a conversation: "7 new get CLIENT KEY -" starts one, which ends with "7 ok ..." or "7 err CODE TXN_ID MESSAGE".
 // In between a scan says "item", and a transaction's function says "run" and then does as it is told. Bytes are an x and
-// their hex, and a dash is nothing.
+// their hex, and a dash is nothing. Where its language allows, a driver overwrites the buffers that it has lent to a transaction or got from its client.
 package clients

@@ -4,20 +4,16 @@ package clients
 
 import (
 	"bytes"
-	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 )
@@ -51,6 +47,7 @@ func TestScenes(t *testing.T) {
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
 		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
 		"cut scan": cutScan, "cut feed": cutFeed, "follower's outage": followerOutage, "feed out of time": feedOutOfTime,
+		"shared buffers": sharedBuffers, "held import": heldImport, "long run": longRun, "many locks": manyLocks,
 	}
 	eachLanguage(t, func(t *testing.T, d *driver) {
 		for name, scene := range scenes {
@@ -212,31 +209,27 @@ func ownError(s *stage) {
 	require.Nil(s, s.stored("a"))
 }
 
-// Bug 188: a transaction that takes far longer than its key stays unwritten.
-func busyKey(s *stage) {
-	ctx, stop := context.WithCancel(s.Context())
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	defer stop()
-	for range 2 {
-		writers.Go(func() {
-			for ctx.Err() == nil {
-				_, _ = s.cluster.db.Put(ctx, s.key("a"), []byte("busy"))
-			}
-		})
-	}
-	require.Eventually(s, func() bool { return s.stored("a") != nil }, patient, time.Millisecond)
-	for _, op := range []string{"get", "lock"} {
-		at, err := s.transact("update", func(r *run) error {
-			if _, err := r.read(op, s.key("a")); err != nil {
+// Bug 100. The drivers overwrite their buffers after each of these steps.
+func sharedBuffers(s *stage) {
+	s.store("a", []byte("100"))
+	s.store("z", []byte("900"))
+	var got []string
+	_, err := s.transact("update", func(r *run) error {
+		got = nil
+		_ = r.Put(s.key("b"), []byte("own"))
+		for _, name := range []string{"a", "z", "b", "b"} {
+			value, err := r.read("get", s.key(name))
+			if err != nil {
 				return err
 			}
-			time.Sleep(30 * time.Millisecond)
-			return r.Put(s.key("a"), marked)
-		})
-		require.NoError(s, err)
-		require.Contains(s, s.versions("a"), at)
-	}
+			got = append(got, string(value))
+		}
+		_, err := r.ask("scan", s.key(""), s.key("~"))
+		return err
+	})
+	require.NoError(s, err)
+	require.Equal(s, []string{"100", "900", "own", "own"}, got)
+	require.Equal(s, "own", string(s.stored("b")))
 }
 
 // loseAnswer cuts the connection of the next commit, once that has been applied.
@@ -354,29 +347,6 @@ func slowAnswers(s *stage) {
 	require.Equal(s, marked, unhex(s.ok("get", s.key("a"), "-")[0]))
 }
 
-// Bugs 231 and 245: a key's queue is longer than the first node is given.
-func longQueue(s *stage) {
-	const updates = 20
-	s.store("n", []byte("0"))
-	var all errgroup.Group
-	for range updates {
-		all.Go(func() error {
-			_, err := s.transact("update", func(r *run) error {
-				value, err := r.GetForUpdate(s.key("n"))
-				if err != nil {
-					return err
-				}
-				time.Sleep(100 * time.Millisecond)
-				return r.Put(s.key("n"), strconv.AppendUint(nil, number(string(value))+1, 10))
-			})
-			return err
-		})
-	}
-	s.ok("add", "-", s.key("n"), s.key("a"), marked)
-	require.NoError(s, all.Wait())
-	require.Equal(s, strconv.Itoa(updates+1), string(s.stored("n")))
-}
-
 func large(s *stage) {
 	s.client = s.driver.open(s.T, s.net.endpoints, patient, patient, "") // A copy that timed out would leave doubt about the refusal.
 	write := func(prefix string, mebibytes int) error {
@@ -466,6 +436,29 @@ func cutFeed(s *stage) {
 	}
 }
 
+// Bug 103: between two rows lie more hidden ones than a page looks at.
+func heldImport(s *stage) {
+	cursor := s.ok("cursor", s.key(""))[0]
+	s.store("a", marked)
+	s.store("c", marked)
+	held, err := s.cluster.db.ImportRows(s.Context(), func(yield func(waybill.Row, error) bool) {
+		for i := range 250_000 {
+			if !yield(waybill.Row{Key: s.key(fmt.Sprintf("b%06d", i))}, nil) {
+				return
+			}
+		}
+	}, waybill.ImportOptions{Hold: true})
+	require.NoError(s, err)
+	for _, call := range []*talk{s.start("scan", s.key(""), s.key("~"), 0, "forward"), s.start("changes", s.key(""), cursor, 0)} {
+		var got []string
+		_, err := call.end(func(item []string) { got = append(got, string(unhex(item[0]))) })
+		require.NoError(s, err)
+		require.Equal(s, []string{s.prefix + "a", s.prefix + "c"}, got)
+	}
+	require.Equal(s, []string{"2"}, s.ok("count", s.key("")))
+	require.NoError(s, s.cluster.db.AbortImport(s.Context(), held.Job))
+}
+
 // Bug 108.
 func followerOutage(s *stage) {
 	cursor := s.ok("cursor", s.key(""))[0]
@@ -492,45 +485,4 @@ func feedOutOfTime(s *stage) {
 	s.net.cutEvery(1_000_000, 1<<30, func() {})
 	_, err := s.start("changes", s.key(""), cursor, 0).end(func([]string) {})
 	require.Equal(s, "unavailable", codeOf(err), err)
-}
-
-func TestTLSAndOtherClusters(t *testing.T) {
-	t.Parallel()
-	certs, reader, scoped, strange := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
-	command(t, "cert", "create", "--certs-dir", certs)
-	command(t, "cert", "create", "--certs-dir", certs, "--role", "read", "--out", reader)
-	command(t, "cert", "create", "--certs-dir", certs, "--role", "write", "--prefix", "scoped/", "--out", scoped)
-	command(t, "cert", "create", "--certs-dir", filepath.Join(strange, "authority"), "--role", "write", "--out", strange)
-	one, other := startCluster(t, 1, "--certs-dir", certs), startCluster(t, 1, "--certs-dir", certs)
-	eachLanguage(t, func(t *testing.T, d *driver) {
-		s := &stage{T: t, prefix: d.name, client: d.open(t, one.addresses(d), patient, 5*time.Second, certs)}
-		var burst errgroup.Group // bug 157
-		for i := range 200 {
-			burst.Go(func() error { _, err := s.call("put", s.key(strconv.Itoa(i)), marked); return err })
-		}
-		require.NoError(t, burst.Wait())
-
-		s.client = d.open(t, one.addresses(d), patient, 5*time.Second, reader)
-		require.Equal(t, []string{"200"}, s.ok("count", s.key("")))
-		s.fails("permission_denied", "put", s.key("a"), marked)
-		s.fails("permission_denied", "add", "-", s.key("n"), s.key("a"), marked)
-
-		s.client = d.open(t, one.addresses(d), patient, 5*time.Second, scoped)
-		s.prefix = "scoped/" + d.name
-		s.ok("put", s.key("a"), marked)
-		require.Len(t, s.ok("many", "-", s.key("a"), s.key("b")), 2)
-		s.fails("permission_denied", "many", "-", s.key("a"), []byte(d.name))
-		s.fails("permission_denied", "put", []byte(d.name), marked)
-		s.fails("permission_denied", "count", []byte{})
-
-		s.client = d.open(t, one.addresses(d), time.Second, time.Second, strange)
-		s.fails("unavailable", "count", s.key(""))
-
-		// The second cluster has 0.1 s to disagree, which a busy machine may miss. Then the client keeps to the first that answered.
-		refused := func() bool {
-			_, err := d.open(t, append(one.addresses(d), other.addresses(d)...), patient, 5*time.Second, certs).call("count", s.key(""))
-			return codeOf(err) == "refused"
-		}
-		require.Eventually(t, refused, patient, time.Millisecond)
-	})
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -70,12 +71,18 @@ public final class Driver {
   }
 
   private static Bytes unhex(String word) {
-    return Bytes.of(HexFormat.of().parseHex(word.substring(1)));
+    return lend(HexFormat.of().parseHex(word.substring(1)), Bytes::of);
+  }
+
+  private static <T> T lend(byte[] buffer, Function<byte[], T> use) {
+    T result = use.apply(buffer);
+    Arrays.fill(buffer, (byte) 0xff);
+    return result;
   }
 
   private static String word(Object given) {
     Object value = given instanceof Optional<?> optional ? optional.map(Driver::word).orElse("-") : given;
-    return value instanceof Bytes bytes ? "x" + HexFormat.of().formatHex(bytes.toByteArray()) : value.toString();
+    return value instanceof Bytes bytes ? "x" + lend(bytes.toByteArray(), HexFormat.of()::formatHex) : value.toString();
   }
 
   private void say(String mark, List<?> words) {
@@ -124,7 +131,7 @@ public final class Driver {
         db.scan(a[3].equals("reverse") ? scan.reverse() : scan).forEach(row -> say("item", List.of(row.key(), row.value(), row.timestamp())));
       }
       case "cursor" -> {
-        Change.Checkpoint at = db.cursor(Span.prefix(unhex(a[0])));
+        Change.ResumePoint at = db.cursor(Span.prefix(unhex(a[0])));
         return List.of(at.cursor(), at.resolved());
       }
       case "changes" -> {
@@ -168,7 +175,10 @@ public final class Driver {
         throw new IllegalStateException(interrupted);
       }
       switch (a[0]) {
-        case "get" -> say("got", List.of(tx.get(unhex(a[1])).map(Row::value)));
+        case "get" -> {
+          var rows = a.length == 2 ? List.of(tx.get(unhex(a[1]))) : tx.getMany(Arrays.stream(a).skip(1).map(Driver::unhex).toList());
+          say("got", rows.stream().map(row -> row.map(Row::value)).toList());
+        }
         case "lock" -> say("got", List.of(tx.getForUpdate(unhex(a[1])).map(Row::value)));
         case "scan" -> say("got", tx.scan(new Span(unhex(a[1]), unhex(a[2]))).stream().map(Row::key).toList());
         case "put" -> tx.put(unhex(a[1]), unhex(a[2]));

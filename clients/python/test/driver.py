@@ -132,10 +132,15 @@ class Talk:
                 case "get" | "lock" as op, key:
                     row = await done(tx.get(unhex(key), for_update=op == "lock"))
                     self.say("got", row and row.value)
+                case "get", *keys:
+                    self.say("got", *(row and row.value for row in await done(tx.get_many(map(unhex, keys)))))
                 case "scan", start, end:
                     self.say("got", *(row.key for row in await done(tx.scan(waybill.Span(unhex(start), unhex(end))))))
                 case "put", key, value:
-                    tx.put(unhex(key), unhex(value))
+                    lent = bytearray(unhex(key)), bytearray(unhex(value))
+                    tx.put(*lent)
+                    for buffer in lent:
+                        buffer[:] = b"\xff" * len(buffer)
                 case "delete", key:
                     tx.delete(unhex(key))
                 case ("throw",):

@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { join } from "node:path";
 import { Readable } from "node:stream";
-import { type ConnectionOptions, connect, createSecureContext, type PeerCertificate, type SecureContext } from "node:tls";
+import { type ConnectionOptions, connect, createSecureContext, type PeerCertificate, type SecureContext, type TLSSocket } from "node:tls";
 import { invalid } from "./error.js";
 
 /** What the client's own fetch takes besides. */
@@ -23,8 +23,29 @@ function certsIn(dir: string): () => SecureContext {
 }
 
 /** As in the Go client, any node may stand in for another, so a server is known by its role and not by its name. */
-function checkServerIdentity(_host: string, server: PeerCertificate): Error | undefined {
-  return server.subject.OU === "node" ? undefined : new Error("the server's certificate is not a node's");
+function objectionTo(server: PeerCertificate, dir: string): Error | undefined {
+  if (server.subject.OU !== "node") return new Error("the server's certificate is not a node's");
+  const plain = (serial: string) => serial.replaceAll(":", "").replace(/^0+(?=.)/, "").toLowerCase();
+  try {
+    const revoked = readFileSync(join(dir, "revoked"), "utf8").split(/\s+/).map(plain);
+    return revoked.includes(plain(server.serialNumber)) ? new Error("the server's certificate has been revoked") : undefined;
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code === "ENOENT" ? undefined : (error as Error);
+  }
+}
+
+/** Connects to a node, and hangs up within a second once its certificate is revoked. */
+function connectToNode(options: ConnectionOptions, dir: string): TLSSocket {
+  const socket = connect({ ...options, checkServerIdentity });
+  function checkServerIdentity(_host: string, server: PeerCertificate): Error | undefined {
+    const checks = setInterval(() => {
+      const objection = objectionTo(server, dir);
+      if (objection) socket.destroy(objection);
+    }, 1000).unref();
+    socket.once("close", () => clearInterval(checks));
+    return objectionTo(server, dir);
+  }
+  return socket;
 }
 
 /** Returns as much of `fetch` as the client uses, with the certificates in a directory. The global one cannot present any. */
@@ -37,7 +58,7 @@ export function fetchWithCerts(dir: string): typeof fetch {
   }
   // Reading the files for each connection lets them be replaced while the program runs.
   const agent = Object.assign(new Agent({ keepAlive: true, timeout: 60_000 }), {
-    createConnection: (options: ConnectionOptions) => connect({ ...options, secureContext: certs(), checkServerIdentity }),
+    createConnection: (options: ConnectionOptions) => connectToNode({ ...options, secureContext: certs() }, dir),
   });
   return (url, init?: ConnectingInit) =>
     new Promise((resolve, reject) => {

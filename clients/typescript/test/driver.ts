@@ -8,6 +8,13 @@ const thrown = new Error("the transaction's own");
 const unhex = (word = "") => Buffer.from(word.slice(1), "hex");
 const timeOf = (word?: string) => (word === "-" ? undefined : word);
 
+function lend<T>(word: string | undefined, use: (buffer: Buffer) => T): T {
+  const buffer = unhex(word);
+  const result = use(buffer);
+  buffer.fill(0xff);
+  return result;
+}
+
 class Talk {
   readonly stop = new AbortController();
   private readonly inbox: string[][] = [];
@@ -36,6 +43,7 @@ class Talk {
 
   private say(...words: unknown[]): void {
     console.log([this.name, ...words].map((w) => (w instanceof Uint8Array ? `x${Buffer.from(w).toString("hex")}` : (w ?? "-"))).join(" "));
+    for (const word of words) if (word instanceof Uint8Array) word.fill(0xff);
   }
 
   private async call(op: string, db: Client, a: string[]): Promise<unknown[]> {
@@ -93,11 +101,12 @@ class Talk {
   private async run(tx: Transaction): Promise<void> {
     for (this.say("run"); ; ) {
       if (this.inbox.length === 0) await new Promise<void>((resolve) => (this.wake = resolve));
-      const [op, key, other] = this.inbox.shift()!;
-      if (op === "get" || op === "lock") this.say("got", (await tx.get(unhex(key)))?.valueBytes);
+      const [op, ...words] = this.inbox.shift()!;
+      const [key, other] = words;
+      if (op === "get" || op === "lock") this.say("got", ...(await Promise.all(words.map((w) => lend(w, (k) => tx.get(k))))).map((row) => row?.valueBytes));
       else if (op === "scan") this.say("got", ...(await tx.scan({ from: unhex(key), to: unhex(other) })).map((row) => row.keyBytes));
-      else if (op === "put") tx.put(unhex(key), unhex(other));
-      else if (op === "delete") tx.delete(unhex(key));
+      else if (op === "put") lend(key, (k) => lend(other, (value) => tx.put(k, value)));
+      else if (op === "delete") lend(key, (k) => tx.delete(k));
       else if (op === "throw") throw thrown;
       else return;
     }

@@ -2,7 +2,7 @@
 
 from waybill._async import AsyncClient, AsyncTransaction
 from waybill._blocking import Client, Transaction
-from waybill._data import Absent, Add, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Version
+from waybill._data import Absent, Add, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Version
 from waybill._errors import Code, WaybillError
 
 __all__ = [
@@ -10,7 +10,6 @@ __all__ = [
     "Add",
     "AsyncClient",
     "AsyncTransaction",
-    "Checkpoint",
     "Client",
     "Code",
     "Committed",
@@ -19,6 +18,7 @@ __all__ = [
     "Outcome",
     "Put",
     "Result",
+    "ResumePoint",
     "Row",
     "Span",
     "Transaction",

@@ -7,7 +7,7 @@ from typing import Self, TypeVar
 
 from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
-from waybill._data import Absent, Add, Bytes, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Time, Version
+from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
 from waybill._transaction import Run, transact
 from waybill._waiting import OnLoop
 
@@ -67,7 +67,7 @@ class AsyncClient(BaseClient):
         """Counts a span's rows on the nodes."""
         return await self._calls.count(span, as_of, timeout)
 
-    async def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Checkpoint:
+    async def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
         return await self._calls.cursor(span, as_of, timeout)
 
@@ -81,7 +81,7 @@ class AsyncClient(BaseClient):
         follow: bool = False,
         part: tuple[int, int] | None = None,
         timeout: float | None = None,
-    ) -> AsyncGenerator[Version | Checkpoint, None]:
+    ) -> AsyncGenerator[Version | ResumePoint, None]:
         """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
         async with contextlib.aclosing(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout)) as batches:
             async for batch in batches:

@@ -8,7 +8,7 @@ from typing import Self, TypeVar
 
 from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
-from waybill._data import Absent, Add, Bytes, Checkpoint, Committed, Delete, Equals, Outcome, Put, Result, Row, Span, Time, Version
+from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
 from waybill._errors import invalid
 from waybill._transaction import Run, transact
 from waybill._waiting import Blocking, finish, finish_each
@@ -68,7 +68,7 @@ class Client(BaseClient):
         """Counts a span's rows on the nodes."""
         return finish(self._calls.count(span, as_of, timeout))
 
-    def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Checkpoint:
+    def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
         return finish(self._calls.cursor(span, as_of, timeout))
 
@@ -82,7 +82,7 @@ class Client(BaseClient):
         follow: bool = False,
         part: tuple[int, int] | None = None,
         timeout: float | None = None,
-    ) -> Generator[Version | Checkpoint, None, None]:
+    ) -> Generator[Version | ResumePoint, None, None]:
         """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
         with contextlib.closing(finish_each(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout))) as batches:
             for batch in batches:

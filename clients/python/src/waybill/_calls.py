@@ -105,10 +105,10 @@ class Calls:
         request = kv_pb2.CountRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
         return (await self.ask(self.deadline(timeout), count=request)).count
 
-    async def cursor(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> data.Checkpoint:
+    async def cursor(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> data.ResumePoint:
         request = batch_pb2.CursorRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
         answer = await self.ask(self.deadline(timeout), cursor=request)
-        return data.Checkpoint(answer.cursor, answer.timestamp)
+        return data.ResumePoint(answer.cursor, answer.timestamp)
 
     async def now(self, deadline: Deadline) -> int:
         return (await self.ask(deadline, now=kv_pb2.NowRequest())).timestamp

@@ -109,7 +109,7 @@ class Version(NamedTuple):
     author: str
 
 
-class Checkpoint(NamedTuple):
+class ResumePoint(NamedTuple):
     """Where a feed can go on. Unless `resolved` is zero, every version up to that time has been given."""
 
     cursor: str

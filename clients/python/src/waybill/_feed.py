@@ -42,9 +42,9 @@ class _Position:
             request.follow, request.resolving = False, self._resolving or self._given.newest
         return request
 
-    def take(self, response: kv_pb2.ChangesResponse) -> list[data.Version | data.Checkpoint]:
+    def take(self, response: kv_pb2.ChangesResponse) -> list[data.Version | data.ResumePoint]:
         """Returns what is new."""
-        news: list[data.Version | data.Checkpoint] = []
+        news: list[data.Version | data.ResumePoint] = []
         self._resolving = response.resolving or self._resolving
         for version in response.versions:
             self._read.add(version)
@@ -67,7 +67,7 @@ class _Position:
         if self._read is self._given and (response.cursor or response.resolved):
             self._request.cursor, self._request.since = response.cursor, 0 if response.cursor else response.resolved
             self._given = self._read = _Tally()
-            news.append(data.Checkpoint(response.cursor, response.resolved))
+            news.append(data.ResumePoint(response.cursor, response.resolved))
         return news
 
     @staticmethod
@@ -104,7 +104,7 @@ async def changes(
     follow: bool,
     part: tuple[int, int] | None,
     timeout: float | None,
-) -> AsyncGenerator[list[data.Version | data.Checkpoint], None]:
+) -> AsyncGenerator[list[data.Version | data.ResumePoint], None]:
     if cursor == "":
         raise invalid("a cursor cannot be empty")
     request = kv_pb2.ChangesRequest(span=data.to_span(span), cursor=cursor, follow=follow)

@@ -10,7 +10,8 @@ from pathlib import Path
 from waybill._api import batch_pb2
 from waybill._data import start_of
 from waybill._errors import Code, WaybillError, invalid, no_answer
-from waybill._stream import Stream, read_credentials
+from waybill._stream import Stream
+from waybill._tls import read_certs
 
 # How long silent nodes have to disagree, once half of the endpoints have named one cluster.
 _DISSENT = 0.1
@@ -46,7 +47,7 @@ class Nodes:
 
     def __init__(self, endpoints: Sequence[str], cluster: str | None, certs_dir: Path | None, node_timeout: float) -> None:
         if certs_dir is not None:
-            read_credentials(certs_dir)
+            read_certs(certs_dir)
         self.hints, self.several = Hints(), len(endpoints) > 1
         self._cluster, self._certs_dir, self._node_timeout = cluster and cluster.lower(), certs_dir, node_timeout
         self._endpoints = list(endpoints)

@@ -12,6 +12,7 @@ import grpc
 
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, from_grpc, from_node, invalid, no_answer
+from waybill._tls import Tunnel
 from waybill._waiting import Waiter
 
 # A larger message may have to wait for room at the node.
@@ -21,24 +22,14 @@ _CALL_BYTES, _CALL_ROWS = 48 << 20, 1 << 20
 _OPTIONS = [("grpc.max_receive_message_length", 128 << 20), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
 
 
-def read_credentials(certs_dir: Path) -> grpc.ChannelCredentials:
-    name = "client" if (certs_dir / "client.crt").exists() else "node"
-    try:
-        return grpc.ssl_channel_credentials(*((certs_dir / file).read_bytes() for file in ("ca.crt", f"{name}.key", f"{name}.crt")))
-    except OSError as error:
-        raise invalid(f"{certs_dir} needs ca.crt, client.crt and client.key: {error}") from error
-
-
 class Stream:
     """Calls that are made while a message is being sent share the next."""
 
     def __init__(self, address: str, cluster: str | None, certs_dir: Path | None) -> None:
         self.address, self.node, self.cluster = address, 0, ""
         self._metadata = (("waybill-cluster", cluster),) if cluster else ()
-        if certs_dir is None:
-            self._channel = grpc.insecure_channel(address, _OPTIONS)
-        else:
-            self._channel = grpc.secure_channel(address, read_credentials(certs_dir), _OPTIONS)
+        self._tunnel = None if certs_dir is None else Tunnel(address, certs_dir, self.close)
+        self._channel = grpc.insecure_channel(self._tunnel.target if self._tunnel else address, _OPTIONS)
         self._lock = threading.Condition(threading.Lock())
         self._unsent: deque[batch_pb2.Call] = deque()
         self._pending: dict[int, Future[batch_pb2.Answer]] = {}
@@ -94,6 +85,8 @@ class Stream:
             self.failure = failure
             self._lock.notify()
         self._channel.close()
+        if self._tunnel:
+            self._tunnel.close()
 
     def send(self, call: batch_pb2.Call, future: Future[batch_pb2.Answer] | None = None) -> bool:
         """Gives the call its id, and queues it unless the stream has ended."""

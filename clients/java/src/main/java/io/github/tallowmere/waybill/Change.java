@@ -8,5 +8,5 @@ public interface Change {
   record Version(Bytes key, Optional<Bytes> value, long timestamp, long importId, String author) implements Change {}
 
   /** Where a feed can go on. Unless {@code resolved} is zero, every version up to that time has been given. */
-  record Checkpoint(String cursor, long resolved) implements Change {}
+  record ResumePoint(String cursor, long resolved) implements Change {}
 }

@@ -11,7 +11,6 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.protobuf.ProtoUtils;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +70,7 @@ final class Connection extends ClientCall.Listener<Answers> {
   private static NioSocketChannel socket(Tls tls) {
     var socket = new NioSocketChannel();
     if (tls != null) {
-      socket.pipeline().addFirst(new SslHandler(tls.newEngine()));
+      tls.secure(socket);
     }
     return socket;
   }

@@ -64,7 +64,7 @@ final class Position {
       request.setCursor(cursor).setSince(cursor.isEmpty() ? response.getResolved() : 0);
       given = new Tally();
       read = given;
-      news.add(new Change.Checkpoint(cursor, response.getResolved()));
+      news.add(new Change.ResumePoint(cursor, response.getResolved()));
     }
     return news;
   }

@@ -81,8 +81,8 @@ public class Reader {
   }
 
   /** Returns where a span's changes go on after its resolved time. Scan as of that time afterwards, and not before. */
-  public final Change.Checkpoint cursor(Span span) {
+  public final Change.ResumePoint cursor(Span span) {
     Answer answer = nodes.ask(deadline(), null, Call.newBuilder().setCursor(CursorRequest.newBuilder().setSpan(span.message()).setAsOf(asOf)));
-    return new Change.Checkpoint(answer.getCursor(), answer.getTimestamp());
+    return new Change.ResumePoint(answer.getCursor(), answer.getTimestamp());
   }
 }

@@ -1,7 +1,12 @@
 package io.github.tallowmere.waybill;
 
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -13,6 +18,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.KeyManagerFactory;
@@ -24,10 +31,14 @@ import javax.net.ssl.X509TrustManager;
 
 /** TLS by the JDK. gRPC's own would know a node by its host name and not by its role, and some builds of Netty lack what it needs. */
 final class Tls {
+  private static final Pattern SERIAL = Pattern.compile("\\p{XDigit}+");
+
+  private final Path dir;
   private final SSLContext context;
 
   /** Reads a directory from {@code waybill cert create}. */
   Tls(Path dir) {
+    this.dir = dir;
     String name = Files.exists(dir.resolve("client.crt")) ? "client" : "node";
     try {
       Certificate[] own = certificates(dir.resolve(name + ".crt"));
@@ -45,8 +56,9 @@ final class Tls {
       var trustManagers = TrustManagerFactory.getInstance("PKIX");
       trustManagers.init(authorities);
 
+      var onlyNodes = new OnlyNodes((X509TrustManager) trustManagers.getTrustManagers()[0], dir);
       context = SSLContext.getInstance("TLSv1.3");
-      context.init(keyManagers.getKeyManagers(), new TrustManager[] {new OnlyNodes((X509TrustManager) trustManagers.getTrustManagers()[0])}, null);
+      context.init(keyManagers.getKeyManagers(), new TrustManager[] {onlyNodes}, null);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException | IndexOutOfBoundsException unusable) {
       throw WaybillException.invalid(dir + " needs ca.crt, client.crt and client.key: " + unusable);
     }
@@ -64,20 +76,54 @@ final class Tls {
     }
   }
 
-  SSLEngine newEngine() {
+  /** Gives a new socket TLS, and closes it within a second once its server's certificate is revoked. */
+  void secure(Channel socket) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(true);
     var parameters = engine.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {"h2"});
     engine.setSSLParameters(parameters);
-    return engine;
+    var handler = new SslHandler(engine);
+    socket.pipeline().addFirst(handler);
+    handler.handshakeFuture().addListener(handshake -> {
+      if (handshake.isSuccess()) {
+        var server = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+        var checks = socket.eventLoop().scheduleWithFixedDelay(() -> closeIfRevoked(socket, server), 1, 1, TimeUnit.SECONDS);
+        socket.closeFuture().addListener(closed -> checks.cancel(false));
+      }
+    });
   }
 
-  /** Accepts any server that has a node's certificate from a trusted authority. */
-  private record OnlyNodes(X509TrustManager authorities) implements X509TrustManager {
+  private void closeIfRevoked(Channel socket, X509Certificate server) {
+    try {
+      checkNotRevoked(server, dir);
+    } catch (CertificateException revoked) {
+      socket.pipeline().firstContext().close(); // gRPC's handler would wait for its streams to end.
+    }
+  }
+
+  private static void checkNotRevoked(X509Certificate server, Path dir) throws CertificateException {
+    String listed;
+    try {
+      listed = Files.readString(dir.resolve("revoked"), StandardCharsets.ISO_8859_1);
+    } catch (NoSuchFileException none) {
+      return;
+    } catch (IOException unreadable) {
+      throw new CertificateException(unreadable);
+    }
+    for (String word : listed.replace(":", "").split("\\s+")) {
+      if (SERIAL.matcher(word).matches() && new BigInteger(word, 16).equals(server.getSerialNumber())) {
+        throw new CertificateException("the server's certificate has been revoked");
+      }
+    }
+  }
+
+  /** Accepts any server that has a node's certificate from a trusted authority, unless that is revoked. */
+  private record OnlyNodes(X509TrustManager authorities, Path dir) implements X509TrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
       authorities.checkServerTrusted(chain, authType);
+      checkNotRevoked(chain[0], dir);
       try {
         var subject = new LdapName(chain[0].getSubjectX500Principal().getName());
         var roles = subject.getRdns().stream().filter(part -> part.getType().equals("OU")).map(part -> part.getValue()).toList();
