@@ -72,7 +72,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"X7", "a promoted standby calls a lost commit not committed",
-		[]edit{{standbyHolder, "state.KnownFrom = max(state.KnownFrom, ts)", ""}},
+		[]edit{{standbyHolder, "h.noteRestore(state, ts)", ""}},
 		"./test/sim", standbyReads,
 	},
 	{

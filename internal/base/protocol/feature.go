@@ -52,6 +52,9 @@ const ImportsAhead Feature = V5
 // Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
 const Sieves Feature = V5
 
+// RestoresApart has a range record a restore apart from a loss. An earlier holder would miss it, and call a restored commit aborted.
+const RestoresApart Feature = V5
+
 // Authors has versions, log entries and blocks of rows name who wrote them.
 const Authors Feature = V5
 

@@ -78,8 +78,7 @@ func (m *Mender) round(ctx context.Context) error {
 				suspects[imp.Id] = suspects[imp.Id] || imp.Promised()
 			}
 		}
-		// Ranges of own IDs cannot tell a recovery from a restore.
-		if state.KnownFrom >= state.Deepest() && state.KnownFrom > m.audited[state.Range.Id] {
+		if state.LostUntil >= state.Deepest() && state.LostUntil > m.audited[state.Range.Id] {
 			recovered = append(recovered, state)
 		}
 	}
@@ -98,7 +97,7 @@ func (m *Mender) round(ctx context.Context) error {
 	clear(m.pending)
 	m.meanwhile = slices.DeleteFunc(m.meanwhile, func(entry *wire.ImportEntry) bool { return suspects[entry.Id] && m.reported(ctx, entry.Id) })
 	for _, state := range recovered {
-		m.audited[state.Range.Id] = state.KnownFrom
+		m.audited[state.Range.Id] = state.LostUntil
 	}
 	return nil
 }

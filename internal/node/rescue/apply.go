@@ -147,7 +147,7 @@ func (s share) settle(_ context.Context, r *Replica) error {
 	// L9: no ceiling can be asked for, but the lost holder served no read later than now.
 	m.Progress.Floor, m.Progress.Released = max(m.Progress.Floor, s.now)+1, true
 	m.State.Merge, m.State.FrozenFor = nil, 0
-	m.State.KnownFrom = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
+	m.State.LostUntil = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
 	batch := s.store.Engine.NewBatch()
 	defer batch.Close()
 	if changes[0].cut {
@@ -216,7 +216,7 @@ func (s share) descriptor(c Change, pinned bool) *wire.Descriptor {
 func (s share) createEmpty() error {
 	for _, c := range s.Changes {
 		if c.From == nil && c.Store == s.store.Identity.Store {
-			m := command.NewMachine(&command.State{Oldest: s.now, KnownFrom: s.now, Range: s.descriptor(c, true)}, s.now)
+			m := command.NewMachine(&command.State{Oldest: s.now, LostUntil: s.now, Range: s.descriptor(c, true)}, s.now)
 			if err := s.store.Engine.Remove(c.Span, replica.Locals(m)...); err != nil {
 				return err
 			}

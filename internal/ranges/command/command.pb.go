@@ -160,8 +160,11 @@ type State struct {
 	Born uint64 `protobuf:"fixed64,9,opt,name=born,proto3" json:"born,omitempty"`
 	// In key order, the keys that can be read before oldest, because they had more history when they merged.
 	Deeper []*Depth `protobuf:"bytes,10,rep,name=deeper,proto3" json:"deeper,omitempty"`
-	// Outcomes of transactions up to this time may be missing, because the range was recovered or restored.
-	KnownFrom uint64 `protobuf:"fixed64,30,opt,name=known_from,json=knownFrom,proto3" json:"known_from,omitempty"`
+	// Any write up to this time may be missing, because the range was recovered or its disks were put back.
+	LostUntil uint64 `protobuf:"fixed64,30,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// Transactions up to this time may have their outcomes only in the cluster that the rows came from, by a restore or
+	// a takeover. No version is missing. Before protocol 5, this time was put in lost_until.
+	RestoredUntil uint64 `protobuf:"fixed64,32,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
 	// At or above Import.decided of every import that the range has forgotten.
 	ImportsForgotten uint64 `protobuf:"fixed64,31,opt,name=imports_forgotten,json=importsForgotten,proto3" json:"imports_forgotten,omitempty"`
 	// The backups' links whose history the range has, newest first.
@@ -272,9 +275,16 @@ func (x *State) GetDeeper() []*Depth {
 	return nil
 }
 
-func (x *State) GetKnownFrom() uint64 {
+func (x *State) GetLostUntil() uint64 {
 	if x != nil {
-		return x.KnownFrom
+		return x.LostUntil
+	}
+	return 0
+}
+
+func (x *State) GetRestoredUntil() uint64 {
+	if x != nil {
+		return x.RestoredUntil
 	}
 	return 0
 }
@@ -1715,7 +1725,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x9d\x04\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xc4\x04\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1730,7 +1740,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06deeper\x18\n" +
 	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
 	"\n" +
-	"known_from\x18\x1e \x01(\x06R\tknownFrom\x12+\n" +
+	"lost_until\x18\x1e \x01(\x06R\tlostUntil\x12%\n" +
+	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
 	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf8\x01\n" +

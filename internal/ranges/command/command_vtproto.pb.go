@@ -35,7 +35,8 @@ func (m *State) CloneVT() *State {
 	r.Merged = m.Merged
 	r.Collected = m.Collected
 	r.Born = m.Born
-	r.KnownFrom = m.KnownFrom
+	r.LostUntil = m.LostUntil
+	r.RestoredUntil = m.RestoredUntil
 	r.ImportsForgotten = m.ImportsForgotten
 	r.Standby = m.Standby.CloneVT()
 	if rhs := m.Range; rhs != nil {
@@ -675,6 +676,14 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RestoredUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoredUntil))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ImportsForgotten != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportsForgotten))
@@ -683,9 +692,9 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf9
 	}
-	if m.KnownFrom != 0 {
+	if m.LostUntil != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownFrom))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostUntil))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2344,10 +2353,13 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.KnownFrom != 0 {
+	if m.LostUntil != 0 {
 		n += 10
 	}
 	if m.ImportsForgotten != 0 {
+		n += 10
+	}
+	if m.RestoredUntil != 0 {
 		n += 10
 	}
 	if m.Standby != nil {
@@ -3252,13 +3264,13 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntil", wireType)
 			}
-			m.KnownFrom = 0
+			m.LostUntil = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KnownFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LostUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 31:
 			if wireType != 1 {
@@ -3269,6 +3281,16 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ImportsForgotten = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUntil", wireType)
+			}
+			m.RestoredUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 2 {
@@ -6724,13 +6746,13 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntil", wireType)
 			}
-			m.KnownFrom = 0
+			m.LostUntil = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KnownFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LostUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 31:
 			if wireType != 1 {
@@ -6741,6 +6763,16 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ImportsForgotten = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUntil", wireType)
+			}
+			m.RestoredUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 40:
 			if wireType != 2 {

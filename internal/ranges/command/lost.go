@@ -22,17 +22,20 @@ func (s *State) Stage(id uint64) (wire.ImportStep_Stage, hlc.Timestamp) {
 	}
 }
 
-// Recovered returns the time up to which a recovery may have cost the range versions, or zero. Among users' keys and
-// the cluster's own tables, nothing else raises KnownFrom past Oldest.
+// Recovered returns the time up to which the range may have lost versions that could otherwise be read, or zero. Ranges of
+// own IDs report a loss by OutcomesFrom alone, since an earlier release may have left a restore's time in their LostUntil.
 func (s *State) Recovered() hlc.Timestamp {
-	if s.KnownFrom < s.Deepest() || keys.Txns.Contains(s.Range.Start) {
+	if s.LostUntil < s.Deepest() || keys.Txns.Contains(s.Range.Start) {
 		return 0
 	}
-	return s.KnownFrom
+	return s.LostUntil
 }
+
+// OutcomesFrom returns the time after which neither a loss nor a restore has left a transaction's outcome unknown (X7).
+func (s *State) OutcomesFrom() hlc.Timestamp { return max(s.LostUntil, s.RestoredUntil) }
 
 // MayLack reports whether someone who read at ts may have seen versions that the range does not have. That it has
 // none after ts then proves nothing.
 func (s *State) MayLack(ts hlc.Timestamp) bool {
-	return ts < s.KnownFrom && ts < s.Recovered() || s.Standby.GaveUp(ts)
+	return ts < s.LostUntil && ts < s.Recovered() || s.Standby.GaveUp(ts)
 }

@@ -95,7 +95,7 @@ func (h *collector) collect(c *Call) Wait {
 				cmd.State.Collected = cmd.State.Oldest
 			}
 			if crowded {
-				settle(cmd.State, page, min(h.state.Oldest, h.env.Horizon.Load()))
+				h.settle(cmd.State, page, min(h.state.Oldest, h.env.Horizon.Load()))
 			}
 		}
 		return h.proposeBulk(c, cmd, &wire.Response{Oldest: h.state.Oldest, Resume: resume(req, page, nil)})
@@ -104,11 +104,11 @@ func (h *collector) collect(c *Call) Wait {
 
 // settle has the collection of a page settle the rows of the imports that the range had learnt of before a time (I6).
 // That time is also past the outcomes of the transactions that a restore among them made unknown (X7).
-func settle(state *command.State, page span.Span, before hlc.Timestamp) {
+func (h *collector) settle(state *command.State, page span.Span, before hlc.Timestamp) {
 	for _, imp := range state.Imports {
 		if imp.Phase == command.Import_COMMITTED && max(imp.Timestamp, imp.Learnt) < before {
 			if imp.Uncover(page); imp.Restores() {
-				state.KnownFrom = max(state.KnownFrom, imp.Timestamp)
+				h.noteRestore(state, imp.Timestamp)
 			}
 		}
 	}

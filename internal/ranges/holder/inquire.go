@@ -17,7 +17,7 @@ func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
 	}
 	response.Recovered = h.state.Recovered()
 	if keys.Systems.Contains(h.state.Range.Start) {
-		response.Recovered = h.state.KnownFrom // Only a loss raises it here, and a job may outlast the history (I9).
+		response.Recovered = h.state.LostUntil // A job may outlast the history (I9).
 	}
 	if step.Timestamp != 0 && response.Stage != wire.ImportStep_SHOWN {
 		return h.confirm(c, response) // The caller may give the range's rows up on this word.

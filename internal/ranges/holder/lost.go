@@ -3,6 +3,7 @@ package holder
 import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -13,16 +14,25 @@ func (h *core) recordLoss() (unrecorded bool) {
 		return false
 	}
 	until := h.env.LostUntil(h.state.Range)
-	if until <= h.state.KnownFrom {
+	if until <= h.state.LostUntil {
 		return false
 	}
 	// A frozen range's state is on its way to its neighbour, which has the same stores.
 	if h.pause == nil && !h.frozen {
 		state := h.state.CloneVT()
-		state.KnownFrom = until
+		state.LostUntil = until
 		h.change(&command.Command{State: state})
 	}
 	return true
+}
+
+// noteRestore has the range's next state say that its rows up to a time came from another cluster.
+func (h *core) noteRestore(next *command.State, until hlc.Timestamp) {
+	if h.has(protocol.RestoresApart) {
+		next.RestoredUntil = max(next.RestoredUntil, until)
+	} else {
+		next.LostUntil = max(next.LostUntil, until)
+	}
 }
 
 // errLost refuses to go on from a time whose versions the range may lack (F2, I12, S8). It names no window, so that

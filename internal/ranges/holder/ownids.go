@@ -42,12 +42,12 @@ func (h *committer) awaitsOwnID(c *Call, id *wire.TxnID) bool {
 
 // ownIDsKnownFrom returns the time after which the range has every outcome under an own ID.
 func ownIDsKnownFrom(state *command.State) hlc.Timestamp {
-	return max(state.KnownFrom, hlc.Add(state.Horizon, -wire.OwnIDTime))
+	return max(state.OutcomesFrom(), hlc.Add(state.Horizon, -wire.OwnIDTime))
 }
 
 // withKnown adds to a Settle's refusal the times for which the lack of a commit can be trusted (X7).
 func (h *committer) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) error {
-	from := max(h.state.KnownFrom, h.env.Horizon.Load(), h.state.Restored(id.Anchor))
+	from := max(h.state.OutcomesFrom(), h.env.Horizon.Load(), h.state.Restored(id.Anchor))
 	if id.Born == 0 {
 		from = ownIDsKnownFrom(h.state)
 		if h.state.Undecided(id.Anchor, nil, func(*command.Import) bool { return true }) != nil {
@@ -64,9 +64,9 @@ func (h *collector) ownIDs(c *Call) Wait {
 	req := c.Request
 	var r reading
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
-		if from := req.OwnIds.UnknownUntil; from > h.state.KnownFrom {
+		if from := req.OwnIds.UnknownUntil; from > h.state.OutcomesFrom() {
 			state := h.state.CloneVT()
-			state.KnownFrom = from
+			h.noteRestore(state, from)
 			return h.change(&command.Command{State: state})
 		}
 		r = h.begin(req, now)

@@ -208,7 +208,7 @@ func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 	case s != nil && s.Complete >= step.Timestamp:
 		return h.stepTaken(c)
 	// A range that was recovered may have lost versions that it had taken (S7).
-	case !h.isIn(step, command.Standby_FOLLOWING) || s.Complete < step.Complete || h.state.KnownFrom > s.Created:
+	case !h.isIn(step, command.Standby_FOLLOWING) || s.Complete < step.Complete || h.state.LostUntil > s.Created:
 		return h.refuseStep(step)
 	case step.Timestamp > now:
 		return waitFor(waitForClock(now, step.Timestamp))
@@ -300,7 +300,7 @@ func (h *importer) endStandby(c *Call, now hlc.Timestamp) verdict {
 	state := h.state.WithStandby(func(s *command.Standby) { s.Phase = command.Standby_ENDED })
 	// The primary may have committed under any ID until now (X7).
 	if promotes && keys.Txns.Contains(state.Range.Start) {
-		state.KnownFrom = max(state.KnownFrom, ts)
+		h.noteRestore(state, ts)
 	}
 	return h.change(&command.Command{Timestamp: ts, State: state})
 }
