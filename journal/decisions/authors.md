@@ -24,7 +24,21 @@ A log entry holds the name once for all its writes.
 | Write buffers, and blocks of rows on their way | The name, and 1 to 4 bytes | By the format |
 | Without TLS | Nothing | There is no name |
 
-The aim was under 2% of the main job. That is not settled. These runs were on two cores of a machine with a load average above 200, with three nodes and TLS, alternately:
+The aim was under 2% of the ledger workload. That keeps 6.5 cores busy with 14,000 transactions a second, so 2% is 9.3 µs for each. Runs in turn differ by more than that.
+So three clusters ran at once, with transactions alone; [the manual](../../docs/security.md#authors) has the method. These are the nodes' µs for a transaction.
+
+| Run | No name | No name | A name of 15 bytes | Less the mean of the others |
+|---|---|---|---|---|
+| 1, in which all three had a p99 of 100 ms or more | 219.4 | 210.4 | 207.0 | −7.9 |
+| 2 | 188.3 | 183.3 | 187.7 | 1.9 |
+| 3 | 170.3 | 173.0 | 169.6 | −2.1 |
+| 4 | 176.7 | 174.8 | 174.9 | −0.9 |
+| 5 | 191.3 | 187.0 | 191.0 | 1.9 |
+| 6 | 177.0 | 178.3 | 176.2 | −1.5 |
+
+The mean is −1.4 µs, with a 95% interval of −5.2 to 2.4. The upper end is 0.5% of the workload. Left out are reads, imports, backups and deep compactions, which handle the bytes above.
+
+A first try settled nothing. Its runs were on two cores of a machine with a load average above 200, with three nodes and TLS, alternately:
 `workload ledger --shipments 20000 --quiet --rate 4000 --duration 15s`. The later version has authors, [scopes](scopes.md), and [events and top](events.md). No run had a violation.
 
 | Version | Row operations per core-second | Median |

@@ -18,7 +18,7 @@ Anchoring at the first key read would save that, but would send every commit thr
 
 ## Smaller choices
 
-- **gRPC, and not a framing of our own.** The stream then passes the node's checks of role, scope and cluster, and its accounts, with nothing new. The cost is that Python's gRPC checks a server's host name and cannot check its role.
+- **gRPC, and not a framing of our own.** The stream then passes the node's checks of role, scope and cluster, and its accounts, with nothing new. The cost is that Python's gRPC cannot check a server's role, and so [does not do the TLS](../bugs/760-python-trusted-any-role.md).
 - **Hints name a node's number, and not its address.** A client thus connects only to what it was given, so proxies and certificates keep working. A large cluster's clients must list all nodes to save every hop.
 - **Calls' IDs must rise.** A commit that came twice could otherwise commit the next run, with the last run's writes.
 - **Scans go a page at a time,** so that resuming is no special case. Feeds keep their own call, since a node reads ahead for them.
@@ -28,22 +28,21 @@ Anchoring at the first key read would save that, but would send every commit thr
 
 ## Figures
 
-These are from a machine that was shared with about eight times more work than it had cores, so only the ratio of CPU times says much. None is from a quiet one yet.
-`.ci/clients -v -run 'NodesCost|ClientsRates' -seconds 5` repeats them.
+[The manual](../../docs/thin-clients.md#speed) has the method, and each client's own rate. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 38%.
+These are the nodes' µs for a request in all three runs. A star marks a run beyond the latency limits.
 
-| The nodes' CPU for a request of the ledger mix: 3 nodes, 150 ranges, one run of 3 s | Go client | Stream |
-|---|---|---|
-| Offered 20,000 a second | 35.9 µs | 50.9 µs |
-| Offered 80,000, which was more than the machine could do | 20.9 µs | 34.7 µs |
+| Requests/s | Go client | Stream | Go's median over the stream's |
+|---|---|---|---|
+| 50,000 | 32.4; 30.8; 28.8 | 79.9; 79.8; 79.2 | 39% |
+| 100,000 | 19.2; 19.3; 18.7 | 44.5; 44.4; 44.1 | 43% |
+| 150,000 | 17.4; 16.2; 16.7 | 32.5\*; 33.0\*; 32.6\* | 51% |
+| 200,000 | 14.0\*; 13.4\*; 13.3\* | 31.2\*; 31.0\*; 30.8\* | 43% |
+| 250,000 | 12.6\*; 12.6\*; 11.8\* | 28.4\*; 32.1\*; 26.1\* | 44% |
 
-So at the same load the stream got 60 to 71% of the Go client's rate from a core of the nodes. The aim was half with each at its top rate, which this machine could not reach.
-The stream's load came from a small client in Go that makes the same calls as the Python and Java ones.
+An earlier run on an overloaded machine gave 60 to 71% at equal loads, and misled us.
 
-Each client's own rate, in one process with 64 callers, on 20,000 keys of 200 bytes in one range; one run of 2 s each, with about five times more work than cores:
+Two things stand out, and neither has been profiled or tried:
 
-| Client | Gets a second | p50, p99 in ms | Read-and-write transactions a second | p50, p99 in ms |
-|---|---|---|---|---|
-| Java | 9,599 | 3.0, 35 | 2,150 | 28, 84 |
-| Python, asyncio | 6,141 | 8.4, 28 | 922 | 63, 191 |
-| Python, threads | 1,446 | 35, 139 | 633 | 100, 149 |
-| TypeScript, over HTTP | 214 | 321, 486 | 188 | 348, 504 |
+- The stream keeps 4.0 cores busy at 50,000 requests a second, and only 4.9 at three times that. So most of its cost goes by the message, and not by the call.
+  Nothing paces its messages, and each wakes four goroutines in turn.
+- At 150,000 its reads' p99 is 11 to 36 ms, but its transactions' is 130 to 600. That fits a hot key whose turns last a replication each, as above.

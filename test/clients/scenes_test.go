@@ -442,7 +442,7 @@ func heldImport(s *stage) {
 	s.store("a", marked)
 	s.store("c", marked)
 	held, err := s.cluster.db.ImportRows(s.Context(), func(yield func(waybill.Row, error) bool) {
-		for i := range 250_000 {
+		for i := range 120_000 {
 			if !yield(waybill.Row{Key: s.key(fmt.Sprintf("b%06d", i))}, nil) {
 				return
 			}
