@@ -22,8 +22,12 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Errand, atlas, annex | A holder's background *task*; the *key map* of a store's replicas; a log entry's *side file* |
 | Course, tour, scout, roster | A call's *picker* of replicas; a *walk* over a span; a *search* for a holder; a client's *node list* |
 | Lobby, front, door, desk, letter | A node that is *joining*; the *shared listener* and one *server's listener*; an *inline reader*; an *envelope* |
+| Scope | The keys that a link or a feed covers. A certificate has a *remit*. *Grant* was tried first, but support and locks are granted |
+| Checkpoint | In the manual, only the log's. A feed in Python or Java yields a `ResumePoint` |
+| Witness | What a range does with a link, as the manifest's field has it. A clock is judged by *referees*; refusals go to a *reporter*; a test's import has a *sentinel* row |
+| `State.KnownFrom` | `LostUntil` for a recovery, and `RestoredUntil` for a restore or a takeover |
 
-Three words still have two meanings that users see. *Scope* is a link's and a certificate's, *checkpoint* the log's and a feed's, and *event* the cluster's and a shipment's.
+*Event* is the cluster's. Two released uses stay: Go's `Event` of a feed, and the shipments' events that are the workload's sample data.
 
 Old words remain where a name may not change: the manifest's fields `ledger` and `ledger_as_of`, the suffix `.annex`, and the
 names of probes, which are a metric's labels.

@@ -694,7 +694,7 @@ type LivenessNote struct {
 	Voucher uint32 `protobuf:"varint,10,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The incarnation that named the voucher, as its last act.
 	Stopped uint64 `protobuf:"fixed64,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	// The witnesses that have been silent for so long that their clocks do not count.
+	// The referees that have been silent for so long that their clocks do not count.
 	Absent []uint32 `protobuf:"varint,12,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The seals that bound the incarnation in stopped (R15).
 	Duties []*Seal `protobuf:"bytes,13,rep,name=duties,proto3" json:"duties,omitempty"`

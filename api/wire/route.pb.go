@@ -418,7 +418,7 @@ type NodesResponse struct {
 	Nodes []*NodesResponse_Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Other addresses that the node counts as its cluster's: its join list, and those of removed nodes.
 	OtherAddresses []string `protobuf:"bytes,5,rep,name=other_addresses,json=otherAddresses,proto3" json:"other_addresses,omitempty"`
-	// For a scoped caller, what the anchors of its own transaction IDs must end with.
+	// For a limited caller, what the anchors of its own transaction IDs must end with.
 	IdSpace       []byte `protobuf:"bytes,20,opt,name=id_space,json=idSpace,proto3" json:"id_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

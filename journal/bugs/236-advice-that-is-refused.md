@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestStatusAdvisesNoAbandonmentThatIsRefused`. `TestRestartBesideAbsentWitnessesIsNamedAndEndsWithAnAbandonment` now also requires the offer.
+**Tests.** `TestStatusAdvisesNoAbandonmentThatIsRefused`. `TestRestartBesideAbsentRefereesIsNamedAndEndsWithAnAbandonment` now also requires the offer.

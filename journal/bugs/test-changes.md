@@ -260,7 +260,7 @@ A model that wrote none of the changes in the last two tables read them from the
 | `TestASurvivorThatWasInStepLosesNothing` requires that an import which was held at the recovery is refused, and commits it anew | Bug 221. It had required the commit, which the survivor cannot tell from one after a lost abort. The rows that it checks are the same |
 | `TestAuditKeepsAnAbortThatTheClusterLost` loses the abort by a put-back and releases the URL, where it recovered | Bug 221 closed the old way to a commit after an abort. No assertion changed |
 | `TestLossOfTheChainBeforeAReleasedOneIsNoticed` expires up to now, and requires that both chains go | Bug 208. Its earlier time had spared the lost chain, which only that bug hid |
-| `TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve` replaces that of eleven, and `TestWitnessesOnlyMakeUpForMissingPeers` expects one more | Bug 213 adds a witness that changes. Both begin with a confirmed time, since a store asks all until then. The counts are still exact |
+| `TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve` replaces that of eleven, and `TestRefereesOnlyMakeUpForMissingPeers` expects one more | Bug 213 adds a witness that changes. Both begin with a confirmed time, since a store asks all until then. The counts are still exact |
 | `TestNineDaysKeepWhatIsYoungAndDropWhatIsOld` keeps jobs for two days, and looks for old ones every 10 s | Retirement never ran in it. It has more assertions, and lost none |
 | `TestConnectionWithManyUnsentAnswersIsRefusedUntilItReadsOrLosesThem` keeps its unsent buffers | It dropped them, and dropped ones [are now freed](217-dropped-answers.md). No assertion changed |
 | `servertest.Never` replaces testify's | That left its last check running after it had returned, which raced with the stop of the nodes in one run of CI. The times are the same, and the last check now counts |

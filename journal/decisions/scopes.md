@@ -10,7 +10,7 @@ Every certificate reached all keys, and one that leaked meant a new authority fo
 |---|---|
 | Grants in one of the cluster's tables | They are in no backup, and disks that are put back undo them |
 | A critical extension in the certificate | The last release would refuse it, but so does Go's own check at the handshake, which would have to be replaced |
-| **The unit `scoped-ROLE`, and a URI for each prefix** | A change needs a new certificate |
+| **The unit `limited-ROLE`, and a URI for each prefix** | A change needs a new certificate |
 
 The last release finds no role in such a unit. A certificate that has only one of the two marks has no role, since releases would differ on it.
 An administrator cannot be scoped: jobs, backups and ranges are shared by all keys, and each would need its own rule.

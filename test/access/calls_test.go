@@ -35,7 +35,7 @@ var team = auth.Subject{Name: "team", Role: auth.Write, Prefixes: []string{"own/
 // A call names keys under a prefix. It fails with PERMISSION_DENIED if it is refused, and with errNoAnswer if it got nowhere.
 type call struct {
 	name string
-	// needs is what a scoped caller must be allowed under the prefix.
+	// needs is what a limited caller must be allowed under the prefix.
 	needs need
 	try   func(prefix string) error
 }
@@ -51,7 +51,7 @@ const (
 
 var errNoAnswer = errors.New("no answer")
 
-// everyCall returns those of all interfaces, on connections that are kept. Whatever it has no example of must be closed to scoped callers.
+// everyCall returns those of all interfaces, on connections that are kept. Whatever it has no example of must be closed to limited callers.
 func (c *caller) everyCall() (calls []call) {
 	now, err := c.admin.db().Now(c.t.Context())
 	require.NoError(c.t, err)
@@ -369,7 +369,7 @@ func exchange(stream *rpc.Stream, batch *wire.RequestBatch) error {
 	return resp.Err()
 }
 
-func TestEveryCallKeepsToTheScope(t *testing.T) {
+func TestEveryCallKeepsToTheRemit(t *testing.T) {
 	c := startCluster(t, 2)
 	// A row that is in memory is answered on the shortest path.
 	c.must(c.admin.db().Put(t.Context(), []byte("other/k"), []byte("secret")))

@@ -40,13 +40,13 @@ func (c *cluster) awaitEvent(kind, author, text string) (events []waybill.Cluste
 
 func TestOrdersJobsAndRefusalsAreInTheClusterAndItsBackups(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()
-	root, scoped := c.admin.db(), c.issue(team)
+	root, limited := c.admin.db(), c.issue(team)
 	c.must(root.SetSetting(ctx, "history", "1h"))
 	c.must(root.Backup(ctx, c.backupURL(), waybill.BackupOptions{}))
 	_, err := root.Backup(ctx, "s3://key:hunter2@backups/x?endpoint=https://"+c.blob, waybill.BackupOptions{})
 	require.Error(t, err)
 	for i := range 200 {
-		_, err := scoped.db().Get(ctx, fmt.Append(nil, "payroll/", i))
+		_, err := limited.db().Get(ctx, fmt.Append(nil, "payroll/", i))
 		require.ErrorIs(t, err, waybill.ErrPermissionDenied)
 	}
 	c.issue(auth.Subject{Name: "web", Role: auth.Read}).post("/v1/txn", "{}")

@@ -23,10 +23,10 @@ import (
 
 func TestTLSAndOtherClusters(t *testing.T) {
 	t.Parallel()
-	certs, reader, scoped, strange := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	certs, reader, limited, strange := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	command(t, "cert", "create", "--certs-dir", certs)
 	command(t, "cert", "create", "--certs-dir", certs, "--role", "read", "--out", reader)
-	command(t, "cert", "create", "--certs-dir", certs, "--role", "write", "--prefix", "scoped/", "--out", scoped)
+	command(t, "cert", "create", "--certs-dir", certs, "--role", "write", "--prefix", "limited/", "--out", limited)
 	command(t, "cert", "create", "--certs-dir", filepath.Join(strange, "authority"), "--role", "write", "--out", strange)
 	one, other := startCluster(t, 1, "--certs-dir", certs), startCluster(t, 1, "--certs-dir", certs)
 	eachLanguage(t, func(t *testing.T, d *driver) {
@@ -47,8 +47,8 @@ func TestTLSAndOtherClusters(t *testing.T) {
 		})
 		require.Equal(t, "permission_denied", codeOf(err), "bug 189: a function's error stands only if its reads have passed their check")
 
-		s.client = d.open(t, one.addresses(d), patient, 5*time.Second, scoped)
-		s.prefix = "scoped/" + d.name
+		s.client = d.open(t, one.addresses(d), patient, 5*time.Second, limited)
+		s.prefix = "limited/" + d.name
 		s.ok("put", s.key("a"), marked)
 		require.Len(t, s.ok("many", "-", s.key("a"), s.key("b")), 2)
 		s.fails("permission_denied", "many", "-", s.key("a"), []byte(d.name))

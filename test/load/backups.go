@@ -107,7 +107,7 @@ func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, int
 	op := c.recorder.Begin(history.Restore, "restore")
 	into := c.keys.restored(op.ID)
 	op.Source = &history.Source{Span: s, AsOf: at, Into: into}
-	target, witness := prefix(into), prefix(into)
+	target, sentinel := prefix(into), prefix(into)
 	c.Before(Moment{Step: Restore, Key: into})
 	job, err := c.db.StartRestore(ctx, c.BackupURL, waybill.RestoreOptions{AsOf: waybill.Timestamp(at), Span: new(spanOf(s)), IntoPrefix: []byte(into)})
 	var restored waybill.Restored
@@ -116,7 +116,7 @@ func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, int
 		if intruder {
 			sleep(ctx, c.upTo(c.JobPause/5))
 			c.putKey(ctx, "intrude", into+s.From)
-			witness.From = history.Key(into + s.From).To
+			sentinel.From = history.Key(into + s.From).To
 		}
 		sleep(ctx, c.upTo(c.JobPause/10))
 		_ = c.scanAll(ctx, target, 0) // the record has the error
@@ -125,7 +125,7 @@ func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, int
 	if c.end(op, restored.Timestamp, err); err == nil {
 		op.Sum = &history.Sum{Span: target, Rows: restored.Rows, Hex: restored.Sum}
 	} else if op.Outcome == history.Unknown {
-		c.doubtJob(op, witness)
+		c.doubtJob(op, sentinel)
 	}
 	return err
 }

@@ -69,7 +69,7 @@ func (c *client) disturbYard(ctx context.Context, yard history.Span) {
 	}
 }
 
-// purgeYard always holds its purge, which leaves no row that could witness its outcome.
+// purgeYard always holds its purge, which leaves no row that could show its outcome.
 func (c *client) purgeYard(ctx context.Context, yard history.Span, before waybill.Timestamp) {
 	op := c.recorder.Begin(history.Import, "purge")
 	op.Clears, op.Before = &yard, uint64(before)
@@ -88,7 +88,7 @@ func (c *client) importYard(ctx context.Context, yard history.Span, since waybil
 	if op.Clears == nil || c.oneIn(3) {
 		op.UnchangedSince, options.UnchangedSince = uint64(since), since
 	}
-	witness := history.Write{Verb: history.Put, Key: yard.From + "witness", Value: value(op, yardRows)}
-	op.Writes = append([]history.Write{witness}, c.yardWrites(op, yard, 3)...)
+	sentinel := history.Write{Verb: history.Put, Key: yard.From + "witness", Value: value(op, yardRows)}
+	op.Writes = append([]history.Write{sentinel}, c.yardWrites(op, yard, 3)...)
 	c.runImport(ctx, op, options)
 }

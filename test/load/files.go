@@ -45,7 +45,7 @@ func (c *client) importFiles(ctx context.Context) {
 	c.endImport(ctx, op, options, result, err)
 }
 
-// planFiles deals rows out to files. The first row is a witness, and a key's first file has the value that counts.
+// planFiles deals rows out to files. The first row is a sentinel, and a key's first file has the value that counts.
 func (c *client) planFiles(op *history.Op) [][]byte {
 	shelf := c.shelf(c.shelved.Add(1)/importsPerShelf + c.Uint64N(2))
 	keys := []string{fmt.Sprintf("%simport-%d", shelf, op.ID)}

@@ -18,7 +18,7 @@ func (c *client) importRows(ctx context.Context) {
 	c.runImport(ctx, op, c.planImport(op))
 }
 
-// runImport imports an Op's writes, of which the first is a witness.
+// runImport imports an Op's writes, of which the first is a sentinel.
 func (c *client) runImport(ctx context.Context, op *history.Op, options waybill.ImportOptions) {
 	c.Before(Moment{Step: Decision, Key: op.Writes[0].Key})
 	result, err := c.db.ImportRows(ctx, func(yield func(waybill.Row, error) bool) {
@@ -52,7 +52,7 @@ func (c *client) endImport(ctx context.Context, op *history.Op, options waybill.
 	}
 }
 
-// planImport picks the rows. The first is a witness: nothing else writes its key, so it tells what
+// planImport picks the rows. The first is a sentinel: nothing else writes its key, so it tells what
 // became of the import.
 func (c *client) planImport(op *history.Op) waybill.ImportOptions {
 	options := waybill.ImportOptions{Hold: !c.oneIn(3), Repeatable: c.oneIn(2)}

@@ -35,11 +35,11 @@ func (c *client) doubt(op *history.Op, ask func(*client, context.Context, *histo
 	c.keep(doubt{op, ask, op.Kind == history.Txn && c.oneIn(4)})
 }
 
-// doubtJob hands over a job whose ID may be unknown. It has committed if witness has rows in the end.
-func (c *client) doubtJob(op *history.Op, witness history.Span) {
+// doubtJob hands over a job whose ID may be unknown. It has committed if sentinel has rows in the end.
+func (c *client) doubtJob(op *history.Op, sentinel history.Span) {
 	c.keep(doubt{op: op, last: true, ask: func(c *client, ctx context.Context, op *history.Op) error {
 		reply := replyOf(0, waybill.ErrAborted)
-		for row, err := range c.db.Scan(ctx, spanOf(witness), waybill.Limit(1)) {
+		for row, err := range c.db.Scan(ctx, spanOf(sentinel), waybill.Limit(1)) {
 			if err != nil {
 				return err
 			}

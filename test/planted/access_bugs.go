@@ -13,19 +13,19 @@ var accessBugs = []bug{
 		"./test/access", "TestEveryWayOfWritingNamesItsAuthorEverywhere",
 	},
 	{
-		"W2", "a get from memory skips the scope",
+		"W2", "a get from memory skips the remit",
 		[]edit{{"internal/node/kvservice/peek.go", " || !st.mayGet(get.Key)", ""}},
-		"./test/access", "TestEveryCallKeepsToTheScope",
+		"./test/access", "TestEveryCallKeepsToTheRemit",
 	},
 	{
-		"W2", "a relayed get skips the scope",
+		"W2", "a relayed get skips the remit",
 		[]edit{{"internal/node/kvservice/relay.go", " && st.mayGet(get.Key)", ""}},
-		"./test/access", "TestEveryCallKeepsToTheScope",
+		"./test/access", "TestEveryCallKeepsToTheRemit",
 	},
 	{
 		"W3", "news of a lease's move names its range's bound",
-		[]edit{{"internal/node/kvservice/scope.go", "st.caller.Scope.Veil(move.Start)", "move.Start"}},
-		"./test/access", "TestScopedCallerSeesNoBoundAmongOthersKeys",
+		[]edit{{"internal/node/kvservice/remit.go", "st.caller.Remit.Veil(move.Start)", "move.Start"}},
+		"./test/access", "TestLimitedCallerSeesNoBoundAmongOthersKeys",
 	},
 	{
 		"W4", "an open connection outlasts a revocation",

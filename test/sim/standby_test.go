@@ -106,8 +106,8 @@ func (s stage) requireTookOver(primary stage, at waybill.Timestamp) {
 	require.NoError(s.t, s.put("after the promotion"))
 }
 
-// standbyWitness reads a standby for as long as it is one, and notes what it saw.
-type standbyWitness struct {
+// standbyWatcher reads a standby for as long as it is one, and notes what it saw.
+type standbyWatcher struct {
 	site   stage
 	states map[waybill.Timestamp][]string
 	// fed is what a feed gave after since, up to resolved.
@@ -126,7 +126,7 @@ func rowsOf(scan func(func(waybill.Row, error) bool)) (rows []string, _ error) {
 }
 
 // read takes snapshots of the present, which a transaction finds range by range.
-func (w *standbyWitness) read(ctx context.Context) {
+func (w *standbyWatcher) read(ctx context.Context) {
 	for pace.Sleep(ctx, 300*time.Millisecond) {
 		var rows []string
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
@@ -144,7 +144,7 @@ func (w *standbyWitness) read(ctx context.Context) {
 }
 
 // feed stops at the first error, which a lost disk may cause.
-func (w *standbyWitness) feed(ctx context.Context) {
+func (w *standbyWatcher) feed(ctx context.Context) {
 	var unresolved []string
 	for e, err := range w.site.clients[1].Follow(ctx, everything, w.since) {
 		switch {
@@ -174,10 +174,10 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 		work, stopWork := context.WithCancel(context.Background())
 		watch, stopWatching := context.WithCancel(work)
 		defer func() { stopWork(); working.Wait(); watching.Wait(); faults.Wait() }()
-		witness := &standbyWitness{site: site, states: map[waybill.Timestamp][]string{}, since: first, resolved: first}
+		watcher := &standbyWatcher{site: site, states: map[waybill.Timestamp][]string{}, since: first, resolved: first}
 		working.Go(func() { primary.load.Run(work) })
-		watching.Go(func() { witness.read(watch) })
-		watching.Go(func() { witness.feed(watch) })
+		watching.Go(func() { watcher.read(watch) })
+		watching.Go(func() { watcher.feed(watch) })
 		site.lastKey.Store(new(prefix + "m"))
 		for _, s := range []stage{primary, site} {
 			own := d.fork()
@@ -209,14 +209,14 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 		require.NoError(t, primary.awaitHealth())
 		require.NoError(t, site.awaitHealth())
 
-		require.Greater(t, len(witness.states), 1)
-		for at, rows := range witness.states {
+		require.Greater(t, len(watcher.states), 1)
+		for at, rows := range watcher.states {
 			want, err := rowsOf(primary.db.AsOf(at).Scan(primary.within(patience), everything))
 			require.NoError(t, err)
 			require.Equal(t, want, rows, "at %d", at)
 		}
-		slices.Sort(witness.fed)
-		require.Equal(t, primary.versions(first, witness.resolved), witness.fed)
+		slices.Sort(watcher.fed)
+		require.Equal(t, primary.versions(first, watcher.resolved), watcher.fed)
 		history := primary.versions(first, at)
 		require.Equal(t, history, site.versions(first, at))
 		site.requireTookOver(primary, at)
@@ -227,6 +227,6 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 				delete(counts, name)
 			}
 		}
-		t.Logf("compared %d states and %d versions; %v", len(witness.states), len(history), counts)
+		t.Logf("compared %d states and %d versions; %v", len(watcher.states), len(history), counts)
 	})
 }

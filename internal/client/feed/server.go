@@ -64,7 +64,7 @@ func (s *Server) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.Idl
 // find names no key as idle to a caller that may not read all that it asks about. That only costs it requests.
 func (s *Server) find(ctx context.Context, req *wire.IdleRequest) span.Set {
 	asked, caller := span.Span{Start: req.Key, End: req.End}, auth.CallerOf(ctx)
-	if caller.Scope != nil && (len(asked.Start) == 0 || asked.Empty() || caller.May(auth.Read, asked) != nil) {
+	if caller.Remit != nil && (len(asked.Start) == 0 || asked.Empty() || caller.May(auth.Read, asked) != nil) {
 		return nil
 	}
 	return s.Find(ctx, asked, req.Since, req.Until)

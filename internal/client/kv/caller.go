@@ -24,7 +24,7 @@ func (db *DB) sign(ctx context.Context, txn *wire.Txn) {
 	}
 }
 
-// claim moves a scoped caller's own ID into its space, and refuses it an ID that was generated for others' keys (W2).
+// claim moves a limited caller's own ID into its space, and refuses it an ID that was generated for others' keys (W2).
 func (db *DB) claim(ctx context.Context, id *wire.TxnID) error {
 	caller := db.caller(ctx)
 	if id.Born == 0 {

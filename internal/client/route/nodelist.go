@@ -38,7 +38,7 @@ type nodeList struct {
 	idSpace []byte
 }
 
-// IDSpace returns that of a client whose certificate has a scope, and otherwise nil.
+// IDSpace returns that of a client whose certificate has a remit, and otherwise nil.
 func (r *Router) IDSpace() []byte {
 	if r.nodeList == nil {
 		return nil

@@ -1,5 +1,5 @@
 // Package member keeps each node's view of who is in the cluster, and of its policy.
-// Everything in it is a hint that arrives by gossip: no safety rule rests on it, though it is a witness to disks that were put back.
+// Everything in it is a hint that arrives by gossip: no safety rule rests on it, though it can show disks that were put back.
 //
 // A node alone writes its own record, and raises its version as a sign of life. Of two records of
 // one node, that of the later life wins, and then the higher version. Table holds the records and

@@ -21,8 +21,8 @@ type Caller struct {
 	// Name is the author of what the caller writes. It is empty without a certificate.
 	Name string
 	Role Role
-	// Scope is nil unless the role holds only for some keys.
-	Scope  *Scope
+	// Remit is nil unless the role holds only for some keys.
+	Remit  *Remit
 	Serial string
 }
 
@@ -38,11 +38,11 @@ func CallerOn(conn *tls.ConnectionState) Caller {
 }
 
 func holderOf(cert *x509.Certificate) Caller {
-	role, scoped := roleAndScopeIn(cert)
+	role, limited := roleAndRemitIn(cert)
 	name := cmp.Or(cert.Subject.CommonName, role.String())
 	c := Caller{Name: strings.ToValidUTF8(name[:min(len(name), rows.MaxAuthorBytes)], ""), Role: role, Serial: serialOf(cert)}
-	if scoped {
-		c.Scope = scopeIn(cert, name)
+	if limited {
+		c.Remit = remitIn(cert, name)
 	}
 	return c
 }

@@ -40,7 +40,7 @@ func (s Subject) Check() error {
 	switch {
 	case len(s.Name) > rows.MaxAuthorBytes || !utf8.ValidString(s.Name):
 		return api.Errorf(api.Code_INVALID, "a name must be UTF-8, of at most %d bytes", rows.MaxAuthorBytes)
-	case len(prefixes) > 0 && !s.Role.takesScope():
+	case len(prefixes) > 0 && !s.Role.takesRemit():
 		return api.Errorf(api.Code_INVALID, "only the roles read and write can be limited to prefixes, since the others concern the whole cluster")
 	case len(prefixes) > maxPrefixes || slices.ContainsFunc(prefixes, func(p string) bool { return p == "" || len(p) > maxPrefixBytes }):
 		return api.Errorf(api.Code_INVALID, "a certificate has at most %d prefixes, each of 1 to %d bytes", maxPrefixes, maxPrefixBytes)
@@ -63,7 +63,7 @@ func Issue(dir, out string, s Subject) (string, error) {
 		NotAfter: time.Now().Add(s.Lifetime), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if template.URIs = slices.Concat(prefixURIs(prefixName, s.Prefixes), prefixURIs(readPrefixName, s.ReadPrefixes)); len(template.URIs) > 0 {
-		template.Subject.OrganizationalUnit = []string{scopedUnit + s.Role.String()}
+		template.Subject.OrganizationalUnit = []string{limitedUnit + s.Role.String()}
 	}
 	switch s.Role {
 	case Node:

@@ -34,24 +34,24 @@ func (r Role) String() string { return roleNames[r] }
 func ParseRole(name string) Role { return Role(max(slices.Index(roleNames, name), 0)) }
 
 func roleIn(cert *x509.Certificate) Role {
-	role, _ := roleAndScopeIn(cert)
+	role, _ := roleAndRemitIn(cert)
 	return role
 }
 
-// roleAndScopeIn finds no role in a certificate that is only half scoped, since releases would differ on it.
-func roleAndScopeIn(cert *x509.Certificate) (_ Role, scoped bool) {
+// roleAndRemitIn finds no role in a certificate that is only half limited, since releases would differ on it.
+func roleAndRemitIn(cert *x509.Certificate) (_ Role, limited bool) {
 	units := cert.Subject.OrganizationalUnit
 	if len(units) != 1 {
 		return Nobody, false
 	}
-	name, scoped := strings.CutPrefix(units[0], scopedUnit)
-	if role := ParseRole(name); scoped == slices.ContainsFunc(cert.URIs, isScopeURI) && (!scoped || role.takesScope()) {
-		return role, scoped
+	name, limited := strings.CutPrefix(units[0], limitedUnit)
+	if role := ParseRole(name); limited == slices.ContainsFunc(cert.URIs, isRemitURI) && (!limited || role.takesRemit()) {
+		return role, limited
 	}
 	return Nobody, false
 }
 
-func (r Role) takesScope() bool { return r == Read || r == Write }
+func (r Role) takesRemit() bool { return r == Read || r == Write }
 
 // RoleOn returns the role of a server's caller.
 func RoleOn(conn *tls.ConnectionState) Role { return CallerOn(conn).Role }

@@ -67,7 +67,7 @@ var uncharged = new(account.Hold)
 func (s *Server) chargingCall(method string, handle grpc.MethodHandler) grpc.MethodHandler {
 	access := s.accessTo(method)
 	return func(server any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-		ctx = auth.WithWitness(ctx, s.witness)
+		ctx = auth.WithReporter(ctx, s.reporter)
 		call, err := openCall(ctx, method, access)
 		if err != nil {
 			return nil, err
@@ -91,7 +91,7 @@ func (s *Server) chargingCall(method string, handle grpc.MethodHandler) grpc.Met
 func (s *Server) chargingStream(method string, handle grpc.StreamHandler) grpc.StreamHandler {
 	access := s.accessTo(method)
 	return func(server any, stream grpc.ServerStream) error {
-		ctx := auth.WithWitness(stream.Context(), s.witness)
+		ctx := auth.WithReporter(stream.Context(), s.reporter)
 		call, err := openCall(ctx, method, access)
 		if err != nil {
 			return err

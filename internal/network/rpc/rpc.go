@@ -55,8 +55,8 @@ type Options struct {
 	RequestBytes func(method string) int
 	// Access tells a server who may call a method. Without it, all count as peers.
 	Access func(method string) Access
-	// Witness, if set, is told of a server's refusals of access.
-	Witness auth.Witness
+	// Reporter, if set, is told of a server's refusals of access.
+	Reporter auth.Reporter
 	// Book has a server's accounts. Without one, it makes its own.
 	Book *account.Book
 }

@@ -42,7 +42,7 @@ type Server struct {
 	largeCall chan struct{}
 	accessTo  func(method string) Access
 	book      *account.Book
-	witness   auth.Witness
+	reporter  auth.Reporter
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -65,8 +65,8 @@ func NewServer(o Options, extra ...grpc.ServerOption) *Server {
 	if s.book == nil {
 		s.book = account.NewBook(account.Limits{}, nil)
 	}
-	s.witness = o.Witness
-	s.ctx, s.cancel = context.WithCancel(auth.WithWitness(context.Background(), o.Witness))
+	s.reporter = o.Reporter
+	s.ctx, s.cancel = context.WithCancel(auth.WithReporter(context.Background(), o.Reporter))
 	s.Server = grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(sorter{o.credentials(), s}),
 		grpc.ForceServerCodecV2(codec{}),
@@ -136,7 +136,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		raw = auth.NewConn(own)
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
-	s.witness.Handshake(err)
+	s.reporter.Handshake(err)
 	preface := make([]byte, prefaceBytes)
 	if err == nil {
 		_, err = io.ReadFull(conn, preface)

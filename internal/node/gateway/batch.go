@@ -245,8 +245,8 @@ func (b *batchStream) hint(key []byte) *api.Hint {
 		return nil
 	}
 	held := known.Route().Range.Span()
-	if scope := b.caller.Scope; scope != nil {
-		held.Start, held.End = scope.Veil(held.Start), scope.Veil(held.End)
+	if remit := b.caller.Remit; remit != nil {
+		held.Start, held.End = remit.Veil(held.Start), remit.Veil(held.End)
 	}
 	return &api.Hint{Span: publicSpan(held), Node: node}
 }

@@ -51,7 +51,7 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request, most int64) 
 func readRows[T proto.Message](h *holding, r *http.Request, decode func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
 	read := func(body io.Reader, admit func(rows int) error) (T, error) {
 		req, err := decode(body, admit)
-		return inScope(h, r, req, err)
+		return inRemit(h, r, req, err)
 	}
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
 	body := io.MultiReader(bytes.NewReader(head), r.Body)
@@ -72,11 +72,11 @@ func readBrief[T proto.Message](h *holding, r *http.Request, read func(io.Reader
 	if body.N == 0 {
 		return none, errNotBrief
 	}
-	return inScope(h, r, req, err)
+	return inRemit(h, r, req, err)
 }
 
-// inScope takes what a decoder returned.
-func inScope[T proto.Message](h *holding, r *http.Request, req T, err error) (T, error) {
+// inRemit takes what a decoder returned.
+func inRemit[T proto.Message](h *holding, r *http.Request, req T, err error) (T, error) {
 	if err == nil {
 		err = h.inspect(r.Context(), auth.CallerOf(r.Context()), req)
 	}

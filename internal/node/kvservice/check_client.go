@@ -19,7 +19,7 @@ func (st *stream) check(req *wire.Request) error {
 	}
 	err := st.checkRole(req)
 	if err == nil {
-		err = st.checkScope(req)
+		err = st.checkRemit(req)
 	}
 	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req))
 }

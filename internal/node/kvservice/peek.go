@@ -63,7 +63,7 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 	return requests
 }
 
-// peekable admits only gets that would pass every check but that of a scope.
+// peekable admits only gets that would pass every check but that of a remit.
 func peekable(get wire.PlainGet) bool {
 	return get.Timestamp == 0 && len(get.Key) > 1 && len(get.Key) <= 1+api.MaxKeyBytes && keys.Users.Contains(get.Key)
 }

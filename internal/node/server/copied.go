@@ -20,8 +20,8 @@ import (
 
 const (
 	// successorTimeout passes while a restarted store waits for its old promises to lapse.
-	successorTimeout   = time.Second
-	successorWitnesses = 6
+	successorTimeout = time.Second
+	successorsAsked  = 6
 	// contestTime lets the peers refuse one of two twins, if they can.
 	contestTime = 5 * time.Second
 )
@@ -93,7 +93,7 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 
 func sample(addresses []string) []string {
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses[:min(len(addresses), successorWitnesses)]
+	return addresses[:min(len(addresses), successorsAsked)]
 }
 
 // settleContests greets one member after another while some other process gossips as this store. The first that has

@@ -66,7 +66,7 @@ func (n *Node) serveHTTP() {
 		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 		ConnContext: withAccount,
 		ConnState:   watchConn,
-		BaseContext: func(net.Listener) context.Context { return auth.WithWitness(n.ctx, n.noteRefusal) },
+		BaseContext: func(net.Listener) context.Context { return auth.WithReporter(n.ctx, n.noteRefusal) },
 	}
 	auth.CloseRetired(server)
 	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), n.book, n.noteRefusal}

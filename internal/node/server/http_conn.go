@@ -24,9 +24,9 @@ const headTime = 10 * time.Second
 // httpListener serves TLS, unless config is nil, over connections that each have an account.
 type httpListener struct {
 	net.Listener
-	config  *tls.Config
-	book    *account.Book
-	witness auth.Witness
+	config   *tls.Config
+	book     *account.Book
+	reporter auth.Reporter
 }
 
 func (l httpListener) Accept() (net.Conn, error) {
@@ -40,7 +40,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 		return &httpConn{Conn: own, account: own}, nil
 	}
 	secure := tls.Server(auth.NewConn(own), l.config)
-	return secureConn{&httpConn{Conn: secure, account: own}, secure, l.witness}, nil
+	return secureConn{&httpConn{Conn: secure, account: own}, secure, l.reporter}, nil
 }
 
 // httpConn refuses a request with too many headers while those are still coming.
@@ -89,8 +89,8 @@ func (c *httpConn) enters(state http.ConnState) {
 // secureConn is an httpConn above TLS.
 type secureConn struct {
 	*httpConn
-	secure  *tls.Conn
-	witness auth.Witness
+	secure   *tls.Conn
+	reporter auth.Reporter
 }
 
 // NetConn returns the connection below TLS.
@@ -101,7 +101,7 @@ func (c secureConn) ConnectionState() tls.ConnectionState {
 	_ = c.SetDeadline(time.Now().Add(headTime))
 	err := c.secure.Handshake() // Reads fail in the same way.
 	_ = c.SetDeadline(time.Time{})
-	c.witness.Handshake(err)
+	c.reporter.Handshake(err)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		c.hangUp(plain.Conn, "400 Bad Request", "Client sent an HTTP request to an HTTPS server.")
 	}

@@ -155,7 +155,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		return err
 	}
 	inc.onClose(inc.liveness.Close)
-	inc.chooseWitnesses() // before any heartbeat, or a few peers would pass for a majority at either end
+	inc.chooseReferees() // before any heartbeat, or a few peers would pass for a majority at either end
 	if !n.diskCurrent {
 		if err := inc.heedSuccessor(n); err != nil {
 			return err

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	// The handlers of these ask about each key that a request names, so a scoped certificate may call them.
+	// The handlers of these ask about each key that a request names, so a limited certificate may call them.
 	anyone  = rule{role: auth.Nobody, reach: auth.NoKeys}
 	reading = rule{role: auth.Read, reach: auth.NoKeys}
 	writing = rule{role: auth.Write, reach: auth.NoKeys}

@@ -31,7 +31,7 @@ type setup struct {
 func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 	options = append(n.grpcGuards(), options...)
 	server := rpc.NewServer(rpc.Options{
-		TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes, Access: accessTo, Book: n.book, Witness: n.noteRefusal,
+		TLS: n.cfg.listenerTLS(), Protocol: n.cfg.Protocol, RequestBytes: requestBytes, Access: accessTo, Book: n.book, Reporter: n.noteRefusal,
 	}, append(options, grpc.ConnectionTimeout(handshakeTimeout))...)
 	api.RegisterSetupServer(server, setup{n: n})
 	wire.RegisterEnrolmentServer(server, setup{n: n})

@@ -100,7 +100,7 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.StringVar(&mix, "mix", ledger.Mixes()[0].Name, "the requests to send: `ledger|simple`")
 	flags.IntVar(&config.Shipments, "shipments", 100_000, "how many shipments to load")
 	flags.IntVar(&config.Ranges, "ranges", 0, "how many ranges to split them into (default one for 1000 shipments, from 24 to 240)")
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to send traffic; longer if the events need it")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to send traffic; longer if the imports, backups and faults need it")
 	flags.StringVar(&rate, "rate", "2000", "requests a second as `R|max`, where max finds the highest within the latency limits; with --quiet also a list")
 	flags.IntVar(&config.Handles, "handles", 16, "how many client handles to send through; each request takes any one")
 	flags.IntVar(&config.Processes, "processes", 1, "with --nodes, deal the handles out to this many client processes")

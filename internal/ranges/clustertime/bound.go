@@ -72,7 +72,7 @@ func (k *Keeper) Agreement(mono time.Duration) hlc.Agreement {
 // readings returns, in order, the ceilings that this store's clock and the others that it hears allow now. It
 // also counts the stores that should be heard. Among those are the members that others know of, and this store does not yet.
 func (k *Keeper) readings(now Instant) (heard []hlc.Timestamp, all int) {
-	heard = append(make([]hlc.Timestamp, 0, k.store.PeerCount()+len(k.witnesses.chosen)+1), hlc.Add(now.Clock, Period))
+	heard = append(make([]hlc.Timestamp, 0, k.store.PeerCount()+len(k.referees.chosen)+1), hlc.Add(now.Clock, Period))
 	var members uint32
 	for c := range k.otherClocks(now) {
 		if members = max(members, c.members); c.ceiling != 0 {
@@ -83,7 +83,7 @@ func (k *Keeper) readings(now Instant) (heard []hlc.Timestamp, all int) {
 	}
 	slices.Sort(heard)
 	all += len(heard)
-	unknown := int(members) - max(int(k.witnesses.members), all)
+	unknown := int(members) - max(int(k.referees.members), all)
 	return heard, all + max(unknown, 0)
 }
 
@@ -106,7 +106,7 @@ type Reading struct {
 
 // OwnReading returns this store's.
 func (k *Keeper) OwnReading(now Instant) Reading {
-	r := Reading{Ceiling: hlc.Add(now.Clock, Period), Members: k.witnesses.members}
+	r := Reading{Ceiling: hlc.Add(now.Clock, Period), Members: k.referees.members}
 	if bound := k.bound.written; bound > hlc.Add(now.Wall, Period+Slack+2*hlc.MaxOffset) {
 		r.SetBackFrom = bound
 	}
@@ -132,7 +132,7 @@ func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
 	} else if b.confirmed == 0 {
 		ofAll = k.confirmedByPeer(now)
 	}
-	if k.witnesses.partial {
+	if k.referees.partial {
 		ofAll = min(ofAll, hlc.Add(b.vetted, now.Mono+hlc.MaxOffset))
 	}
 	if credible && k.store.Settled() {
@@ -141,7 +141,7 @@ func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
 	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.Mono) >= majorityLeap || !far || !b.bridged {
 		if agreed = max(agreed, ofAll); ofAll != 0 {
-			if b.confirmed = hlc.Add(ofAll, -now.Mono); !k.witnesses.partial {
+			if b.confirmed = hlc.Add(ofAll, -now.Mono); !k.referees.partial {
 				b.vetted = b.confirmed
 			}
 		}
@@ -159,7 +159,7 @@ func (k *Keeper) peakOfPeers() (peak hlc.Timestamp) {
 	for i := range k.store.PeerCount() {
 		peak = max(peak, k.store.PeerAt(i).Request.GetSetBackFrom())
 	}
-	for _, w := range k.witnesses.chosen {
+	for _, w := range k.referees.chosen {
 		peak = max(peak, w.reading.GetSetBackFrom())
 	}
 	return peak

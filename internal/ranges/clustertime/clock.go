@@ -28,7 +28,7 @@ func (c Sample) disagrees(now Instant) bool {
 	return c.recent(now) && (least > hlc.MaxOffset || most < -hlc.MaxOffset)
 }
 
-// An otherClock is what a store knows of the clock of a peer or a witness.
+// An otherClock is what a store knows of the clock of a peer or a referee.
 type otherClock struct {
 	store  wire.StoreID
 	sample Sample
@@ -39,11 +39,11 @@ type otherClock struct {
 	members uint32
 	// expected says that the clock counts even while it is not heard.
 	expected bool
-	// These are as in witness.
+	// These are as in referee.
 	extra, roving bool
 }
 
-// otherClocks yields each store that has a say about the time, once. Heartbeats go before a witness's reading.
+// otherClocks yields each store that has a say about the time, once. Heartbeats go before a referee's reading.
 func (k *Keeper) otherClocks(now Instant) iter.Seq[otherClock] {
 	return func(yield func(otherClock) bool) {
 		for i := range k.store.PeerCount() {
@@ -51,7 +51,7 @@ func (k *Keeper) otherClocks(now Instant) iter.Seq[otherClock] {
 				return
 			}
 		}
-		ws := &k.witnesses
+		ws := &k.referees
 		for _, w := range ws.chosen {
 			if _, counted := k.store.Peer(w.id).clock(now); counted {
 				continue

@@ -8,9 +8,9 @@
 //  2. It moves faster only as far as a majority of the clocks allows. A majority has a right clock in it, and the lowest decides.
 //     A member that is silent, or that only others know of, counts against.
 //  3. The stores that share ranges, a store's peers, may be few or none, and a minority of the cluster can be most of them. So the
-//     store makes up their number with witnesses: members that it asks only for the time.
+//     store makes up their number with referees: members that it asks only for the time.
 //  4. A minority of a large cluster can be most of such a sample too. So the sample only keeps a time that a majority of all
-//     members has shown, and any doubt of that makes them all witnesses for as long as it lasts.
+//     members has shown, and any doubt of that makes them all referees for as long as it lasts.
 //  5. Ranges must serve while half of the clocks are away. The rest are then believed once their leap has lasted as long as it
 //     is large, so that it can do no more harm than it has done.
 //
@@ -68,33 +68,33 @@ type Peer struct {
 // Kept is what must outlast a restart.
 type Kept struct {
 	Bound hlc.Timestamp
-	// Absent are the witnesses that have been counted out.
+	// Absent are the referees that have been counted out.
 	Absent []wire.StoreID
 }
 
 // Keeper keeps one store's time. It is not safe for concurrent use.
 type Keeper struct {
-	self      wire.StoreID
-	store     Store
-	bound     bound
-	witnesses witnesses
-	clockOK   bool
+	self     wire.StoreID
+	store    Store
+	bound    bound
+	referees referees
+	clockOK  bool
 }
 
 // NewKeeper goes on from what the store's last run kept.
 func NewKeeper(self wire.StoreID, store Store, kept Kept) *Keeper {
 	k := &Keeper{
 		self: self, store: store, clockOK: true,
-		bound:     bound{atStart: kept.Bound, durable: kept.Bound, written: kept.Bound, agreed: hlc.Add(kept.Bound, -Slack)},
-		witnesses: witnesses{absent: map[wire.StoreID]bool{}},
+		bound:    bound{atStart: kept.Bound, durable: kept.Bound, written: kept.Bound, agreed: hlc.Add(kept.Bound, -Slack)},
+		referees: referees{absent: map[wire.StoreID]bool{}},
 	}
 	for _, id := range kept.Absent {
-		k.witnesses.absent[id] = true
+		k.referees.absent[id] = true
 	}
 	return k
 }
 
 // Kept returns what the store is to write.
 func (k *Keeper) Kept() Kept {
-	return Kept{Bound: k.bound.written, Absent: slices.Sorted(maps.Keys(k.witnesses.absent))}
+	return Kept{Bound: k.bound.written, Absent: slices.Sorted(maps.Keys(k.referees.absent))}
 }

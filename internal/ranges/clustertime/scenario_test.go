@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-// TestScenarios plays each file in testdata. Members go by their place in the store's ring of witnesses, where 0 is the store itself.
+// TestScenarios plays each file in testdata. Members go by their place in the store's ring of referees, where 0 is the store itself.
 //
 //	members N         begins anew, in a cluster of N with right clocks
 //	skew A-B D        sets the clocks of places A to B off by the duration D
@@ -81,7 +81,7 @@ func (s *scenario) facts() map[string]any {
 	return map[string]any{
 		"clock-ok":        s.q.ClockOK(),
 		"confirmed-ahead": s.q.confirmedAhead(),
-		"witnesses":       len(s.q.witnesses.chosen),
+		"referees":        len(s.q.referees.chosen),
 		"counted":         counted,
 	}
 }

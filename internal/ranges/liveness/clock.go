@@ -58,17 +58,17 @@ func (m *machine) catchUpBound(now instant) {
 	}
 }
 
-// ChooseWitnesses is that of clustertime.Keeper.
-func (t *Table) ChooseWitnesses(members []wire.StoreID) (witnesses []wire.StoreID) {
-	t.step(func(now instant) { witnesses = t.machine.time.ChooseWitnesses(now.clocks(), members) })
-	return witnesses
+// ChooseReferees is that of clustertime.Keeper.
+func (t *Table) ChooseReferees(members []wire.StoreID) (referees []wire.StoreID) {
+	t.step(func(now instant) { referees = t.machine.time.ChooseReferees(now.clocks(), members) })
+	return referees
 }
 
-// HearWitness takes a witness's ReadClock, which was asked for at sent on Mono.
-func (t *Table) HearWitness(id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
+// HearReferee takes a referee's ReadClock, which was asked for at sent on Mono.
+func (t *Table) HearReferee(id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
 	t.step(func(now instant) {
 		m := t.machine
-		if taken := m.time.HearWitness(now.clocks(), id, sent, r); taken {
+		if taken := m.time.HearReferee(now.clocks(), id, sent, r); taken {
 			m.judgeClock(now)
 			m.catchUpBound(now)
 			m.flush(now)
@@ -76,7 +76,7 @@ func (t *Table) HearWitness(id wire.StoreID, sent time.Duration, r *wire.ClockRe
 	})
 }
 
-// ReadClock answers a store that has this one for a witness.
+// ReadClock answers a store that has this one for a referee.
 func (t *Table) ReadClock() *wire.ClockReading {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -189,7 +189,7 @@ func TestOldDiskIsCaught(t *testing.T) {
 			}
 			restarts(w, s, c.before)
 			w.run(3 * Tick)
-			w.restart(w.stores[1]) // witnesses remember across their own restarts
+			w.restart(w.stores[1]) // referees remember across their own restarts
 			w.restart(w.stores[2])
 			w.isolate(s)
 			s.disk = copied

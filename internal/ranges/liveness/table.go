@@ -284,10 +284,10 @@ func (t *Table) Mono() time.Duration { return time.Since(t.start) }
 func (t *Table) Settled() bool { return t.settled.Load() }
 
 // ClockOK is false while the wall clock surely differs by more than hlc.MaxOffset from a majority
-// of the group made of this store and the peers and witnesses that it has heard lately (T1).
+// of the group made of this store and the peers and referees that it has heard lately (T1).
 func (t *Table) ClockOK() bool { return t.clockOK.Load() }
 
-// Offsets estimates how far ahead of this store's wall clock each lately heard peer's or witness's is.
+// Offsets estimates how far ahead of this store's wall clock each lately heard peer's or referee's is.
 func (t *Table) Offsets() map[wire.StoreID]time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()

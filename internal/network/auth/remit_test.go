@@ -22,15 +22,15 @@ func TestPrefixesOfAnyBytesSurviveTheCertificate(t *testing.T) {
 		require.NoError(t, holder.May(Write, span.Prefix(keys.User([]byte(prefix)))))
 		require.Error(t, holder.May(Read, span.Span{Start: keys.User([]byte(prefix[:len(prefix)-1]))}))
 
-		// The last release reads the role in this way, and knows no scopes.
+		// The last release reads the role in this way, and knows no remits.
 		pair, err := loadPair(dir, ClientName)
 		require.NoError(t, err)
 		require.Equal(t, Nobody, ParseRole(pair.Leaf.Subject.OrganizationalUnit[0]))
 	}
 }
 
-func TestCertificateThatIsHalfScopedHasNoRole(t *testing.T) {
-	for unit, prefixes := range map[string][]string{"write": {"a"}, "scoped-write": nil, "scoped-admin": {"a"}, "scoped-node": {"a"}} {
+func TestCertificateThatIsHalfLimitedHasNoRole(t *testing.T) {
+	for unit, prefixes := range map[string][]string{"write": {"a"}, "limited-write": nil, "limited-admin": {"a"}, "limited-node": {"a"}} {
 		cert := &x509.Certificate{Subject: pkix.Name{OrganizationalUnit: []string{unit}}, URIs: prefixURIs(prefixName, prefixes)}
 		require.Equal(t, Nobody, roleIn(cert), unit)
 	}

@@ -22,7 +22,7 @@ func (c *cluster) splitAt(bounds ...string) {
 	}
 }
 
-func TestScopedProgramWorksWhileRangesChange(t *testing.T) {
+func TestLimitedProgramWorksWhileRangesChange(t *testing.T) {
 	c, ctx := startCluster(t, 3), t.Context()
 	c.splitAt("a-secret", "b-secret", "own/5", "p-secret", "q-secret", "z-secret")
 	root, db := c.admin.db(), c.issue(team).db()
@@ -67,13 +67,13 @@ func TestScopedProgramWorksWhileRangesChange(t *testing.T) {
 	require.ErrorIs(t, err, waybill.ErrPermissionDenied)
 }
 
-func TestScopedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
+func TestLimitedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
 	c := startCluster(t, 2)
 	c.splitAt("a-secret", "b-secret", "own/5", "p-secret", "z-secret")
-	scoped, own := c.issue(team), keys.UserSpan([]byte("own/"), []byte("own0"))
+	limited, own := c.issue(team), keys.UserSpan([]byte("own/"), []byte("own0"))
 	var heard bytes.Buffer
 	for node := range 2 {
-		stream := scoped.stream(node)
+		stream := limited.stream(node)
 		for _, holder := range []int{1, 2} {
 			require.NoError(t, c.admin.db().TransferLease(t.Context(), []byte("own/"), holder))
 			for _, req := range []*wire.Request{
@@ -95,17 +95,17 @@ func TestScopedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
 		}
 	}
 	for node := range 2 {
-		answer, err := callBatched(t, api.NewBatchClient(scoped.dial(node)), &api.Call{Id: 1, Hint: true, Get: &api.GetRequest{Key: []byte("own/1")}})
+		answer, err := callBatched(t, api.NewBatchClient(limited.dial(node)), &api.Call{Id: 1, Hint: true, Get: &api.GetRequest{Key: []byte("own/1")}})
 		require.NoError(t, err)
 		heard.WriteString(answer.String())
 	}
 	require.Contains(t, heard.String(), "own/5")
 	require.NotContains(t, heard.String(), "secret")
 
-	now, err := scoped.db().Now(t.Context())
+	now, err := limited.db().Now(t.Context())
 	require.NoError(t, err)
 	for node := range 2 {
-		idle, err := wire.NewFeedClient(scoped.dial(node)).Idle(t.Context())
+		idle, err := wire.NewFeedClient(limited.dial(node)).Idle(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, idle.Send(&wire.IdleRequest{Key: keys.Users.Start, End: keys.Users.End, Since: uint64(now) - 1, Until: uint64(now)}))
 		resp, err := idle.Recv()
@@ -114,17 +114,17 @@ func TestScopedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
 	}
 }
 
-func TestScopedCallersHaveTheirOwnTransactionIDs(t *testing.T) {
+func TestLimitedCallersHaveTheirOwnTransactionIDs(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()
-	root, scoped := c.admin.db(), c.issue(team)
+	root, limited := c.admin.db(), c.issue(team)
 	rival := c.issue(auth.Subject{Name: "rival", Role: auth.Write, Prefixes: []string{"own/"}})
 	count := func() *waybill.Txn { return waybill.NewTxn().Add([]byte("own/n"), 1).WithID("order-1") }
 	c.must(root.Exec(ctx, count()))
-	status, err := api.NewKVClient(scoped.dial(0)).TxnStatus(ctx, &api.TxnStatusRequest{Id: "order-1"})
+	status, err := api.NewKVClient(limited.dial(0)).TxnStatus(ctx, &api.TxnStatusRequest{Id: "order-1"})
 	require.NoError(t, err)
 	require.Equal(t, api.TxnStatusResponse_NOT_COMMITTED, status.State)
 
-	first, err := scoped.db().Exec(ctx, count())
+	first, err := limited.db().Exec(ctx, count())
 	require.NoError(t, err)
 	c.must(rival.db().Exec(ctx, count()))
 	// A renewed certificate has the same IDs, by any interface.
@@ -139,7 +139,7 @@ func TestScopedCallersHaveTheirOwnTransactionIDs(t *testing.T) {
 
 	others, err := root.Exec(ctx, waybill.NewTxn().Put([]byte("payroll/1"), nil))
 	require.NoError(t, err)
-	_, err = api.NewKVClient(scoped.dial(0)).TxnStatus(ctx, &api.TxnStatusRequest{Id: others.ID})
+	_, err = api.NewKVClient(limited.dial(0)).TxnStatus(ctx, &api.TxnStatusRequest{Id: others.ID})
 	require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
 }
 

@@ -13,39 +13,39 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// A scoped certificate has scopedUnit before its role, so a release that knows no scopes finds no role in it. Each
+// A limited certificate has limitedUnit before its role, so a release that knows no remits finds no role in it. Each
 // of its prefixes is a URI among its alternative names, such as waybill:prefix:billing%2F.
 const (
-	scopedUnit                 = "scoped-"
-	scopeScheme                = "waybill"
+	limitedUnit                = "limited-"
+	remitScheme                = "waybill"
 	prefixName, readPrefixName = "prefix", "read-prefix"
 )
 
 // These keep a certificate within what a handshake takes.
 const maxPrefixes, maxPrefixBytes = 64, 255
 
-// Scope is the keys to which a certificate is limited.
-type Scope struct {
+// Remit is the keys to which a certificate is limited.
+type Remit struct {
 	readable, writable span.Set
 	idSpace            []byte
 }
 
 func prefixURIs(kind string, prefixes []string) (uris []*url.URL) {
 	for _, prefix := range prefixes {
-		uris = append(uris, &url.URL{Scheme: scopeScheme, Opaque: kind + ":" + url.PathEscape(prefix)})
+		uris = append(uris, &url.URL{Scheme: remitScheme, Opaque: kind + ":" + url.PathEscape(prefix)})
 	}
 	return uris
 }
 
-func isScopeURI(uri *url.URL) bool { return uri.Scheme == scopeScheme }
+func isRemitURI(uri *url.URL) bool { return uri.Scheme == remitScheme }
 
-// scopeIn passes over a URI that it cannot read, which only narrows the scope.
-func scopeIn(cert *x509.Certificate, name string) *Scope {
+// remitIn passes over a URI that it cannot read, which only narrows the remit.
+func remitIn(cert *x509.Certificate, name string) *Remit {
 	var readable, writable []span.Span
 	for _, uri := range cert.URIs {
 		kind, escaped, _ := strings.Cut(uri.Opaque, ":")
 		prefix, err := url.PathUnescape(escaped)
-		if !isScopeURI(uri) || err != nil || prefix == "" || uri.RawQuery+uri.Fragment != "" || kind != prefixName && kind != readPrefixName {
+		if !isRemitURI(uri) || err != nil || prefix == "" || uri.RawQuery+uri.Fragment != "" || kind != prefixName && kind != readPrefixName {
 			continue
 		}
 		under := span.Prefix(keys.User([]byte(prefix)))
@@ -54,15 +54,15 @@ func scopeIn(cert *x509.Certificate, name string) *Scope {
 		}
 	}
 	sum := sha256.Sum256([]byte(name))
-	return &Scope{span.NewSet(readable...), span.NewSet(writable...), sum[:keys.IDSpaceBytes]}
+	return &Remit{span.NewSet(readable...), span.NewSet(writable...), sum[:keys.IDSpaceBytes]}
 }
 
-// IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them with every caller that has no scope.
+// IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them with every caller that has no remit.
 func (c Caller) IDSpace() []byte {
-	if c.Scope == nil {
+	if c.Remit == nil {
 		return nil
 	}
-	return c.Scope.idSpace
+	return c.Remit.idSpace
 }
 
 // NoKeys is what a call reaches if it concerns no keys, or if its handler asks about each.
@@ -74,7 +74,7 @@ func (c Caller) May(needed Role, reach span.Span) error {
 	switch {
 	case c.Role < needed:
 		return denied("this needs a certificate with the role %s, and the caller's role is %s", needed, c.Role)
-	case c.Scope == nil || len(reach.Start) == 0 || c.Scope.holds(needed, reach):
+	case c.Remit == nil || len(reach.Start) == 0 || c.Remit.holds(needed, reach):
 		return nil
 	case !keys.Users.Contains(reach.Start):
 		return denied("this needs a certificate without prefixes, and that of %q has some", c.Name)
@@ -93,7 +93,7 @@ func denied(format string, args ...any) error {
 	return api.Errorf(api.Code_PERMISSION_DENIED, format, args...)
 }
 
-func (s *Scope) holds(needed Role, reach span.Span) bool {
+func (s *Remit) holds(needed Role, reach span.Span) bool {
 	if len(reach.End) == 0 && keys.Txns.Contains(reach.Start) {
 		return bytes.HasSuffix(reach.Start, s.idSpace)
 	}
@@ -106,9 +106,9 @@ func (s *Scope) holds(needed Role, reach span.Span) bool {
 	})
 }
 
-// Veil returns what the caller may see of a range's bound, which is made from some user's key (W3). One outside the scope moves up
-// to where the scope goes on. That keeps bounds in order, and each of the scope's keys in its range.
-func (s *Scope) Veil(bound []byte) []byte {
+// Veil returns what the caller may see of a range's bound, which is made from some user's key (W3). One outside the remit moves up
+// to where the remit goes on. That keeps bounds in order, and each of the remit's keys in its range.
+func (s *Remit) Veil(bound []byte) []byte {
 	if bytes.Compare(bound, keys.Users.Start) <= 0 {
 		return bound
 	}

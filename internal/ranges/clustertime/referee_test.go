@@ -13,13 +13,13 @@ import (
 
 const worldEpoch = hlc.Timestamp(1_700_000_000 * time.Second)
 
-// A questioner is one store, of whose cluster only witnesses' readings are simulated.
+// A questioner is one store, of whose cluster only referees' readings are simulated.
 type questioner struct {
 	*Keeper
 	members []wire.StoreID
 	// peers share ranges with it, and are never heard.
 	peers []wire.StoreID
-	// silent are the members that do not answer as witnesses.
+	// silent are the members that do not answer as referees.
 	silent []wire.StoreID
 	mono   time.Duration
 }
@@ -42,9 +42,9 @@ func (q *questioner) Peer(id wire.StoreID) Peer {
 	return Peer{Store: id, Wanted: slices.Contains(q.peers, id)}
 }
 
-// hearWitness does what a store does with a reading.
-func (q *questioner) hearWitness(now Instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
-	q.HearWitness(now, id, sent, r)
+// hearReferee does what a store does with a reading.
+func (q *questioner) hearReferee(now Instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) {
+	q.HearReferee(now, id, sent, r)
 	q.Judge(now)
 	if behind := q.Weigh(now); behind {
 		q.BeginWrite(now)
@@ -60,23 +60,23 @@ func (q *questioner) now() Instant {
 // vet stands for the word of a majority of all members.
 func (q *questioner) vet() { q.bound.vetted = hlc.Add(worldEpoch, Period) }
 
-// hear has the witnesses answer for a while, with clocks that are off as ahead says. It returns how many there are then.
-func (q *questioner) hear(d time.Duration, ahead func(wire.StoreID) time.Duration) (witnesses int) {
+// hear has the referees answer for a while, with clocks that are off as ahead says. It returns how many there are then.
+func (q *questioner) hear(d time.Duration, ahead func(wire.StoreID) time.Duration) (referees int) {
 	for end := q.mono + d; q.mono < end; q.mono += time.Second {
 		now := q.now()
 		now.Wall, now.Clock = hlc.Add(now.Wall, ahead(q.self)), hlc.Add(now.Clock, ahead(q.self))
 		q.agreedCeiling(now) // A tick may come before the next choice.
-		ids := q.ChooseWitnesses(now, q.members)
+		ids := q.ChooseReferees(now, q.members)
 		for _, id := range ids {
 			if slices.Contains(q.silent, id) {
 				continue
 			}
 			wall := hlc.Add(q.now().Wall, ahead(id))
-			q.hearWitness(now, id, now.Mono, &wire.ClockReading{Wall: wall, Ceiling: hlc.Add(wall, Period)})
+			q.hearReferee(now, id, now.Mono, &wire.ClockReading{Wall: wall, Ceiling: hlc.Add(wall, Period)})
 		}
-		witnesses = len(ids)
+		referees = len(ids)
 	}
-	return witnesses
+	return referees
 }
 
 // only has the first few stores of the questioner's ring off by so much, beginning with itself.
@@ -115,8 +115,8 @@ func TestSampleAloneConfirmsNoLeapHoweverSmall(t *testing.T) {
 	q := newQuestioner(1, 120)
 	q.hear(time.Minute, q.only(0, 0))
 	now := q.now()
-	for _, w := range q.witnesses.chosen {
-		q.hearWitness(now, w.id, now.Mono, &wire.ClockReading{Wall: now.Wall, Ceiling: hlc.Add(now.Wall, Period+5*time.Second)})
+	for _, w := range q.referees.chosen {
+		q.hearReferee(now, w.id, now.Mono, &wire.ClockReading{Wall: now.Wall, Ceiling: hlc.Add(now.Wall, Period+5*time.Second)})
 	}
 	require.LessOrEqual(t, q.confirmedAhead(), hlc.MaxOffset)
 }
@@ -126,7 +126,7 @@ func TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve(t *testing.T) {
 	for n := range uint32(1000) {
 		q := newQuestioner(n+1, 1000)
 		q.vet()
-		for _, id := range q.ChooseWitnesses(q.now(), q.members) {
+		for _, id := range q.ChooseReferees(q.now(), q.members) {
 			asked[id]++
 		}
 	}
@@ -136,12 +136,12 @@ func TestEachOfAThousandStoresAsksTwelveAndIsAskedByTwelve(t *testing.T) {
 	}
 }
 
-func TestWitnessesOnlyMakeUpForMissingPeers(t *testing.T) {
+func TestRefereesOnlyMakeUpForMissingPeers(t *testing.T) {
 	q := newQuestioner(1, 100)
 	q.vet()
 	for peers := range compared + 2 {
 		q.peers = q.members[1 : 1+peers]
-		require.Len(t, q.ChooseWitnesses(q.now(), q.members), max(compared-peers, 0)+1, "one more roves")
+		require.Len(t, q.ChooseReferees(q.now(), q.members), max(compared-peers, 0)+1, "one more roves")
 	}
 }
 

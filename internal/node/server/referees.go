@@ -16,7 +16,7 @@ import (
 // readClocksEvery leaves a reading time to arrive before the last is a liveness.Period old.
 const readClocksEvery = time.Second
 
-// redialEvery is how often a store calls any of its silent witnesses at most, since all members may be such.
+// redialEvery is how often a store calls any of its silent referees at most, since all members may be such.
 const redialEvery = 5 * time.Millisecond
 
 // clockServer tells the time to stores that share no range with this one.
@@ -32,33 +32,33 @@ func (s clockServer) Read(_ context.Context, req *wire.ReadClockRequest) (*wire.
 	return s.inc.liveness.ReadClock(), nil
 }
 
-// chooseWitnesses offers liveness every member that can tell the time. A record that its node never wrote has no process behind it.
-func (inc *incarnation) chooseWitnesses() []wire.StoreID {
+// chooseReferees offers liveness every member that can tell the time. A record that its node never wrote has no process behind it.
+func (inc *incarnation) chooseReferees() []wire.StoreID {
 	var members []wire.StoreID
 	for _, m := range inc.members.Members() {
 		if m.Version != 0 {
 			members = append(members, m.Store)
 		}
 	}
-	return inc.liveness.ChooseWitnesses(members)
+	return inc.liveness.ChooseReferees(members)
 }
 
-// keepReadingClocks follows each witness for as long as it is one (T3).
+// keepReadingClocks follows each referee for as long as it is one (T3).
 func (inc *incarnation) keepReadingClocks(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	var count atomic.Int64
 	stops := map[wire.StoreID]context.CancelFunc{}
 	for running := true; running; running = pace.Sleep(ctx, pace.Coarse(readClocksEvery)) {
-		witnesses := inc.chooseWitnesses()
-		count.Store(int64(len(witnesses)))
+		referees := inc.chooseReferees()
+		count.Store(int64(len(referees)))
 		for store, stop := range stops {
-			if !slices.Contains(witnesses, store) {
+			if !slices.Contains(referees, store) {
 				stop()
 				delete(stops, store)
 			}
 		}
-		for _, store := range witnesses {
+		for _, store := range referees {
 			if stops[store] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				stops[store] = stop
@@ -68,21 +68,21 @@ func (inc *incarnation) keepReadingClocks(ctx context.Context) {
 	}
 }
 
-// followClock calls a silent witness more often while ranges may be waiting for its word.
-func (inc *incarnation) followClock(ctx context.Context, store wire.StoreID, witnesses *atomic.Int64) {
+// followClock calls a silent referee more often while ranges may be waiting for its word.
+func (inc *incarnation) followClock(ctx context.Context, store wire.StoreID, referees *atomic.Int64) {
 	for {
 		inc.readClock(ctx, store)
 		pause := liveness.Tick
 		if inc.db.Router().Node().Clock.Agreed() {
 			pause = pace.Coarse(readClocksEvery)
 		}
-		if !pace.Sleep(ctx, max(pause, time.Duration(witnesses.Load())*redialEvery)) {
+		if !pace.Sleep(ctx, max(pause, time.Duration(referees.Load())*redialEvery)) {
 			return
 		}
 	}
 }
 
-// readClock passes a witness's readings on until a call fails. Silence is all that liveness needs to know of that.
+// readClock passes a referee's readings on until a call fails. Silence is all that liveness needs to know of that.
 func (inc *incarnation) readClock(ctx context.Context, store wire.StoreID) {
 	address, known := inc.members.Address(store)
 	if !known {
@@ -101,6 +101,6 @@ func (inc *incarnation) readClock(ctx context.Context, store wire.StoreID) {
 		if cancel(); err != nil {
 			return
 		}
-		inc.liveness.HearWitness(store, sent, reading)
+		inc.liveness.HearReferee(store, sent, reading)
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
-// inspect sees every request once it is decoded. It refuses one that names keys outside its caller's scope (W2).
+// inspect sees every request once it is decoded. It refuses one that names keys outside its caller's remit (W2).
 func (s *service) inspect(ctx context.Context, caller auth.Caller, req proto.Message) error {
-	if s.sample(ctx, req); caller.Scope == nil {
+	if s.sample(ctx, req); caller.Remit == nil {
 		return nil
 	}
 	return auth.Report(ctx, visitKeys(req.ProtoReflect(), caller.May))

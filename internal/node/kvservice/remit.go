@@ -12,11 +12,11 @@ import (
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
-// checkScope asks about each key of a well-formed request. Locks need only be on keys that the caller may read, since a
+// checkRemit asks about each key of a well-formed request. Locks need only be on keys that the caller may read, since a
 // transaction that keeps losing locks its reads too.
-func (st *stream) checkScope(req *wire.Request) error {
+func (st *stream) checkRemit(req *wire.Request) error {
 	c := &st.caller
-	if c.Scope == nil {
+	if c.Remit == nil {
 		return nil
 	}
 	err := c.May(auth.Read, span.Span{Start: req.Key, End: req.End})
@@ -36,19 +36,19 @@ func (st *stream) checkScope(req *wire.Request) error {
 	return err
 }
 
-// mayGet is checkScope for the plain gets that skip it. One that fails takes the long way, and is refused there.
+// mayGet is checkRemit for the plain gets that skip it. One that fails takes the long way, and is refused there.
 func (st *stream) mayGet(key []byte) bool {
-	return st.caller.Scope == nil || st.caller.May(auth.Read, span.Span{Start: key}) == nil
+	return st.caller.Remit == nil || st.caller.May(auth.Read, span.Span{Start: key}) == nil
 }
 
-// lookup gives a scoped caller only veiled routes, and none for the others' keys, which would show where their ranges end (W3).
+// lookup gives a limited caller only veiled routes, and none for the others' keys, which would show where their ranges end (W3).
 func (st *stream) lookup(req *wire.Request) *wire.Response {
-	scope := st.caller.Scope
-	if scope == nil {
+	remit := st.caller.Remit
+	if remit == nil {
 		return st.server.Lookup(req)
 	}
 	if len(req.End) > 0 {
-		req = &wire.Request{Key: scope.Veil(req.Key), End: scope.Veil(req.End), Lookup: req.Lookup}
+		req = &wire.Request{Key: remit.Veil(req.Key), End: remit.Veil(req.End), Lookup: req.Lookup}
 		if req.Span().Empty() {
 			return &wire.Response{}
 		}
@@ -60,7 +60,7 @@ func (st *stream) lookup(req *wire.Request) *wire.Response {
 		}
 	}
 	resp := st.server.Lookup(req)
-	resp.Block, resp.Resume = table.MoveBounds(resp.Block, scope.Veil), scope.Veil(resp.Resume)
+	resp.Block, resp.Resume = table.MoveBounds(resp.Block, remit.Veil), remit.Veil(resp.Resume)
 	return resp
 }
 
@@ -78,15 +78,15 @@ func keyLookedUp(req *wire.Request) []byte {
 
 // veil hides the bounds that a response names (W3). Its routes are shared, so it copies them.
 func (st *stream) veil(resp *wire.Response) {
-	scope := st.caller.Scope
-	if scope == nil {
+	remit := st.caller.Remit
+	if remit == nil {
 		return
 	}
 	routes := resp.Routes
-	resp.Routes, resp.Bound = nil, scope.Veil(resp.Bound)
+	resp.Routes, resp.Bound = nil, remit.Veil(resp.Bound)
 	for _, route := range routes {
 		if route = route.CloneVT(); route.GetRange() != nil {
-			if route.Range.Start, route.Range.End = scope.Veil(route.Range.Start), scope.Veil(route.Range.End); !route.Range.Span().Empty() {
+			if route.Range.Start, route.Range.End = remit.Veil(route.Range.Start), remit.Veil(route.Range.End); !route.Range.Span().Empty() {
 				resp.Routes = append(resp.Routes, route)
 			}
 		}
@@ -94,13 +94,13 @@ func (st *stream) veil(resp *wire.Response) {
 }
 
 func (st *stream) veiledMoves(moves []*wire.Move) []*wire.Move {
-	if st.caller.Scope == nil {
+	if st.caller.Remit == nil {
 		return moves
 	}
 	veiled := make([]*wire.Move, len(moves))
 	for i, move := range moves {
 		veiled[i] = move.CloneVT()
-		veiled[i].Start = st.caller.Scope.Veil(move.Start)
+		veiled[i].Start = st.caller.Remit.Veil(move.Start)
 	}
 	return veiled
 }

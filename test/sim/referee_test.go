@@ -52,7 +52,7 @@ func TestThreeClocksAheadOfSevenThatShareRangesWithNoOtherLeaveNothingBehind(t *
 
 // largeMinority returns seven of the nodes, which are most of the twelve that the first goes by while nothing is in doubt.
 func (s stage) largeMinority() []int {
-	const golden = 0x9e3779b9 // as in the ring of witnesses
+	const golden = 0x9e3779b9 // as in the ring of referees
 	var bare []int
 	for n := 4; n <= len(s.machines); n++ {
 		bare = append(bare, n)
@@ -209,7 +209,7 @@ func (s stage) restartAfter(downtime time.Duration) {
 }
 
 // Half of the members die, some at a time, and nobody removes them.
-func TestRestartWaitsForNoWitnessThatIsLongDead(t *testing.T) {
+func TestRestartWaitsForNoRefereeThatIsLongDead(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		for dying := range slices.Chunk(s.addBareNodes(3), 2) {
 			for _, n := range dying {
@@ -223,7 +223,7 @@ func TestRestartWaitsForNoWitnessThatIsLongDead(t *testing.T) {
 	})
 }
 
-func TestRestartBesideAbsentWitnessesIsNamedAndEndsWithAnAbandonment(t *testing.T) {
+func TestRestartBesideAbsentRefereesIsNamedAndEndsWithAnAbandonment(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		for _, n := range s.addBareNodes(3) {
 			s.node(n).crash()

@@ -12,19 +12,19 @@ import (
 
 const (
 	// compared is how many other clocks a store goes by, if the cluster has so many. That is the rest of a cell,
-	// so a store with many ranges needs few witnesses or none.
+	// so a store with many ranges needs few referees or none.
 	compared = 11
-	// mostWitnesses bounds those of the sample. It includes the absent ones, which are still asked.
-	mostWitnesses = 2 * compared
-	// A time source may slew the monotonic clocks of a whole sample too. So the other members take turns of roveEvery as one more witness.
+	// mostReferees bounds those of the sample. It includes the absent ones, which are still asked.
+	mostReferees = 2 * compared
+	// A time source may slew the monotonic clocks of a whole sample too. So the other members take turns of roveEvery as one more referee.
 	roveEvery = 10 * time.Second
-	// A silent witness is absent after shortSilence if a majority is heard without it. Fewer cannot tell who is cut off, and
+	// A silent referee is absent after shortSilence if a majority is heard without it. Fewer cannot tell who is cut off, and
 	// take longSilence, lest nodes that are gone for good leave the time unconfirmed for ever.
 	shortSilence, longSilence = time.Minute, time.Hour
 )
 
-type witnesses struct {
-	chosen []*witness
+type referees struct {
+	chosen []*referee
 	// members is how many there were to choose from, with this store.
 	members uint32
 	// partial says that some members are neither peers nor chosen.
@@ -33,7 +33,7 @@ type witnesses struct {
 	absent map[wire.StoreID]bool
 }
 
-type witness struct {
+type referee struct {
 	id      wire.StoreID
 	reading *wire.ClockReading // the latest, or nil
 	sample  Sample
@@ -43,8 +43,8 @@ type witness struct {
 	extra, roving bool
 }
 
-func (ws *witnesses) find(id wire.StoreID) *witness {
-	if i := slices.IndexFunc(ws.chosen, func(w *witness) bool { return w.id == id }); i >= 0 {
+func (ws *referees) find(id wire.StoreID) *referee {
+	if i := slices.IndexFunc(ws.chosen, func(w *referee) bool { return w.id == id }); i >= 0 {
 		return ws.chosen[i]
 	}
 	return nil
@@ -60,10 +60,10 @@ func inRingOrder(self wire.StoreID, members []wire.StoreID) []wire.StoreID {
 	return ring
 }
 
-// ChooseWitnesses returns the members whose clocks must be read, more than once in each Period. They count from now on, heard or
+// ChooseReferees returns the members whose clocks must be read, more than once in each Period. They count from now on, heard or
 // not. It is to be called about as often.
-func (k *Keeper) ChooseWitnesses(now Instant, members []wire.StoreID) (ids []wire.StoreID) {
-	ws := &k.witnesses
+func (k *Keeper) ChooseReferees(now Instant, members []wire.StoreID) (ids []wire.StoreID) {
+	ws := &k.referees
 	k.noteAbsences(now)
 	lacking := compared
 	for i := range k.store.PeerCount() {
@@ -73,16 +73,16 @@ func (k *Keeper) ChooseWitnesses(now Instant, members []wire.StoreID) (ids []wir
 	}
 	ring := slices.DeleteFunc(inRingOrder(k.self, members), func(id wire.StoreID) bool { return k.store.Peer(id).Wanted })
 	sampled := 0
-	for ; lacking > 0 && sampled < min(len(ring), mostWitnesses); sampled++ {
+	for ; lacking > 0 && sampled < min(len(ring), mostReferees); sampled++ {
 		if !ws.absent[ring[sampled]] {
 			lacking--
 		}
 	}
 	rover, everyone := sampled+int(now.Mono/roveEvery)%max(len(ring)-sampled, 1), k.doubtsSample(now)
-	var chosen []*witness
+	var chosen []*referee
 	for i, id := range ring {
 		if i < sampled || i == rover || everyone {
-			w := cmp.Or(ws.find(id), &witness{id: id, silentSince: now.Mono})
+			w := cmp.Or(ws.find(id), &referee{id: id, silentSince: now.Mono})
 			w.extra, w.roving = i >= sampled, i == rover
 			chosen, ids = append(chosen, w), append(ids, id)
 		}
@@ -118,7 +118,7 @@ func (k *Keeper) noteAbsences(now Instant) {
 	b := &k.bound
 	for c := range k.otherClocks(now) {
 		if c.ceiling != 0 {
-			delete(k.witnesses.absent, c.store)
+			delete(k.referees.absent, c.store)
 		}
 	}
 	heard, all := k.readings(now)
@@ -129,16 +129,16 @@ func (k *Keeper) noteAbsences(now Instant) {
 	if len(heard) > all/2 {
 		patience = shortSilence
 	}
-	for _, w := range k.witnesses.chosen {
+	for _, w := range k.referees.chosen {
 		if now.Mono-w.silentSince >= patience {
-			k.witnesses.absent[w.id] = true
+			k.referees.absent[w.id] = true
 		}
 	}
 }
 
-// HearWitness takes a reading that was asked for at sent, unless the store is no longer a witness. Judge and Weigh should follow.
-func (k *Keeper) HearWitness(now Instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) (taken bool) {
-	w := k.witnesses.find(id)
+// HearReferee takes a reading that was asked for at sent, unless the store is no longer a referee. Judge and Weigh should follow.
+func (k *Keeper) HearReferee(now Instant, id wire.StoreID, sent time.Duration, r *wire.ClockReading) (taken bool) {
+	w := k.referees.find(id)
 	if w == nil {
 		return false
 	}
