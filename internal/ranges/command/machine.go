@@ -49,6 +49,11 @@ func (m *Machine) ApplyWithin(bounds span.Span, index, term uint64, c *Command) 
 		p.Holder, p.LeaseTerm = c.Acquire.Holder, term
 	}
 	if c.State != nil {
+		if checksInvariants {
+			if err := m.State.checkSuccessor(c.State); err != nil {
+				panic(err)
+			}
+		}
 		m.State = c.State
 	}
 	return true
