@@ -47,13 +47,14 @@ func busyKey(s *stage) {
 
 // Bug 218: a run outlasts the call that took its lock, and the 3.2 s that a lock can last unless it is renewed.
 func longRun(s *stage) {
+	s.client = s.driver.open(s.T, s.net.endpoints, 3*patient, time.Second, "") // It takes four runs.
 	s.keepBusy("a")
 	s.rewrite(3500*time.Millisecond, "lock", s.key("a"))
 }
 
 // Bug 243: more keys than one call locks, with a busy one in each range.
 func manyLocks(s *stage) {
-	s.client = s.driver.open(s.T, s.net.endpoints, patient, patient, "")
+	s.client = s.driver.open(s.T, s.net.endpoints, 3*patient, patient, "")
 	read := []any{"get", s.key("a")}
 	for i := range 1000 {
 		read = append(read, s.key("b"+strconv.Itoa(i)))

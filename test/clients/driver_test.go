@@ -135,7 +135,7 @@ func codeOf(err error) string {
 	return fmt.Sprint(err)
 }
 
-// longestWait is beyond every timeout that a scene gives a client.
+// longestWait is beyond the longest that any scene lets a client be silent.
 const longestWait = 90 * time.Second
 
 func (c *talk) next() (mark string, words []string, _ error) {

@@ -1,4 +1,5 @@
 // Makes the calls that the scenes in test/clients ask for.
+import { setMaxListeners } from "node:events";
 import { createInterface } from "node:readline";
 import { Client, type Transaction, WaybillError } from "../src/index.js";
 
@@ -20,7 +21,9 @@ class Talk {
   private readonly inbox: string[][] = [];
   private wake = () => {};
 
-  constructor(private readonly name: string) {}
+  constructor(private readonly name: string) {
+    setMaxListeners(0, this.stop.signal); // Each read under way listens.
+  }
 
   hear(words: string[]): void {
     this.inbox.push(words);
