@@ -78,3 +78,15 @@ func TestBacklogBehindASlowGrantStaysInBatches(t *testing.T) {
 		require.LessOrEqual(t, len(trips), backlog/maxBatch+1)
 	})
 }
+
+// The next batch's lock waits for this one's commits, which would otherwise wait for the router's next flush.
+func TestCommitsOfACrowdedBatchAreUrgent(t *testing.T) {
+	for waiting, urgent := range []bool{false, false, true} {
+		tx := &Tx{db: &DB{}, batch: &batch{}}
+		for range waiting {
+			tx.batch.waiting = append(tx.batch.waiting, &waiter{turn: make(chan *handover, 1)})
+		}
+		tx.offer(nil, 1)
+		require.Equal(t, urgent, tx.urgent, "%d wait", waiting)
+	}
+}

@@ -112,12 +112,18 @@ func (tx *Tx) confirm() error {
 
 // leaveBatch lets the client's other transactions on the key go on without this one.
 func (tx *Tx) leaveBatch() {
-	if b := tx.batch; b != nil {
-		// The holder sees only one of them at a time, so it cannot tell how hot the key is.
-		tx.batch, tx.urgent = nil, tx.urgent || tx.db.batches.crowded(b)
-		tx.db.batches.leave(b, nil)
+	if tx.batch != nil {
+		tx.db.batches.leave(tx.endTurn(), nil)
 	}
 	tx.dismiss()
+}
+
+// endTurn returns the batch that the transaction is about to leave.
+func (tx *Tx) endTurn() *batch {
+	b := tx.batch
+	// The holder sees only one of them at a time, so it cannot tell how hot the key is.
+	tx.batch, tx.urgent = nil, tx.urgent || tx.db.batches.crowded(b)
+	return b
 }
 
 // handOver gives the lock, and what this transaction is about to commit, to the next one of its batch.
@@ -146,8 +152,7 @@ func (tx *Tx) passOn(row *wire.Row) {
 
 // offer ends the transaction's turn in its batch, and reports whether the next one has taken the lock.
 func (tx *Tx) offer(write *wire.Write, position uint32) (taken bool) {
-	b := tx.batch
-	tx.batch = nil
+	b := tx.endTurn()
 	tx.company.exclude(&tx.writes)
 	if taken = tx.db.batches.leave(b, &handover{
 		write: write, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
