@@ -74,8 +74,8 @@ func (db *DB) Split(ctx context.Context, keys ...[]byte) error {
 }
 
 // Merge joins the range that holds key with the next one or, if it is the last, with the one before.
-// It returns once the joined range serves. It is refused while a replica of either range is away, or
-// an import into either is undecided.
+// It returns once the joined range serves. It is refused while a replica of either range is away,
+// an import into either is undecided, or a long transaction renews its locks in the right one.
 func (db *DB) Merge(ctx context.Context, key []byte) error {
 	// Naming the bound makes the call safe to repeat.
 	req := &api.MergeRangesRequest{}

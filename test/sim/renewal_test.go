@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // X10: at this distance, a request for each key would take longer than any lock lasts.
@@ -82,13 +82,37 @@ func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
 
 // A restart stands for a lease that lapses because the run keeps its holder so busy.
 func TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun(t *testing.T) {
-	if known.Issue(t, "An Update of close to a million keys can starve") {
-		return
-	}
 	disturbEachRun(t, func(s stage) {
 		holder := s.node(s.rangeOf("z").Leaseholder)
 		holder.crash()
 		holder.start(0)
+	})
+}
+
+func TestLongUpdateGetsThroughIfItsRangeIsToMergeDuringEachRun(t *testing.T) {
+	disturbEachRun(t, func(s stage) {
+		require.NoError(s.t, s.db.Split(s.within(patience), []byte("y")))
+		time.Sleep(time.Second)
+		if err := s.db.Merge(s.within(patience), []byte("y")); err != nil {
+			require.ErrorContains(s.t, err, "long transaction")
+		}
+	})
+}
+
+func TestLocksOfAFinishedUpdateDoNotComeBackWithAFailover(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("z")
+		node, key, owner := s.node(2).process.node.KV(), [][]byte{[]byte("z")}, &api.LockOwner{Id: 1, Since: 1, Conflicts: 9}
+		for _, req := range []*api.LockRequest{{Owner: owner, Keys: key}, {Owner: owner, Renew: key}, {Owner: owner, Release: key}} {
+			_, err := node.Lock(s.within(patience), req)
+			require.NoError(s.t, err)
+		}
+		time.Sleep(2 * time.Second)
+		s.node(1).crash()
+		require.NoError(s.t, s.put("zz"))
+		began := time.Now()
+		require.NoError(s.t, s.put("z"))
+		require.Less(s.t, time.Since(began), time.Second)
 	})
 }
 

@@ -36,6 +36,8 @@ type core struct {
 	// wake asks the replica to call Take and Tick, and says whether others queue behind the work.
 	wake   func(urgent bool)
 	births txn.Births
+	// noteDue is when the locks in the log must be noted anew, or zero if it has none.
+	noteDue time.Duration
 }
 
 // step is a part of a request that runs under mu, once the lease is known to cover the clock's

@@ -39,6 +39,9 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	if c.pause == nil && now >= c.start && !c.state.Range.Settled() && c.covered(mono, c.highWater.Next(now)) {
 		h.reshaper.finishReplicaChange(mono)
 	}
+	if c.noteDue != 0 {
+		c.noteLocks(mono)
+	}
 	if mono >= c.log.keptUntil {
 		c.flush()
 	}
@@ -46,7 +49,7 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	switch due = c.log.nextTick(mono); {
 	case unrecorded || !c.txns.Room.Empty() || !c.state.Range.Settled() || c.state.Merge != nil || c.frozen:
 		due = mono
-	case due == 0 && (!c.txns.Queue.Empty() || !c.txns.Intents.Empty()):
+	case due == 0 && (!c.txns.Queue.Empty() || !c.txns.Intents.Empty() || c.noteDue != 0):
 		due = mono + upkeepTime
 	}
 	return append(h.committer.abandonedParts(mono), h.reshaper.mergeTask()...), due
@@ -114,8 +117,8 @@ func (h *Holder) Bequeath() (moved *txn.Handover) {
 	return moved
 }
 
-// Inherit gives a holder that has served nothing yet the locks of the range that its own split off from.
-func (h *Holder) Inherit(moved *txn.Handover) { h.core.txns.Inherit(moved) }
+// Inherit gives a holder that has served nothing yet the locks of the last one, or of the range that its own split off from.
+func (h *Holder) Inherit(moved *txn.Handover) { h.core.txns.Inherit(moved, h.core.env.Mono()) }
 
 // SetQuorum tells the holder of new backers.
 func (h *Holder) SetQuorum(q lease.Quorum) {

@@ -157,6 +157,7 @@ func (h *reader) narrow(lock *txn.SpanLock, page span.Span) {
 // renew answers with the range's route, which says what it has covered.
 func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
 	h.txns.Renew(c.Request.Get.Renews, c.deadline(), h.env.Mono())
+	h.noteLocks(h.env.Mono())
 	return h.describe()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -93,6 +94,9 @@ func (h *reshaper) readyFor(c *Call, cmd *command.Command) verdict {
 		splitMetPart.Hit()
 		h.identify(c, cmd.Right.Range.Id, &wire.Claim{Since: h.env.Clock.Now()})
 		return await(h.txns.AwaitCut(&c.party, cmd.Right.Range.Start, in, h.env.Mono()))
+	}
+	if cmd.State.GetFrozenFor() != 0 && h.noteDue != 0 { // The merge would drop them (X10).
+		return refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge while a long transaction has locks in it", h.state.Range.Id))
 	}
 	if cmd.Absorb != 0 {
 		if v := h.adopt(cmd.Timestamp); v.stops() {

@@ -54,7 +54,7 @@ func (s *shaper) beginMerge(c *Call) move {
 	case d.Span().Contains(right.Start):
 		return move{describe: true}
 	case c.begun:
-		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "the merge of ranges %d and %d was given up: one of them changed, has an undecided import, or has a replica that lags", d.Id, right.Id))}
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "the merge of ranges %d and %d was given up: one of them changed, has an undecided import or a long transaction, or has a replica that lags", d.Id, right.Id))}
 	case !bytes.Equal(d.End, right.Start) || d.Start[0] != right.Start[0]:
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge with range %d, which is not next to it", d.Id, right.Id))}
 	case !sameVoters(d, right):

@@ -68,7 +68,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 		}
 		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
 			write(batch, c, r.records.Apply)
-			if c.Locks != nil && c.ReleaseTo == r.env.Store {
+			if c.ReleaseTo == r.env.Store || c.ReleaseTo == 0 && c.Locks != nil {
 				r.handover = txn.Received(c.Locks, r.env.Mono())
 			}
 		}

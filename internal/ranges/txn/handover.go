@@ -19,23 +19,36 @@ const (
 	carriedSpans  = 32
 	// carriedAfter is how many conflicts show that an owner's runs may be longer than the lease stays.
 	carriedAfter = 2
+	// staleAfter is the age at which locks from the log are dropped. A replica that was copied may have missed their end.
+	staleAfter = time.Minute
 )
 
-// Handover has the locks on the keys that a split or a handoff has moved. Its times are those of one store.
+// Handover has the locks on the keys that a split or a new lease has moved. Its times are those of one store.
 type Handover struct {
 	locks Locks
 	spans SpanLocks
+	// stale is when to drop them, or zero.
+	stale time.Duration
 }
 
 // Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
 func (s *Scheduler) Reshape(bounds span.Span) *Handover {
-	moved := &Handover{s.Locks.narrow(bounds), s.Spans.narrow(bounds)}
+	moved := &Handover{locks: s.Locks.narrow(bounds), spans: s.Spans.narrow(bounds)}
 	s.restart()
 	return moved
 }
 
-// Inherit is for a scheduler that has not been used yet.
-func (s *Scheduler) Inherit(h *Handover) { s.Locks, s.Spans = h.locks, h.spans }
+// Inherit is for a scheduler that has not been used yet. Locks that came without their time begin now, since nobody could
+// renew them while the range had no holder.
+func (s *Scheduler) Inherit(h *Handover, now time.Duration) {
+	if h.stale != 0 && h.stale <= now {
+		return
+	}
+	s.Locks, s.Spans = h.locks, h.spans
+	for _, k := range s.Spans.locks {
+		k.expires = cmp.Or(k.expires, now+k.owner.lockTime())
+	}
+}
 
 // held is what one owner has locked.
 type held struct {
@@ -118,13 +131,16 @@ func (s *Scheduler) Carried(now time.Duration, timed bool) *command.Locks {
 // Received returns carried locks as locks on spans. A handoff must not renew them, or a dead owner's would never end.
 // So those that come without their time go no further, unless their owner renews them here.
 func Received(carried *command.Locks, now time.Duration) *Handover {
-	h := &Handover{}
+	h := &Handover{stale: now + staleAfter}
 	for _, held := range carried.GetHeld() {
 		o := Owner{ID: held.Owner, Claim: &wire.Claim{Since: held.Since, Conflicts: held.Conflicts}, renews: held.LeftUs != 0}
-		left := cmp.Or(time.Duration(held.LeftUs)*time.Microsecond, o.lockTime())
+		var expires time.Duration
+		if held.LeftUs != 0 {
+			expires = now + time.Duration(held.LeftUs)*time.Microsecond
+		}
 		for _, keys := range held.Spans {
 			// The command's memory is used again.
-			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: now + left}
+			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: expires}
 			h.spans.locks = append(h.spans.locks, lock)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 func handOff(from *Scheduler, now time.Duration) *Scheduler {
 	to := &Scheduler{}
-	to.Inherit(Received(from.Carried(now, true), now))
+	to.Inherit(Received(from.Carried(now, true), now), now)
 	return to
 }
 
@@ -71,8 +71,21 @@ func TestHandoffsDoNotRenewLocks(t *testing.T) {
 		for ; now <= LockTime; now += LockTime / 4 {
 			carried := s.Carried(now, timed)
 			s = &Scheduler{}
-			s.Inherit(Received(carried, now))
+			s.Inherit(Received(carried, now), now)
 		}
 		require.False(t, keptFrom(s, aged(2), "a", now), "timed: %v", timed)
+	}
+}
+
+func TestNotedLocksBeginWithTheNextLeaseUnlessStale(t *testing.T) {
+	var first Scheduler
+	long := aged(1)
+	first.Locks.Acquire([]byte("a"), long, 0)
+	first.Renew(long.ID, 0, 0)
+	for began, kept := range map[time.Duration]bool{10 * LockTime: true, staleAfter: false} {
+		var next Scheduler
+		next.Inherit(Received(first.Carried(0, false), 0), began)
+		require.Equal(t, kept, keptFrom(&next, aged(2), "a", began), began)
+		require.False(t, keptFrom(&next, aged(2), "a", began+LockTime), "they end by themselves")
 	}
 }
