@@ -101,6 +101,26 @@ var hotBugs = []bug{
 		"./test/sim/rules", "TestWaits",
 	},
 	{
+		"X10", "early readers pass a waiter that climbs for ever",
+		[]edit{{"internal/ranges/txn/passing.go", " || k.passes >= maxPasses", ""}},
+		"./internal/ranges/txn", "TestEarlyReadersPassAWaiterThatClimbs",
+	},
+	{
+		"X10", "one that climbs loses its lock for ever",
+		[]edit{{"internal/ranges/txn/passing.go", " && k.passes < maxPasses", ""}},
+		"./internal/ranges/txn", "TestLastLockIsTakenFromOneThatHasYetToRead",
+	},
+	{
+		"X10", "a failover drops a long run's locks",
+		[]edit{{"internal/ranges/holder/locks.go", "h.noteLocks(h.env.Mono())", ""}},
+		simTests, "TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun",
+	},
+	{
+		"X10", "a failover brings back locks that were given up",
+		[]edit{{"internal/ranges/holder/events.go", "c.noteLocks(mono)", ""}},
+		simTests, "TestLocksOfAFinishedUpdateDoNotComeBackWithAFailover",
+	},
+	{
 		"X12", "an attempt waits for an older one's part",
 		[]edit{{"internal/ranges/txn/turns.go", "compareAttempts(a, to.Part.Attempt) > 0", "false"}},
 		"./test/sim/rules", "TestWaits",

@@ -132,7 +132,8 @@ func (tx *Tx) climb() (bool, error) {
 			if err != nil || resp.Unlocked {
 				return false, err
 			}
-			holds = max(holds, wire.Rank(s.key, resp.Heat))
+			// Nobody can read that key early, so each wait for a batch would be a wait for its whole queue.
+			holds, tx.urgent = max(holds, wire.Rank(s.key, resp.Heat)), true
 		}
 	}
 	return tx.lockHottest(holds)

@@ -102,11 +102,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		return e, await(in.Gone())
 	default:
 		h.txns.NoteAwaited(in.Overwrites(plan))
-		gone := h.txns.AwaitPart(&c.party, plan, in, h.env.Mono())
-		if attempt != nil && in.Commit == 0 && !in.Resolving {
-			return e, await(in.Changed())
-		}
-		return e, await(gone)
+		return e, await(h.txns.AwaitPart(&c.party, plan, in, h.env.Mono()))
 	}
 }
 

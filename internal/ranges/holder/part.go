@@ -254,8 +254,9 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		partRepeated.Hit()
 	}
 	h.txns.Intents.Resolve(in)
-	defer h.hurryFor(c.Request.Urgent && in.Awaited())
-	return h.proposeAs(&proposal{intent: in, call: c, idle: !in.Awaited()}, cmd)
+	awaited := in.RemovalAwaited()
+	defer h.hurryFor(c.Request.Urgent && awaited)
+	return h.proposeAs(&proposal{intent: in, call: c, idle: !awaited}, cmd)
 }
 
 // hurryFor has a part replicated at once if its transaction holds up a queue in another range.

@@ -46,7 +46,7 @@ func (h *core) track(c *Call, r reading, until hlc.Timestamp) verdict {
 		return waitFor(soon)
 	}
 	if in := h.pending(c).PreparedWriter(r.span.Start, r.span.End, until); in != nil {
-		return h.awaitPart(in, r)
+		return h.awaitPart(c, in, r)
 	}
 	if in := h.pending(c).Writer(r.span.Start, r.span.End, r.at); in != nil {
 		return await(in.Gone())
@@ -57,10 +57,13 @@ func (h *core) track(c *Call, r reading, until hlc.Timestamp) verdict {
 // pending returns the intents that a read may have to wait for.
 func (h *core) pending(c *Call) txn.Pending { return h.txns.Intents.Past(c.passes) }
 
-func (h *core) awaitPart(in *txn.Intent, r reading) verdict {
+func (h *core) awaitPart(c *Call, in *txn.Intent, r reading) verdict {
 	readMetPart.Hit()
 	if len(r.span.End) == 0 {
 		h.txns.NoteAwaited(r.span.Start)
+	}
+	if c.passes != 0 {
+		return await(in.Passable())
 	}
 	return await(in.Gone())
 }
@@ -110,7 +113,7 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 		fresh = h.state.Range.Span()
 	}
 	if in := h.pending(c).PreparedWriter(fresh.Start, fresh.End, h.arrived(c)); in != nil {
-		return r, h.awaitPart(in, r)
+		return r, h.awaitPart(c, in, r)
 	}
 	r.at = h.highWater.Present(now)
 	// X5: nobody has been told of a commit in flight, and all the range's stored versions lie below it. Of a part

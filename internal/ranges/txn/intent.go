@@ -54,6 +54,9 @@ func (in *Intent) Changed() *Signal {
 // Awaited reports whether the intent has been in any request's way.
 func (in *Intent) Awaited() bool { return in.inWay }
 
+// RemovalAwaited reports whether some call waits until the intent is gone.
+func (in *Intent) RemovalAwaited() bool { return in.gone.awaited() }
+
 // Within reports whether all keys of a part lie in bounds.
 func (in *Intent) Within(bounds span.Span) bool {
 	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)

@@ -112,6 +112,9 @@ type lock struct {
 	agreesUntil hlc.Timestamp
 	// jumps counts the last owners that came out of turn.
 	jumps uint8
+	// passes counts those that have passed one that climbs. idle says that the owner's read waits for the key's commits.
+	passes uint8
+	idle   bool
 	// quit is when a caller last went away, and patience how long it had waited. utmost is about the longest of late.
 	quit, patience, utmost time.Duration
 }
@@ -126,6 +129,17 @@ func (k *lock) search(o Owner) (int, bool) {
 	return slices.BinarySearchFunc(k.waiters, o, func(w *waiter, o Owner) int { return w.compare(o) })
 }
 
+// addWaiter returns a signal for an owner's turn.
+func (k *lock) addWaiter(o Owner, now time.Duration) *Signal {
+	i, found := k.search(o)
+	if !found {
+		k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now - o.Waited})
+	}
+	// A call that has been sent back may never return. If it does, its age gives it its place again.
+	k.waiters[i].expires = o.Until(cmp.Or(o.Leaves, o.Stays(now)), 0)
+	return &k.waiters[i].granted
+}
+
 func (k *lock) dropWaiter(o Owner) {
 	if i, found := k.search(o); found {
 		k.waiters[i].granted.fire()
@@ -134,7 +148,7 @@ func (k *lock) dropWaiter(o Owner) {
 }
 
 func (k *lock) grant(o Owner, expires time.Duration) {
-	k.owner, k.expires, k.commits = o, expires, o.Claim.GetPosition()
+	k.owner, k.expires, k.commits, k.idle = o, expires, o.Claim.GetPosition(), false
 	k.kept.fire()
 }
 
@@ -184,7 +198,7 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 	for len(k.waiters) > 0 {
 		next := k.waiters[0]
 		if next.expires > now {
-			next = k.next(now)
+			next = k.passer(k.next(now), now)
 		}
 		k.waiters = without(k.waiters, next)
 		if next.granted.fire(); next.expires > now {
@@ -218,14 +232,12 @@ func (l *Locks) Acquire(key []byte, o Owner, now time.Duration) *Signal {
 		}
 	case o.takesFrom(k.owner):
 		k.dropWaiter(o)
+	case k.letsPass(o):
+		k.passes += passesPerTaking
+		l.await(k, k.addWaiter(k.owner, now))
+		k.dropWaiter(o)
 	default:
-		i, found := k.search(o)
-		if !found {
-			k.waiters = slices.Insert(k.waiters, i, &waiter{Owner: o, came: now - o.Waited})
-		}
-		// A call that has been sent back may never return. If it does, its age gives it its place again.
-		k.waiters[i].expires = o.Until(cmp.Or(o.Leaves, o.Stays(now)), 0)
-		return l.await(k, &k.waiters[i].granted)
+		return l.await(k, k.addWaiter(o, now))
 	}
 	k.grant(o, o.Until(now, o.lockTime()))
 	k.rerank(k.heat)
@@ -255,6 +267,7 @@ func (l *Locks) Release(key []byte, o Owner, now time.Duration) {
 		k.dropWaiter(o)
 	case o.Claim.GetKeep() && k.owner.Holds != wire.TopRank: // Only the first lock of a batch passes on.
 		k.commits = max(k.commits, o.Claim.Position+1)
+		l.Meet(key, now) // The next of the batch sends no read, and the hottest key has the longest batches.
 		k.kept.fire()
 	default:
 		l.pass(k, now)

@@ -37,6 +37,14 @@ type Scheduler struct {
 // LockingRead says how a locking read goes on once it has its lock: with a row that is not yet durable, after a
 // wait or, if both are nil, as any other read.
 func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wire.Row, *Signal) {
+	row, wait := s.lockingRead(key, early, now)
+	if !early {
+		s.Locks.noteRead(key, wait == nil)
+	}
+	return row, wait
+}
+
+func (s *Scheduler) lockingRead(key []byte, early bool, now time.Duration) (*wire.Row, *Signal) {
 	pending := s.Intents.Past(anyTime)
 	if early && pending.PreparedWriter(key, nil, anyTime) == nil {
 		if first := s.fullChain(key); first != nil {
@@ -55,7 +63,7 @@ func (s *Scheduler) LockingRead(key []byte, early bool, now time.Duration) (*wir
 		return nil, c.Gone()
 	}
 	if in := pending.Writer(key, nil, anyTime); in != nil {
-		return nil, in.Gone()
+		return nil, in.Passable()
 	}
 	return nil, nil
 }

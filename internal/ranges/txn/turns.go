@@ -81,7 +81,7 @@ func (a *Party) rank() *wire.Attempt {
 	return &wire.Attempt{Priority: a.Claim.GetSince(), Owner: a.ID, Nonce: a.ID}
 }
 
-// AwaitPart returns a signal for when a part is gone. Until the call is withdrawn or sent back, no younger part
+// AwaitPart returns a signal for when a part is decided, written or gone. Until the call is withdrawn or sent back, no younger part
 // takes any of the plan's keys, or they might never all be free at once.
 func (s *Scheduler) AwaitPart(a *Party, p *Plan, part *Intent, now time.Duration) *Signal {
 	if now < part.Came+StuckTime {
@@ -89,7 +89,7 @@ func (s *Scheduler) AwaitPart(a *Party, p *Plan, part *Intent, now time.Duration
 	} else {
 		s.Withdraw(a)
 	}
-	return part.Gone()
+	return part.Passable()
 }
 
 func (s *Scheduler) want(a *Party, p *Plan) {

@@ -16,6 +16,14 @@ func (in *Intent) writtenBy(ts hlc.Timestamp) bool {
 	return in.Resolving && max(in.Commit, 1) <= ts
 }
 
+// Passable returns a signal for when a call that passes written parts should look at the intent again.
+func (in *Intent) Passable() *Signal {
+	if in.Part == nil || in.Resolving {
+		return in.Gone()
+	}
+	return in.Changed()
+}
+
 // Pending is a table's intents, less some written parts.
 type Pending struct {
 	table *Table

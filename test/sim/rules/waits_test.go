@@ -16,7 +16,7 @@ import (
 // have not locked. The holders' clocks stand still, so no lock ends by itself, and a call goes on only if it is woken.
 // A circle of waits would thus last for good. Still every transaction ends.
 func TestWaits(t *testing.T) {
-	simulate(t, waits, "waited for a lock", "refused", "waited for a part", "yielded", "fell back on its age")
+	simulate(t, waits, "waited for a lock", "refused", "waited for a part", "yielded", "fell back on its age", "passed one that climbs")
 }
 
 // still is the holders' time.
@@ -102,7 +102,7 @@ func (w *walker) lock(i int, holds uint64) {
 	w.owner.Claim = &wire.Claim{Since: w.owner.Claim.Since, Several: i > 0}
 	key, o := keyOf(w.locks[i]), w.owner
 	if w.manner == byRank {
-		o.Holds, o.Climbs = holds, i+1 < len(w.locks)
+		o.Holds, o.Climbs, o.Early = holds, i+1 < len(w.locks), i+1 == len(w.locks)
 	} else if w.manner == withoutWaiting && i > 0 {
 		o.Holds = wire.TopRank
 	}
@@ -111,14 +111,20 @@ func (w *walker) lock(i int, holds uint64) {
 			w.refused()
 			return nil
 		}
-		turn := s.Locks.Acquire(key, o, still)
-		if turn == nil {
-			w.lock(i+1, max(holds, wire.Rank(key, s.Locks.Heat(key, still))))
-		} else {
+		before, _ := s.Locks.OwnerOf(key, still)
+		if turn := s.Locks.Acquire(key, o, still); turn != nil {
 			w.note("waited for a lock")
 			s.Locks.Meet(key, still)
+			return turn
 		}
-		return turn
+		if before.Climbs && o.Early {
+			w.note("passed one that climbs")
+		}
+		_, written := s.LockingRead(key, o.Early, still)
+		if written == nil {
+			w.lock(i+1, max(holds, wire.Rank(key, s.Locks.Heat(key, still))))
+		}
+		return written
 	})
 }
 
