@@ -1,4 +1,4 @@
-# 450. A split during each commit starved a long Update (partly open)
+# 450. A split during each commit starved a long Update
 
 **How it showed.** The open part of [bug 243](243-renewal-of-many-keys.md). With a split 30 ms into each commit, a slow `Update` beside eight writers starved in 12 tries of 15.
 
@@ -10,7 +10,7 @@ Writers got in before the next attempt.
 A renewed lock also lasted only 400 ms at first, however long the run. One renewal that late let a waiting writer in. Now it lasts a quarter of the longest run, up to 3.2 s. So a dead client
 keeps such locks that long.
 
-**Still open.** A failover or a merge drops locks. `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun` is expected to fail.
+**What was left.** A failover or a merge dropped locks, which is [bug 730](730-failover-dropped-a-long-runs-locks.md).
 With both fixes, an Update that read 990,000 keys beside eight writers still had not committed after 300 s and six runs. That was on three cores of a machine with a load average over 200, and why its runs lost was not traced.
 
 **Tests.** `TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` and `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit`. Each Update now commits in its fourth run, the first that renews.
