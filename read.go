@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/slab"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // Row is one version of a key.
@@ -111,31 +112,43 @@ func (db *DB) Fingerprint(ctx context.Context, s Span) (Fingerprint, error) {
 
 // Get is [DB.Get] as of the snapshot.
 func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
-	if err := s.db.router.AdmitGet(ctx); err != nil {
+	get, err := s.newGet(ctx, key)
+	if err != nil {
 		return nil, err
 	}
-	row, err := s.getRow(ctx, key)
-	return row.Value, err
+	get.Await(ctx)
+	value, _, err := finishGet(ctx, get)
+	return value, err
 }
 
 // GetRow is [DB.GetRow] as of the snapshot.
 func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
-	if err := s.db.router.AdmitGet(ctx); err != nil {
-		return Row{}, err
-	}
-	return s.getRow(ctx, key)
-}
-
-func (s Snapshot) getRow(ctx context.Context, key []byte) (Row, error) {
-	tagged := keys.AppendUser(slab.Make(len(key)+1), key)
-	found, err := s.db.kv.Find(ctx, tagged, uint64(s.at))
-	if err == nil && found.Deleted {
-		err = kv.NotFound(tagged)
-	}
+	get, err := s.newGet(ctx, key)
 	if err != nil {
 		return Row{}, err
 	}
-	return Row{Key: keys.Bare(tagged), Value: found.Value, Timestamp: Timestamp(found.Timestamp)}, nil
+	get.Await(ctx)
+	row := Row{Key: keys.Bare(get.Key())}
+	if row.Value, row.Timestamp, err = finishGet(ctx, get); err != nil {
+		return Row{}, err
+	}
+	return row, nil
+}
+
+func (s Snapshot) newGet(ctx context.Context, key []byte) (route.PendingGet, error) {
+	if err := s.db.router.AdmitGet(ctx); err != nil {
+		return route.PendingGet{}, err
+	}
+	return s.db.kv.NewGet(keys.AppendUser(slab.Make(len(key)+1), key), uint64(s.at))
+}
+
+func finishGet(ctx context.Context, get route.PendingGet) (value []byte, written Timestamp, err error) {
+	key := get.Key()
+	found, err := get.Finish(ctx)
+	if err == nil && found.Deleted {
+		return nil, 0, kv.NotFound(key)
+	}
+	return found.Value, Timestamp(found.Timestamp), err
 }
 
 // GetMany is [DB.GetMany] as of the snapshot.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // readWindow bounds the reads that GetMany has in flight.
@@ -58,6 +59,14 @@ func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Foun
 		return wire.Found{}, err
 	}
 	return db.router.Get(ctx, key, at)
+}
+
+// NewGet begins a Find whose caller takes the steps itself, and so needs less stack.
+func (db *DB) NewGet(key []byte, at hlc.Timestamp) (route.PendingGet, error) {
+	if err := checkKey(key); err != nil {
+		return route.PendingGet{}, err
+	}
+	return db.router.NewGet(key, at), nil
 }
 
 func getRequest(key []byte, at, uncertainUntil hlc.Timestamp) *wire.Request {

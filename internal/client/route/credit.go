@@ -48,8 +48,7 @@ func (r *Router) AdmitTransaction(ctx context.Context) error {
 	return r.admit(stage)
 }
 
-// AdmitGet fails with OVERLOADED if the process has no time for a new get. It comes before Get, so that a call which fails
-// does not grow its goroutine's stack.
+// AdmitGet fails with OVERLOADED if the process has no time for a new get. It comes before Get.
 func (r *Router) AdmitGet(ctx context.Context) error { return r.admit(stageOf(ctx)) }
 
 // stageOf returns the stage of new work. A job has been admitted as a whole.
@@ -184,6 +183,9 @@ func (r *Router) outdated(to destination) bool {
 	return known.GetHolder() != 0 && known.Holder != to.store && known.Range.Id == route.Range.Id && known.Term > route.Term
 }
 
+// shed is kept out of line, so that its reply takes no room on the stack of a call that has credit.
+//
+//go:noinline
 func (w *waiter) shed() {
 	probeShed.Hit()
 	w.end(reply{err: errShed, shed: true})

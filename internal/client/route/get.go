@@ -9,41 +9,96 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
-// Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found
-// deleted. The most common call makes no message, and needs little stack.
+// Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found deleted.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
-	stage := stageOf(ctx)
-	s, learns := r.detour(key)
-	if learns {
+	get := r.NewGet(key, at)
+	get.Await(ctx)
+	return get.Finish(ctx)
+}
+
+// PendingGet is Router.Get in steps: Await it, and then Finish it, once each.
+//
+// The most common call makes no message, and fits the 2 KiB of stack with which a goroutine starts, since to grow that costs a third
+// as much as the call. So its steps follow one another in place of calling each other, and none holds a reply in its frame.
+type PendingGet struct{ w *waiter }
+
+// getState is what a waiter keeps between the steps of a PendingGet.
+type getState struct {
+	router *Router
+	key    []byte
+	at     hlc.Timestamp
+	// session is nil if the get must go the long way.
+	session *session
+	learns  bool
+	// left says that the caller's context ended before the reply came.
+	left bool
+}
+
+// NewGet keeps key until Finish.
+func (r *Router) NewGet(key []byte, at hlc.Timestamp) PendingGet {
+	w := r.waiters.Get().(*waiter)
+	w.get.router, w.get.key, w.get.at = r, key, at
+	return PendingGet{w}
+}
+
+// Key returns what NewGet was given. It must come before Finish.
+func (p PendingGet) Key() []byte { return p.w.get.key }
+
+// Await sends the first copy and waits for its reply, if the way to the key's holder is known.
+func (p PendingGet) Await(ctx context.Context) {
+	w := p.w
+	if p.route(ctx); w.get.session == nil {
+		return
+	}
+	w.get.session.enqueue(w)
+	w.get.left = !w.wait(ctx.Done())
+}
+
+func (p PendingGet) route(ctx context.Context) {
+	w, g := p.w, &p.w.get
+	var hint table.Hint
+	if g.session, g.learns = g.router.detour(g.key); g.session == nil {
+		g.session, hint = g.router.direct(ctx, g.key, false, false)
+	}
+	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
+	if w.stage = stageOf(ctx); w.stage == admission.Begun {
+		g.session = nil
+	}
+}
+
+// Finish returns what the get found, and sends it again for that if need be.
+func (p PendingGet) Finish(ctx context.Context) (wire.Found, error) {
+	w, r := p.w, p.w.get.router
+	if w.get.learns {
 		defer r.detours.learned()
 	}
-	var hint table.Hint
-	if s == nil {
-		s, hint = r.direct(ctx, key, false, false)
+	if w.get.session == nil || w.get.left || !w.reply.answer.IsFound {
+		return p.goOn(ctx)
 	}
-	if s == nil || stage == admission.Begun {
-		return r.getByMessage(ctx, key, at, hint, hop{}, nil)
+	found := w.reply.answer.Found()
+	r.recycle(w)
+	r.retries.succeeded(false)
+	return found, nil
+}
+
+// goOn finishes a get whose first copy, if it had one, found nothing.
+func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
+	g, hint := p.w.get, p.w.to.hint
+	if g.session == nil {
+		g.router.recycle(p.w)
+		return g.router.getByMessage(ctx, g.key, g.at, hint, hop{}, nil)
 	}
-	w := r.newGet(key, at, timeoutOf(ctx), hint)
-	w.stage = stage
-	s.enqueue(w)
-	got := r.await(ctx, s, w)
+	got := g.router.replyOf(g.session, p.w, !g.left)
 	if got.shed || got.left {
 		return wire.Found{}, errShed
 	}
-	if !got.answer.IsFound {
-		return r.getByMessage(ctx, key, at, hint, hopTo(s, hint), &got)
-	}
-	r.retries.succeeded(false)
-	return got.answer.Found(), nil
+	return g.router.getByMessage(ctx, g.key, g.at, hint, hopTo(g.session, hint), &got)
 }
 
-func (r *Router) newGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) *waiter {
-	w := r.waiters.Get().(*waiter)
+func (w *waiter) setGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) {
 	w.request.SetGet(key, at, timeoutMs)
 	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
-	w.to, w.reads, w.locks = destination{hint: hint, store: hint.Holder()}, true, false
-	return w
+	w.to.hint, w.to.store, w.reads, w.locks = hint, hint.Holder(), true, false
 }
 
 // getByMessage goes on from the reply to a first hop, or begins anew without one.

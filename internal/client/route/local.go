@@ -52,7 +52,7 @@ func (n *ownNode) start(w *waiter) {
 		return
 	}
 	n.Submit(req, func(resp *wire.Response) {
-		w.replies <- reply{resp: resp}
+		w.end(reply{resp: resp})
 		if weight > 0 {
 			n.release(weight)
 		}
@@ -100,9 +100,10 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 	}
 	for {
 		select {
-		case got := <-w.replies:
+		case <-w.ended:
+			got := w.reply
 			w.overdue.Stop()
-			r.waiters.Put(w)
+			r.recycle(w)
 			return got
 		case <-w.overdue.C:
 			if !r.leaseLeft(ctx, c.route, r.node.Self) {

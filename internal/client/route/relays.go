@@ -148,7 +148,8 @@ func (r *Router) PassGet(get wire.PlainGet, from GetSource) bool {
 		return false
 	}
 	probeRelayed.Hit()
-	w := r.newGet(get.Key, get.Timestamp, get.TimeoutMs, hint)
+	w := r.waiters.Get().(*waiter)
+	w.setGet(get.Key, get.Timestamp, get.TimeoutMs, hint)
 	w.passed = passedGet{r, from, get.ID}
 	s.enqueue(w)
 	return true

@@ -119,7 +119,7 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		searches:  holderSearches{searches: map[uint64]*search{}},
 		tasks:     NewTasks(),
 	}
-	r.waiters.New = func() any { return &waiter{replies: make(chan reply, 1)} }
+	r.waiters.New = func() any { return &waiter{ended: make(chan struct{}, 1)} }
 	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays
 	r.retries.init()
 	r.links.Store(&map[wire.StoreID]*link{})

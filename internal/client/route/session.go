@@ -72,7 +72,12 @@ func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admis
 func (s *session) enqueue(w *waiter) {
 	r := s.link.router
 	now, reads := r.mono(), w.reads
-	first, added := s.push(&s.queue, w)
+	s.queueMu.Lock()
+	first, added := len(s.queue) == 0, s.accepts(w)
+	if added {
+		s.queue = append(s.queue, w)
+	}
+	s.queueMu.Unlock()
 	if added {
 		if first {
 			s.queuedAt.Store(int64(now))
@@ -86,7 +91,13 @@ func (s *session) enqueue(w *waiter) {
 
 // hurry has requests sent at once. They must be urgent, or use no credit.
 func (s *session) hurry(waiters ...*waiter) {
-	s.push(&s.urgent, waiters...)
+	s.queueMu.Lock()
+	for _, w := range waiters {
+		if s.accepts(w) {
+			s.urgent = append(s.urgent, w)
+		}
+	}
+	s.queueMu.Unlock()
 	if s.link.router.node == nil {
 		s.send()
 	} else {
@@ -108,20 +119,13 @@ func (s *session) hurryIfCredit(waiters []*waiter) {
 	}
 }
 
-// push adds to a queue what has credit, and reports whether the queue was empty and whether it added any.
-// If the stream has ended, it fails the waiters.
-func (s *session) push(queue *[]*waiter, waiters ...*waiter) (first, added bool) {
-	s.queueMu.Lock()
-	defer s.queueMu.Unlock()
-	before := len(*queue)
-	for _, w := range waiters {
-		if s.err != nil {
-			w.end(reply{err: s.err})
-		} else if s.credit.offer(w) {
-			*queue = append(*queue, w)
-		}
+// accepts reports whether a request has credit, and is to be queued. If the stream has ended, it fails the waiter. The caller holds s.queueMu.
+func (s *session) accepts(w *waiter) bool {
+	if s.err != nil {
+		w.fail(s.err)
+		return false
 	}
-	return before == 0, len(*queue) > before
+	return s.credit.offer(w)
 }
 
 // release gives back credit, and sends what was waiting for it.
@@ -296,6 +300,6 @@ func (s *session) failQueue(err error) {
 	s.queue, s.urgent = nil, nil
 	s.queueMu.Unlock()
 	for _, w := range queue {
-		w.end(reply{err: err})
+		w.fail(err)
 	}
 }

@@ -45,7 +45,10 @@ type waiter struct {
 	sentAt   int // the session's tick
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
-	replies chan reply
+	// reply is the caller's once it has received from ended.
+	ended chan struct{}
+	reply reply
+	get   getState
 	// passed takes the reply in place of a caller, if the copy is a get that a relay passes on.
 	passed passedGet
 	// then takes it if the copy is a Try.
@@ -63,12 +66,18 @@ func (w *waiter) deliver(a wire.Answer) {
 	w.end(reply{answer: a})
 }
 
+// fail ends a copy that has not been sent. It is kept out of line for the same reason as shed.
+//
+//go:noinline
+func (w *waiter) fail(err error) { w.end(reply{err: err}) }
+
 // end gives the copy its reply.
 func (w *waiter) end(got reply) {
 	if w.then != nil {
 		w.then(got)
 	} else if p := w.passed; p.to == nil {
-		w.replies <- got
+		w.reply = got
+		w.ended <- struct{}{}
 	} else if p.to.Passed(p.id, got.answer); got.answer.Bytes != nil {
 		w.passed = passedGet{}
 		p.router.waiters.Put(w)
@@ -113,20 +122,43 @@ func (w *waiter) leave(unanswered error) reply {
 }
 
 // await returns a copy's reply, whose answer is yet to be decoded.
-func (r *Router) await(ctx context.Context, s *session, w *waiter) (got reply) {
-	if done := ctx.Done(); done == nil {
-		got = <-w.replies
-	} else {
-		select {
-		case got = <-w.replies:
-		case <-done:
-			return w.leave(s.link.errorf("has not finished the request, which may be waiting for the range's other replicas, or for an undecided transaction or import"))
-		}
+func (r *Router) await(ctx context.Context, s *session, w *waiter) reply {
+	return r.replyOf(s, w, w.wait(ctx.Done()))
+}
+
+// wait reports whether the reply came before done was closed.
+func (w *waiter) wait(done <-chan struct{}) (ended bool) {
+	if done == nil {
+		<-w.ended
+		return true
 	}
-	if (got.answer.Bytes != nil || got.shed) && w.request.Size() <= keptBytes {
-		r.waiters.Put(w)
+	select {
+	case <-w.ended:
+		return true
+	case <-done:
+		return false
+	}
+}
+
+// replyOf is the caller's last use of a waiter.
+func (r *Router) replyOf(s *session, w *waiter, ended bool) reply {
+	if !ended {
+		return w.leave(s.link.errorf("has not finished the request, which may be waiting for the range's other replicas, or for an undecided transaction or import"))
+	}
+	got := w.reply
+	if got.answer.Bytes != nil || got.shed {
+		r.recycle(w)
 	}
 	return got
+}
+
+// recycle takes a waiter that nobody else has.
+func (r *Router) recycle(w *waiter) {
+	if w.request.Size() <= keptBytes {
+		w.reply = reply{}
+		w.get = getState{}
+		r.waiters.Put(w)
+	}
 }
 
 // timeoutOf returns a request's timeout_ms.
