@@ -11,10 +11,6 @@ import (
 const (
 	// A process is behind while its laps take this long.
 	longLap = 20 * time.Millisecond
-	// One that is swamped serves calls for this long in each. A run queue that outgrows the caches makes even a failed call dear.
-	servedTime = 10 * time.Millisecond
-	// However long a lap takes, it serves this many calls for each core. It may have begun with a collection, or with the program's own work.
-	leastPerLap = 1024
 	// One call in callsPerLook sees whether a step is over.
 	callsPerLook = 64
 )
@@ -22,7 +18,7 @@ const (
 // Door fails new calls while the sender's process is swamped, before they have cost it a stack.
 //
 // To park a call costs about as much as to serve a cheap one, so a process that is offered too many cannot catch up by that. A swamped
-// one serves calls for the first servedTime of each lap, and fails those that it meets later. So it fails no more than it must to keep laps short.
+// one serves calls for the first part of each lap, and fails those that it meets later. So it fails no more than it must to keep laps short.
 //
 // The zero Door is ready, and safe for concurrent use.
 type Door struct {
@@ -33,6 +29,9 @@ type Door struct {
 	calls, failed              atomic.Int64
 	// due counts down the calls that this lap serves in any case.
 	due atomic.Int64
+	// servedTime is how long this lap serves calls for, and shut says that its allowance is used up.
+	servedTime atomic.Int64
+	shut       atomic.Bool
 
 	mu      sync.Mutex
 	stepped time.Time
@@ -45,11 +44,16 @@ func (d *Door) takeLap() {
 	timed := d.lapBegan.CompareAndSwap(nil, &began)
 	runtime.Gosched()
 	if timed {
-		d.lapBegan.Store(nil)
+		d.endLap()
 	}
 	if time.Since(began) < longLap {
 		d.caughtUp.Store(true)
 	}
+}
+
+func (d *Door) endLap() {
+	d.lapBegan.Store(nil)
+	d.shut.Store(false)
 }
 
 // Admit reports whether a new call may start. The callers do the process's accounts, since nothing else is sure to run.
@@ -60,9 +64,12 @@ func (d *Door) Admit() bool {
 	if !d.swamped.Load() {
 		return true
 	}
-	due := d.due.Add(-1)
-	if began := d.lapBegan.Load(); due >= 0 || began == nil || time.Since(*began) < servedTime {
-		return true
+	if !d.shut.Load() {
+		due := d.due.Add(-1)
+		if began := d.lapBegan.Load(); due >= 0 || began == nil || time.Since(*began) < time.Duration(d.servedTime.Load()) {
+			return true
+		}
+		d.shut.Store(true)
 	}
 	d.failed.Add(1)
 	return false
@@ -94,7 +101,12 @@ func (d *Door) step() {
 func (d *Door) keepLapping() {
 	defer d.lapping.Store(false)
 	for d.swamped.Load() {
-		d.due.Store(int64(leastPerLap * runtime.GOMAXPROCS(0)))
+		d.mu.Lock()
+		allowed := d.swamp.allowance()
+		d.mu.Unlock()
+		d.due.Store(int64(allowed.calls * runtime.GOMAXPROCS(0)))
+		d.servedTime.Store(int64(allowed.time))
+		d.shut.Store(false)
 		d.takeLap()
 		d.step()
 		time.Sleep(time.Millisecond)

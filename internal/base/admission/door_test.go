@@ -70,6 +70,21 @@ func TestProcessIsSwampedOnlyWhileThatHelps(t *testing.T) {
 	assert.True(t, s.swamped, "a collection has held everything up")
 }
 
+func TestSwampedProcessIsStrictOnlyIfThatShortensItsLaps(t *testing.T) {
+	s := swamp{swamped: true}
+	step := processStep{processCounts: processCounts{calls: 900, created: 900, failed: 800}, behind: true}
+	for range strictSteps {
+		require.Equal(t, strict, s.allowance())
+		s.step(step)
+	}
+	require.Equal(t, lenient, s.allowance())
+	step.behind = false
+	for range 2 * strictSteps {
+		s.step(step)
+		require.Equal(t, strict, s.allowance())
+	}
+}
+
 func TestSwampedProcessFailsOnlyTheEndOfALongLap(t *testing.T) {
 	var p Door
 	p.lapBegan.Store(new(time.Now().Add(-time.Minute)))
@@ -78,7 +93,7 @@ func TestSwampedProcessFailsOnlyTheEndOfALongLap(t *testing.T) {
 	p.due.Store(1)
 	require.True(t, p.Admit())
 	require.False(t, p.Admit())
-	p.lapBegan.Store(nil)
+	p.endLap()
 	require.True(t, p.Admit())
 }
 

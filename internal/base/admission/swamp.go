@@ -7,8 +7,8 @@ import (
 
 const (
 	// A process is judged by its last swampSteps.
-	swampSteps    = 4
-	swampStepTime = 250 * time.Millisecond
+	swampSteps    = 3
+	swampStepTime = 200 * time.Millisecond
 	// A run queue that is never this long is slow for the program's own work, which failing its calls would not lessen.
 	crowd = 4096
 	// A program starts goroutines for its requests if it makes no more calls than this for each.
@@ -19,6 +19,22 @@ const (
 	largestBurst           = 512 << 10
 	// A process that keeps up and fails no more than one call in failedShare is swamped no longer. A collection alone can make it fail so many.
 	failedShare = 8
+	// One that is still behind after strictSteps of failing nearly all its calls has long laps for another reason.
+	strictSteps = 15
+)
+
+// allowance is what a swamped process serves in a lap: calls for some time, and a number of them for each core however long that takes.
+// The lap may have begun with a collection, or with the program's own work.
+type allowance struct {
+	time  time.Duration
+	calls int
+}
+
+var (
+	// strict keeps the run queue within the processor's caches. In a longer one, a failed call costs half as much as a served one.
+	strict = allowance{3 * time.Millisecond, 256}
+	// lenient is for laps that are long anyway.
+	lenient = allowance{10 * time.Millisecond, 1024}
 )
 
 // processCounts are new calls, those of them that were failed, and new goroutines.
@@ -44,9 +60,21 @@ type swamp struct {
 	// fed is the last few steps of a row in which it was behind, and went on starting goroutines. fedCalls counts the whole row's.
 	fed      []processStep
 	fedCalls int64
+	// stuck counts the latest steps in which it was swamped and still behind.
+	stuck int
+}
+
+func (s *swamp) allowance() allowance {
+	if s.stuck < strictSteps {
+		return strict
+	}
+	return lenient
 }
 
 func (s *swamp) step(latest processStep) {
+	if s.stuck++; !s.swamped || !latest.behind {
+		s.stuck = 0
+	}
 	starting := latest.created*callsPerGoroutine >= latest.calls
 	switch {
 	case s.swamped && latest.failed > latest.calls/failedShare:
