@@ -40,7 +40,7 @@ var admissionBugs = []bug{
 	},
 	{
 		"P3", "a relay drops the timestamp of a get",
-		[]edit{{"internal/client/route/relays.go", "r.newGet(get.Key, get.Timestamp,", "r.newGet(get.Key, 0,"}},
+		[]edit{{"internal/client/route/relays.go", "w.setGet(get.Key, get.Timestamp,", "w.setGet(get.Key, 0,"}},
 		requestTests, "TestGetsThroughRelaysAreOfTheTimeThatWasAskedFor",
 	},
 	{
