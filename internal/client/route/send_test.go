@@ -35,7 +35,9 @@ func TestCallerSendsAQueueThatTheRouterIsLateFor(t *testing.T) {
 		getAfter := func(wait time.Duration, key string) {
 			time.Sleep(wait)
 			for range callersPerHelp {
-				s.enqueue(s.link.router.newGet([]byte(key), 0, 0, table.Hint{}))
+				w := s.link.router.waiters.Get().(*waiter)
+				w.setGet([]byte(key), 0, 0, table.Hint{})
+				s.enqueue(w)
 			}
 			synctest.Wait()
 		}
