@@ -27,8 +27,12 @@ func TestLastReleasedNodeRefusesACertificateWithPrefixes(t *testing.T) {
 			return startProgram(t, program, append(args, "--certs-dir", certs, "--endpoints", c.Endpoints[0])...)
 		}
 		as(writer, "put", "other/1", "kept").requireExit(0)
+		var refused []*process // Each may go on trying until its time is up.
 		for _, call := range [][]string{{"get", "other/1"}, {"put", "other/1", "changed"}, {"put", "own/1", "new"}} {
-			require.Contains(t, as(limited, call...).requireExit(1).stderr.String(), "role")
+			refused = append(refused, as(limited, append(call, "--timeout", "10s")...))
+		}
+		for _, p := range refused {
+			require.Contains(t, p.requireExit(1).stderr.String(), "role")
 		}
 		require.Equal(t, "other/1\tkept\n", as(writer, "scan").requireExit(0).stdout.String())
 	}
