@@ -28,13 +28,13 @@ const (
 
 func bulkKey(prefix string, i int) []byte { return fmt.Appendf(nil, "%s%015d", prefix, i) }
 
-// bulkValue is text that compresses about 2:1.
-func bulkValue(random *rand.Rand) []byte {
-	noise := make([]byte, 0, valueBytes*3/8)
+// bulkValue is text that compresses about 2:1. Its size is a multiple of 64.
+func bulkValue(random *rand.Rand, size int) []byte {
+	noise := make([]byte, 0, size*3/8)
 	for len(noise) < cap(noise) {
 		noise = binary.LittleEndian.AppendUint64(noise, random.Uint64())
 	}
-	half := base64.URLEncoding.AppendEncode(make([]byte, 0, valueBytes), noise)
+	half := base64.URLEncoding.AppendEncode(make([]byte, 0, size), noise)
 	return append(half, half...)
 }
 
@@ -43,7 +43,7 @@ func (b *bench) bulkRows(prefix string) iter.Seq[ledger.Row] {
 	return func(yield func(ledger.Row) bool) {
 		random := rand.New(rand.NewPCG(b.seed, 0))
 		for _, i := range random.Perm(b.rows) {
-			if !yield(ledger.Row{Key: bulkKey(prefix, i), Value: bulkValue(random)}) {
+			if !yield(ledger.Row{Key: bulkKey(prefix, i), Value: bulkValue(random, valueBytes)}) {
 				return
 			}
 		}
@@ -52,6 +52,16 @@ func (b *bench) bulkRows(prefix string) iter.Seq[ledger.Row] {
 
 // withCSV calls use with a file of the bulk rows.
 func (b *bench) withCSV(prefix string, use func(file *os.File) error) error {
+	return withFile(func(w *bufio.Writer) {
+		fmt.Fprintln(w, "key,value")
+		for row := range b.bulkRows(prefix) {
+			fmt.Fprintf(w, "%s,%s\n", row.Key, row.Value)
+		}
+	}, use)
+}
+
+// withFile calls use with a temporary CSV file that write has filled.
+func withFile(write func(*bufio.Writer), use func(file *os.File) error) error {
 	file, err := os.CreateTemp("", "bench-*.csv")
 	if err != nil {
 		return err
@@ -59,10 +69,7 @@ func (b *bench) withCSV(prefix string, use func(file *os.File) error) error {
 	defer os.Remove(file.Name())
 	defer file.Close()
 	w := bufio.NewWriter(file)
-	fmt.Fprintln(w, "key,value")
-	for row := range b.bulkRows(prefix) {
-		fmt.Fprintf(w, "%s,%s\n", row.Key, row.Value)
-	}
+	write(w)
 	// The sync keeps the file's own writing out of the time of what reads it.
 	if err := errors.Join(w.Flush(), file.Sync()); err != nil {
 		return err

@@ -56,7 +56,7 @@ func (b *bench) extend(ctx context.Context, w *system.Waybill, measure, url stri
 	for range links {
 		rows := make([]ledger.Row, changed)
 		for i := range rows {
-			rows[i] = ledger.Row{Key: bulkKey(bulkPrefix, random.IntN(b.rows)), Value: bulkValue(random)}
+			rows[i] = ledger.Row{Key: bulkKey(bulkPrefix, random.IntN(b.rows)), Value: bulkValue(random, valueBytes)}
 		}
 		// Sorted batches touch few ranges each.
 		slices.SortFunc(rows, func(a, b ledger.Row) int { return slices.Compare(a.Key, b.Key) })

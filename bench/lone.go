@@ -79,7 +79,9 @@ func (b *bench) lone(ctx context.Context) error {
 
 func (b *bench) anyKey() []byte { return bulkKey(bulkPrefix, rand.IntN(b.rows)) }
 
-func (b *bench) anyValue() []byte { return bulkValue(rand.New(rand.NewPCG(b.seed, rand.Uint64()))) }
+func (b *bench) anyValue() []byte {
+	return bulkValue(rand.New(rand.NewPCG(b.seed, rand.Uint64())), valueBytes)
+}
 
 func errorOf[T any](_ T, err error) error { return err }
 

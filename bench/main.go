@@ -30,6 +30,8 @@ type bench struct {
 	duration time.Duration
 	// rates are in requests a second.
 	rates []float64
+	// importRates are values of the setting import_rate.
+	importRates []string
 	// endpoints name a running cluster, for the measurements that need not start one.
 	endpoints []string
 }
@@ -70,6 +72,7 @@ func rootCommand() *cobra.Command {
 	flags.DurationVar(&b.duration, "duration", time.Minute, "the length of each timed run")
 	flags.IntVar(&b.Handles, "handles", 1, "how many client handles send Waybill's traffic")
 	flags.Float64SliceVar(&b.rates, "rates", nil, "requests a second (default: traffic searches, and the others send 50000)")
+	flags.StringSliceVar(&b.importRates, "import-rates", []string{"default"}, "for merge: the values of import_rate, with a file for each")
 	flags.StringSliceVar(&b.endpoints, "endpoints", nil, "for hot and contended: a running cluster to use; they leave keys under hot/")
 	for _, c := range []struct {
 		name, short string
@@ -77,6 +80,8 @@ func rootCommand() *cobra.Command {
 	}{
 		{"traffic", "The simple mix on each system: its highest rate within the latency limits", b.traffic},
 		{"bulk", "Import, backup and restore, against COPY, pg_dump and etcd's restore", b.bulk},
+		{"merge", "A file of updates and cancellations beside the ledger mix, against MERGE", b.merge},
+		{"purge", "A purge against the import of its rows: time and memory", b.purge},
 		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
 		{"queue", "A scan for one row behind deleted ones, before and after a restart", b.queue},
 		{"hot", "Commits a second to one key, on each system", b.hot},

@@ -33,8 +33,7 @@ func (b *bench) tail(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", work.name, err)
 		}
-		report("waybill", "read-p99-"+work.name, ms(tally.Read(99)), "ms")
-		report("waybill", "txn-p99-"+work.name, ms(tally.Txn(99)), "ms")
+		reportTails(work.name, tally)
 	}
 	return audit(ctx, l)
 }

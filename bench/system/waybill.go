@@ -2,7 +2,10 @@ package system
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"os/exec"
+	"strings"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/programs/dev"
@@ -14,14 +17,14 @@ import (
 type Waybill struct {
 	DB           *waybill.DB
 	Cluster      *dev.Cluster
-	dir          string
+	program, dir string
 	handles      int
 	closeHandles func()
 }
 
 // StartWaybill starts an empty cluster. The nodes of a partitionable one talk through proxies.
 func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybill, err error) {
-	w = &Waybill{handles: max(c.Handles, 1), closeHandles: func() {}}
+	w = &Waybill{program: c.Waybill, handles: max(c.Handles, 1), closeHandles: func() {}}
 	if w.dir, err = os.MkdirTemp("", "bench-waybill-"); err != nil {
 		return nil, err
 	}
@@ -36,6 +39,15 @@ func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybil
 		return nil, err
 	}
 	return w, nil
+}
+
+// Run runs one command of the command line to its end.
+func (w *Waybill) Run(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, w.program, append(args, "--endpoints", strings.Join(w.Cluster.Endpoints(), ","))...)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("waybill %s: %w: %s", args[0], err, output)
+	}
+	return nil
 }
 
 // Store implements [System].
