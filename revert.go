@@ -36,7 +36,7 @@ func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error
 			done.count(w)
 			writes, size = append(writes, w), size+len(w.Key)+len(w.Value)
 		}
-		if size > revertTxnBytes || len(writes) > revertTxnRows {
+		if size > revertTxnBytes || len(writes) > revertTxnRows || source.Forced(ctx) {
 			return tooLarge
 		}
 		return nil

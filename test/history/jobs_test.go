@@ -71,3 +71,21 @@ func TestAChainKeepsItsHoldOnHistory(t *testing.T) {
 	s.add("next link", Op{Kind: Backup, Reply: Reply{Outcome: Failed, Code: NotCovered}})
 	require.Equal(t, []string{"P7 hold"}, findings(&s.Record))
 }
+
+func TestARestoreInPlaceLeavesJustTheEarlierRows(t *testing.T) {
+	check := func(scan Op) []string {
+		s, yard := &story{named: map[string]*Op{}}, Span{"a", "d"}
+		s.add("fill", Op{Reply: at(10), Writes: puts("a", "a1", "b", "b1")})
+		s.add("spoil", Op{Reply: at(20), Writes: append(puts("a", "a2", "c", "c2"), Write{Verb: Delete, Key: "b"})})
+		s.add("restore", Op{Kind: Restore, Reply: at(30), Source: &Source{Span: yard, AsOf: 10}, Clears: &yard, Sum: sumOf(yard, "a", "a1", "b", "b1")})
+		scan.Asked, scan.ReadAt = &yard, 30
+		s.add("scan", scan)
+		s.overlap("restore", "scan")
+		return findings(&s.Record)
+	}
+	rows := func(rows ...Row) Op { return Op{Reads: saw(Span{"a", "d"}, rows...)} }
+	require.Empty(t, check(rows(row("a", "a1", 30), row("b", "b1", 30))))
+	require.NotEmpty(t, check(rows(row("a", "a1", 30))), "a deleted row did not come back")
+	require.NotEmpty(t, check(rows(row("a", "a1", 30), row("b", "b1", 30), row("c", "c2", 20))), "a later row stayed")
+	require.Equal(t, []string{"P6 refusal"}, check(Op{Reply: Reply{Outcome: Failed, Code: SpanBusy}}), "the span stays readable")
+}

@@ -81,7 +81,7 @@ func (m *model) in(s Span) []string {
 	return m.keys[sort.SearchStrings(m.keys, s.From):sort.SearchStrings(m.keys, max(s.From, s.To))]
 }
 
-// replay builds the model. Restores come last: they depend on the other keys, and nothing on theirs.
+// replay builds the model. Restores into a prefix come last: they depend on the other keys, and nothing on theirs.
 func (c *checker) replay() {
 	c.model = &model{timelines: map[string]timeline{}, refused: map[string]*Op{}, failed: map[Row][]*Op{}}
 	var commits, restores []*Op
@@ -94,7 +94,7 @@ func (c *checker) replay() {
 					c.model.failed[state] = append(c.model.failed[state], op)
 				}
 			}
-		case op.Kind == Restore:
+		case op.fills():
 			restores = append(restores, op)
 		default:
 			commits = append(commits, op)
@@ -103,7 +103,11 @@ func (c *checker) replay() {
 	delete(c.model.refused, "")
 	slices.SortStableFunc(commits, func(a, b *Op) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, op := range commits {
-		c.apply(op)
+		if op.Kind == Restore {
+			c.restoreInPlace(op)
+		} else {
+			c.apply(op)
+		}
 	}
 	c.model.index()
 	for _, op := range restores {
@@ -197,6 +201,23 @@ func (c *checker) restore(op *Op) {
 		if v := c.model.timelines[key].seenBy(op, op.Source.AsOf); v.live {
 			c.write(op, op.Source.Into+key, v.value, true)
 			sum.add(op.Source.Into+key, v.value)
+		}
+	}
+	c.checkSum(op, sum)
+}
+
+// restoreInPlace writes every row that its span had, changed or not, and deletes the others.
+func (c *checker) restoreInPlace(op *Op) {
+	var sum fingerprint
+	for key, t := range c.model.timelines {
+		if !op.clears(key) {
+			continue
+		}
+		if then := t.seenBy(op, op.Source.AsOf); then.live {
+			c.write(op, key, then.value, true)
+			sum.add(key, then.value)
+		} else if t.seenBy(op, op.Timestamp).live {
+			c.write(op, key, "", false)
 		}
 	}
 	c.checkSum(op, sum)

@@ -129,6 +129,7 @@ type Op struct {
 
 	OnExisting OnExisting `json:",omitempty"`
 	// Clears is the span whose other rows an import deletes: those last written before Before or, if that is zero, all.
+	// A restore in place has its span here.
 	Clears *Span  `json:",omitempty"`
 	Before uint64 `json:",omitempty"`
 	// UnchangedSince, if not zero, is the time after which none of an import's keys may have been written.
@@ -224,7 +225,10 @@ func (o *Op) changes() bool {
 	return o.Outcome == OK && (len(o.Writes) > 0 || o.Kind == Restore || o.Clears != nil)
 }
 
-// clears reports whether the Op may delete a key that it does not name.
+// fills reports whether the Op is a restore into empty keys, as against one in place.
+func (o *Op) fills() bool { return o.Kind == Restore && o.Clears == nil }
+
+// clears reports whether the Op may change a key that it does not name.
 func (o *Op) clears(key string) bool {
 	return o.Clears != nil && o.Clears.Contains(key) && !slices.ContainsFunc(o.Writes, func(w Write) bool { return w.Key == key })
 }

@@ -20,7 +20,7 @@ func (c *checker) checkRefusal(op *Op) {
 }
 
 func (c *checker) inATarget(w Write) bool {
-	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Restore && op.Source.Target().Contains(w.Key) })
+	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.fills() && op.Source.Target().Contains(w.Key) })
 }
 
 // mayHaveMetAReplacement knows only when one ended, since a held import's Call is that of its decision.
@@ -43,7 +43,7 @@ func (c *checker) mayHaveMetAChange(op *Op) bool {
 
 func (c *checker) mayHaveMetARestore(scan *Op) bool {
 	return scan.Asked != nil && slices.ContainsFunc(c.Ops, func(op *Op) bool {
-		if op.Kind != Restore || scan.Return < op.Call || op.Outcome == OK && op.Return < scan.Call {
+		if !op.fills() || scan.Return < op.Call || op.Outcome == OK && op.Return < scan.Call {
 			return false
 		}
 		target := op.Source.Target()

@@ -77,13 +77,13 @@ func (c *checker) accesses() map[string][]access {
 	for key, versions := range c.model.timelines {
 		for _, v := range versions {
 			if v.op.clears(key) {
-				byKey[key] = append(byKey[key], access{writes: true, wrote: stateOf("", false), op: v.op})
+				byKey[key] = append(byKey[key], access{writes: true, wrote: stateOf(v.value, v.live), op: v.op})
 			}
 		}
 	}
 	maps.DeleteFunc(byKey, func(key string, _ []access) bool {
 		t := c.model.timelines[key]
-		return other[key] || len(t) > 0 && t[0].op.Kind == Restore
+		return other[key] || len(t) > 0 && t[0].op.fills()
 	})
 	return byKey
 }

@@ -110,14 +110,19 @@ func (c *client) restoreWith(ctx context.Context, s history.Span, at uint64, int
 	target, sentinel := prefix(into), prefix(into)
 	c.Before(Moment{Step: Restore, Key: into})
 	job, err := c.db.StartRestore(ctx, c.BackupURL, waybill.RestoreOptions{AsOf: waybill.Timestamp(at), Span: new(spanOf(s)), IntoPrefix: []byte(into)})
+	if err == nil && intruder {
+		sleep(ctx, c.upTo(c.JobPause/5))
+		c.putKey(ctx, "intrude", into+s.From)
+		sentinel.From = history.Key(into + s.From).To
+	}
+	return c.endRestore(ctx, op, job, err, target, sentinel)
+}
+
+// endRestore takes what StartRestore returned, reads the target while the job runs, and records the outcome.
+func (c *client) endRestore(ctx context.Context, op *history.Op, job waybill.JobID, err error, target, sentinel history.Span) error {
 	var restored waybill.Restored
 	if err == nil {
 		op.TxnID = job.String()
-		if intruder {
-			sleep(ctx, c.upTo(c.JobPause/5))
-			c.putKey(ctx, "intrude", into+s.From)
-			sentinel.From = history.Key(into + s.From).To
-		}
 		sleep(ctx, c.upTo(c.JobPause/10))
 		_ = c.scanAll(ctx, target, 0) // the record has the error
 		restored, err = c.db.WaitRestore(ctx, job, nil)

@@ -17,7 +17,7 @@ func (c *client) changeInBulk(ctx context.Context) {
 	ctx, cancel := c.job(ctx)
 	defer cancel()
 	fill := c.recorder.Begin(history.Txn, "yard-fill")
-	yard := prefix(fmt.Sprintf("%syard/%07d/", c.keys.data().From, fill.ID))
+	yard := c.yardOf(fill)
 	first := c.writeYard(ctx, fill, c.yardWrites(fill, yard, yardRows))
 	if first == 0 {
 		return
@@ -36,6 +36,11 @@ func (c *client) changeInBulk(ctx context.Context) {
 	} else {
 		c.importYard(ctx, yard, since)
 	}
+}
+
+// yardOf returns the yard that an Op is the first to write.
+func (c *client) yardOf(fill *history.Op) history.Span {
+	return prefix(fmt.Sprintf("%syard/%07d/", c.keys.data().From, fill.ID))
 }
 
 // yardWrites puts or deletes n of a yard's keys.

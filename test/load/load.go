@@ -196,6 +196,7 @@ func (l *Load) Run(ctx context.Context) {
 		repeat(l.JobPause/2, (*client).arrive)
 	}
 	repeat(2*l.JobPause, (*client).changeInBulk)
+	repeat(2*l.JobPause, (*client).undoInBulk)
 	if l.Moves > 0 {
 		wg.Go(func() { l.client(next).moveLeases(ctx) })
 	}

@@ -115,41 +115,6 @@ func (c *client) commit(ctx context.Context, op *history.Op) waybill.Timestamp {
 	return result.Timestamp
 }
 
-// revert fills some keys of its own, changes them, and undoes the change.
-func (c *client) revert(ctx context.Context) {
-	fill := c.recorder.Begin(history.Txn, "revert-fill")
-	p := fmt.Sprintf("%sundo/%07d/", c.keys.data().From, fill.ID)
-	put := func(op *history.Op, key string, n int) history.Write {
-		return history.Write{Verb: history.Put, Key: p + key, Value: value(op, n)}
-	}
-	fill.Writes = []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), put(fill, "kept", 2)}
-	before := c.commit(ctx, fill)
-	if before == 0 {
-		return
-	}
-	spoil := c.recorder.Begin(history.Txn, "revert-spoil")
-	spoil.Writes = []history.Write{put(spoil, "changed", 0), {Verb: history.Delete, Key: p + "deleted"}, put(spoil, "added", 1)}
-	if c.commit(ctx, spoil) == 0 {
-		return
-	}
-	op := c.recorder.Begin(history.Txn, "revert")
-	writes := []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), {Verb: history.Delete, Key: p + "added"}}
-	reverted, err := c.db.Revert(ctx, waybill.Prefix(p), before)
-	// Its values were committed before, so only a revert that applied may list them.
-	if c.end(op, reverted.Timestamp, err); err == nil {
-		op.Writes = writes
-	} else if op.Outcome == history.Unknown {
-		c.keep(doubt{op: op, last: true, ask: func(c *client, ctx context.Context, op *history.Op) error {
-			rows, err := c.db.GetMany(ctx, [][]byte{[]byte(p + "deleted")})
-			if err == nil && !rows[0].Deleted {
-				op.Writes = writes
-				c.learn(op, replyOf(rows[0].Timestamp, nil))
-			}
-			return err
-		}})
-	}
-}
-
 func (c *client) moveLeaseAnywhere(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()

@@ -1,0 +1,89 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+	"github.com/tallowmere/waybill/test/history"
+)
+
+// undoInBulk takes some keys of its own back to an earlier state, by a job.
+func (c *client) undoInBulk(ctx context.Context) {
+	ctx, cancel := c.job(ctx)
+	defer cancel()
+	if c.BackupURL == "" || c.oneIn(3) {
+		c.revertAs(source.Force(ctx), history.Import, "revert-import")
+	} else {
+		c.restoreYard(ctx)
+	}
+}
+
+// restoreYard fills a yard, spoils it, and restores it in place while it is still being written.
+func (c *client) restoreYard(ctx context.Context) {
+	fill := c.recorder.Begin(history.Txn, "yard-fill")
+	yard := c.yardOf(fill)
+	// Once the sentinel is deleted, only the restore can bring it back.
+	sentinel := yard.From + "sentinel"
+	asOf := c.writeYard(ctx, fill, append(c.yardWrites(fill, yard, yardRows-2), history.Write{Verb: history.Put, Key: sentinel, Value: value(fill, yardRows)}))
+	if asOf == 0 {
+		return
+	}
+	spoil := c.recorder.Begin(history.Txn, "yard-fill")
+	if c.writeYard(ctx, spoil, append(c.yardWrites(spoil, yard, yardRows/2), history.Write{Verb: history.Delete, Key: sentinel})) == 0 || c.addLink(ctx, false) != nil {
+		return
+	}
+	var meanwhile sync.WaitGroup
+	defer meanwhile.Wait()
+	other := c.another()
+	meanwhile.Go(func() { other.disturbYard(ctx, yard) })
+
+	op := c.recorder.Begin(history.Restore, "restore-in-place")
+	op.Source, op.Clears = &history.Source{Span: yard, AsOf: uint64(asOf)}, &yard
+	c.Before(Moment{Step: Restore, Key: yard.From})
+	job, err := c.db.StartRestore(ctx, c.BackupURL, waybill.RestoreOptions{AsOf: asOf, Span: new(spanOf(yard)), ReplaceSpan: true})
+	_ = c.endRestore(ctx, op, job, err, yard, history.Key(sentinel)) // the record has the error
+}
+
+func (c *client) revert(ctx context.Context) { c.revertAs(ctx, history.Txn, "revert") }
+
+// revertAs fills some keys of its own, changes them, and undoes the change.
+func (c *client) revertAs(ctx context.Context, kind history.Kind, name string) {
+	fill := c.recorder.Begin(history.Txn, "revert-fill")
+	p := fmt.Sprintf("%sundo/%07d/", c.keys.data().From, fill.ID)
+	put := func(op *history.Op, key string, n int) history.Write {
+		return history.Write{Verb: history.Put, Key: p + key, Value: value(op, n)}
+	}
+	fill.Writes = []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), put(fill, "kept", 2)}
+	before := c.commit(ctx, fill)
+	if before == 0 {
+		return
+	}
+	spoil := c.recorder.Begin(history.Txn, "revert-spoil")
+	spoil.Writes = []history.Write{put(spoil, "changed", 0), {Verb: history.Delete, Key: p + "deleted"}, put(spoil, "added", 1)}
+	if c.commit(ctx, spoil) == 0 {
+		return
+	}
+	op := c.recorder.Begin(kind, name)
+	if kind == history.Import {
+		op.OnExisting = history.ReplaceExisting
+		c.Before(Moment{Step: Decision, Key: p})
+	}
+	writes := []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), {Verb: history.Delete, Key: p + "added"}}
+	reverted, err := c.db.Revert(ctx, waybill.Prefix(p), before)
+	// Its values were committed before, so only a revert that applied may list them.
+	if c.end(op, reverted.Timestamp, err); err == nil {
+		op.Writes = writes
+	} else if op.Outcome == history.Unknown {
+		c.keep(doubt{op: op, last: true, ask: func(c *client, ctx context.Context, op *history.Op) error {
+			rows, err := c.db.GetMany(ctx, [][]byte{[]byte(p + "deleted")})
+			if err == nil && !rows[0].Deleted {
+				op.Writes = writes
+				c.learn(op, replyOf(rows[0].Timestamp, nil))
+			}
+			return err
+		}})
+	}
+}
