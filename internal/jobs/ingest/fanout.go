@@ -21,7 +21,7 @@ const (
 
 // The throttle's unit is a byte that is ingested among live rows. A request and a row cost at least so many, and
 // no more to clear, so that an abort is no slower than its import. Rows that fill an empty span go as files, and
-// are cleared in runs, which is so many times cheaper.
+// are cleared in runs, which is so many times cheaper. So is counting rows, which one replica only reads.
 const (
 	requestCost  = 16 << 10
 	rowCost      = 64
@@ -56,7 +56,7 @@ func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.Import
 	}
 	stores := max(len(p.router.Stores()), 1)
 	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
-		p.Throttle.Pay(ctx, price(0, resp.Skipped, resp.AmongLive)/stores)
+		p.Throttle.Pay(ctx, price(0, resp.Skipped, resp.AmongLive && step.Step != wire.ImportStep_COUNT)/stores)
 	})
 }
 

@@ -2,14 +2,11 @@ package extsort
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // A record, in a buffer or a run, is the key's size, the value's size and the order, and then the
@@ -109,34 +106,12 @@ func (b *buffer) addSlot(key []byte, offset int) {
 	for !bytes.HasPrefix(key, b.prefix) {
 		b.prefix, b.outdated = b.prefix[:len(b.prefix)-1], len(b.slots)
 	}
-	b.slots = append(b.slots, slot{b.abbreviate(key), offset})
-}
-
-func (b *buffer) abbreviate(key []byte) uint64 {
-	var short [8]byte
-	copy(short[:], key[len(b.prefix):])
-	return binary.BigEndian.Uint64(short[:])
+	b.slots = append(b.slots, slot{abbreviate(key, len(b.prefix)), offset})
 }
 
 func (b *buffer) size() int      { return len(b.data) + slotBytes*len(b.slots) }
 func (b *buffer) reset()         { b.data, b.slots = b.data[:0], b.slots[:0] }
 func (b *buffer) row(s slot) Row { return rowOf(b.data[s.offset:]) }
-
-func (b *buffer) sort(breaks *pace.Breaks) {
-	for i, s := range b.slots[:min(b.outdated, len(b.slots))] {
-		b.slots[i].short = b.abbreviate(b.row(s).Key)
-		breaks.Did(1)
-	}
-	b.outdated = 0
-	slices.SortFunc(b.slots, func(x, y slot) int {
-		breaks.Did(1)
-		if x.short != y.short {
-			return cmp.Compare(x.short, y.short)
-		}
-		xRow, yRow := b.row(x), b.row(y)
-		return compareRows(&xRow, &yRow)
-	})
-}
 
 func (b *buffer) cursor() cursor { return &bufferCursor{buffer: b, rest: b.slots} }
 
