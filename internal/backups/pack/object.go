@@ -97,6 +97,7 @@ func (s *objects) end(ctx context.Context) error {
 	if o.spooledBytes == 0 || !o.spill() {
 		return s.upload(ctx, &o)
 	}
+	o.held = nil
 	if s.uploads == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
 		s.uploads, s.uploading = errgroup.WithContext(ctx)

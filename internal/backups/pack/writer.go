@@ -179,6 +179,13 @@ func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) er
 	return err
 }
 
+// Finish may come just before Close. It ends the last object and gives up the writer's memory, while spooled objects are still on their way.
+func (w *Writer) Finish(ctx context.Context) error {
+	err := w.objects.end(ctx)
+	w.block, w.compressed, w.objects.open.held = nil, nil, nil
+	return err
+}
+
 // Close stores the last object, after the last EndRun or Fold, and returns the size of all of them.
 func (w *Writer) Close(ctx context.Context) (uint64, error) {
 	err := w.objects.close(ctx)

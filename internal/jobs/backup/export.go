@@ -23,8 +23,9 @@ type ranges interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
 }
 
-// exportSpans copies spans to objects. It gives receipts only once the last object is stored.
-func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest) (*wire.ExportSpansResponse, error) {
+// exportSpans copies spans to objects. It gives receipts only once the last object is stored. It calls packed
+// before that, as soon as it needs no more memory.
+func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest, packed func()) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
 	defer w.Discard()
 	resp := &wire.ExportSpansResponse{Prefix: req.Prefix, Imports: map[uint64]hlc.Timestamp{}}
@@ -51,7 +52,11 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 	if state != nil {
 		resp.Fingerprint = chainpb.NewFingerprint(state.Sum)
 	}
-	var err error
+	err := w.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	packed()
 	if resp.Bytes, err = w.Close(ctx); err != nil {
 		return nil, err
 	}

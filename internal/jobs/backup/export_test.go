@@ -102,7 +102,7 @@ func TestFailedUploadOfAnyObjectEvenTheLastGivesNoReceipt(t *testing.T) {
 			}
 			return nil
 		})
-		resp, err := exportSpans(t.Context(), from, server.Store(), Limits{Pack: pack.Limits{BlockBytes: 1, ObjectBytes: 1}}, req)
+		resp, err := exportSpans(t.Context(), from, server.Store(), Limits{Pack: pack.Limits{BlockBytes: 1, ObjectBytes: 1}}, req, func() {})
 		require.True(t, api.HasCode(err, api.Code_UNAVAILABLE), "object %d: %v", failing, err)
 		require.Nil(t, resp)
 	}
@@ -189,7 +189,7 @@ func (r refusing) Do(context.Context, *wire.Request) (*wire.Response, error) {
 func TestEndAheadOfAHoldersClockIsNotTakenForLostHistory(t *testing.T) {
 	req := &wire.ExportSpansRequest{Start: 10, End: 30, Spans: []*wire.ExportSpan{{Span: chainpb.Spans(everything)[0]}}}
 	for oldest, want := range map[hlc.Timestamp]api.Code{10: api.Code_UNAVAILABLE, 11: api.Code_NOT_COVERED} {
-		_, err := exportSpans(t.Context(), refusing{&api.Window{Start: oldest, End: 20}}, nil, Limits{}, req)
+		_, err := exportSpans(t.Context(), refusing{&api.Window{Start: oldest, End: 20}}, nil, Limits{}, req, func() {})
 		require.True(t, api.HasCode(err, want), err)
 	}
 }

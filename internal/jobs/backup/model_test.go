@@ -108,7 +108,7 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 	}
 	var calls []*wire.ExportSpansResponse
 	for _, spans := range shares {
-		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName(prefix), Start: draft.Start, End: end, Spans: spans, InlineBytes: uint32(limits.InlineBytes)})
+		resp, err := exportSpans(ctx, from, to, limits, &wire.ExportSpansRequest{Prefix: uniqueName(prefix), Start: draft.Start, End: end, Spans: spans, InlineBytes: uint32(limits.InlineBytes)}, func() {})
 		require.NoError(t, err)
 		calls = append(calls, resp)
 	}

@@ -169,10 +169,11 @@ func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest)
 	if err := s.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.slots.Release(1)
+	release := sync.OnceFunc(func() { s.slots.Release(1) })
+	defer release()
 	store, err := s.cfg.Blobs(ctx, req.Url)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.exportPace}, store, s.cfg.Limits, req)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.exportPace}, store, s.cfg.Limits, req, release)
 }
