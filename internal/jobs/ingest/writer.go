@@ -64,6 +64,7 @@ type Writer struct {
 	until hlc.Timestamp
 
 	block    []byte
+	inBlock  uint64
 	added    uint64
 	last     []byte // the last key added
 	rangeEnd []byte // where its range is thought to end
@@ -122,7 +123,7 @@ func (w *Writer) add(row rows.Entry) error {
 	}
 	w.reserve(len(key) + len(row.Value) + len(row.Author))
 	w.block = rows.Append(w.block, row)
-	w.added++
+	w.added, w.inBlock = w.added+1, w.inBlock+1
 	w.last = append(w.last[:0], key...)
 	return nil
 }
@@ -167,8 +168,8 @@ func (w *Writer) flush() error {
 	if err := w.p.inFlight.Acquire(w.ctx, weight); err != nil {
 		return w.failure(err)
 	}
-	block, end := w.block, span.Next(w.last)
-	w.block = nil
+	block, count, end := w.block, w.inBlock, span.Next(w.last)
+	w.block, w.inBlock = nil, 0
 	// The first block goes alone, to find out whether a burst would get in the way of transactions.
 	heard := func() {}
 	if w.answered == nil {
@@ -181,13 +182,13 @@ func (w *Writer) flush() error {
 		defer w.p.inFlight.Release(weight)
 		defer heard()
 		defer rows.Recycle(block)
-		return w.send(block, end, heard)
+		return w.send(block, count, end, heard)
 	})
 	return nil
 }
 
-// send ingests a block, in several pieces if its range has split or has live rows.
-func (w *Writer) send(block, end []byte, heard func()) error {
+// send ingests a block of so many rows, in several pieces if its range has split or has live rows.
+func (w *Writer) send(block []byte, left uint64, end []byte, heard func()) error {
 	for gently := w.amongLive.Load(); len(block) > 0; {
 		resp, covered, err := w.sendPiece(block, end, gently)
 		if err != nil {
@@ -204,10 +205,13 @@ func (w *Writer) send(block, end []byte, heard func()) error {
 			probeBlockCut.Hit()
 			covered = resp.Resume
 		}
-		var count uint64
-		if count, block, err = dropBelow(block, covered); err != nil {
+		count := left
+		if bytes.Compare(covered, end) >= 0 {
+			block = nil
+		} else if count, block, err = dropBelow(block, covered); err != nil {
 			return err
 		}
+		left -= count
 		w.delivered.Add(count)
 		w.skipped.Add(resp.Skipped)
 		if w.progress != nil {

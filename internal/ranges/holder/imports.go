@@ -253,8 +253,8 @@ func (h *importer) applyRule(id uint64, state *command.State, block []byte, resp
 func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 	var last []byte
 	from, to := 0, 0
-	for rest := block; len(rest) > 0; {
-		e, after, err := rows.Cut(rest)
+	for rest, e := block, new(rows.Entry); len(rest) > 0; {
+		after, err := e.Cut(rest)
 		if err != nil {
 			return nil, err
 		}

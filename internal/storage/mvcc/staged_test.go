@@ -1,0 +1,53 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// I8: a table's own count stands only while the engine has all of its rows.
+func TestATableIsCountedUnreadOnlyIfItIsWholeAndAlone(t *testing.T) {
+	const id, position = 9, 5
+	staged := func() *Engine {
+		e := open(t)
+		for _, block := range [][]byte{blockOf("b", "d", "f"), blockOf("m", "n")} {
+			table, err := e.Table(block, position, id)
+			require.NoError(t, err)
+			require.NoError(t, e.IngestTable(table, "", between("a", "z")))
+		}
+		return e
+	}
+	expect := func(e *Engine, s span.Span, wantCount uint64, wantEnd, why string) {
+		count, end, err := e.CountStaged(s, id, position)
+		require.NoError(t, err, why)
+		require.Equal(t, wantCount, count, why)
+		require.Equal(t, wantEnd, string(end), why)
+	}
+	e, all := staged(), between("a", "z")
+	expect(e, all, 3, "f\x00", "the first table")
+	expect(e, between("f\x00", "z"), 2, "n\x00", "the second")
+	expect(e, between("c", "z"), 0, "", "the span starts within a table")
+	expect(e, between("a", "e"), 0, "", "it ends within one")
+	for _, other := range [][2]uint64{{id + 1, position}, {id, position + 1}} {
+		_, end, err := e.CountStaged(all, other[0], other[1])
+		require.NoError(t, err)
+		require.Nil(t, end, "another import, or position")
+	}
+
+	require.NoError(t, e.Erase(rows.Append(nil, rows.Entry{Key: []byte("d"), Timestamp: position})))
+	expect(e, all, 0, "", "a row is erased")
+	require.NoError(t, e.Flush())
+	count, _, err := e.CountStaged(between("a", "g"), id, position)
+	require.NoError(t, err)
+	require.Contains(t, []uint64{0, 2}, count, "the erasure is in a table of its own, or compacted")
+
+	e = staged()
+	require.NoError(t, e.Remove(between("e", "g")))
+	count, _, err = e.CountStaged(between("a", "g"), id, position)
+	require.NoError(t, err)
+	require.Contains(t, []uint64{0, 2}, count, "a part of the table is removed, and the rest perhaps rewritten")
+}
