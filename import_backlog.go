@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
 // backlogBytes is what a node takes in one message of an upload, less room for its other fields.
@@ -51,9 +53,9 @@ func (b *backlog) add(batch *api.ImportRows) error {
 }
 
 func (b *backlog) of(input uint32) *joinedRows {
-	for _, rows := range b.waiting {
-		if rows.Input == input {
-			return rows
+	for _, joined := range b.waiting {
+		if joined.Input == input {
+			return joined
 		}
 	}
 	return nil
@@ -61,11 +63,12 @@ func (b *backlog) of(input uint32) *joinedRows {
 
 func (j *joinedRows) join(batch *api.ImportRows, size int) {
 	if len(j.Data)+len(batch.Data) > cap(j.Data) {
-		j.Data = append(make([]byte, 0, backlogBytes), j.Data...)
+		j.Data = append(rows.Bulk(backlogBytes), j.Data...)
 	}
 	j.Data, j.Lines = append(j.Data, batch.Data...), append(j.Lines, batch.Lines...)
 	j.KeySizes, j.ValueSizes = append(j.KeySizes, batch.KeySizes...), append(j.ValueSizes, batch.ValueSizes...)
 	j.bytes += size
+	source.Recycle(batch.Data)
 }
 
 func (b *backlog) end() {
@@ -75,7 +78,7 @@ func (b *backlog) end() {
 	b.changed.Broadcast()
 }
 
-// sendAll reports whether all batches up to the end were sent.
+// sendAll reports whether all batches up to the end were sent. send must keep nothing of a batch.
 func (b *backlog) sendAll(send func(*api.ImportRows) error) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -90,6 +93,8 @@ func (b *backlog) sendAll(send func(*api.ImportRows) error) bool {
 		b.changed.Broadcast()
 		b.mu.Unlock()
 		err := send(next)
+		source.Recycle(next.Data)
+		rows.Recycle(next.Data)
 		b.mu.Lock()
 		b.broken = err != nil
 	}

@@ -63,7 +63,8 @@ func copyWhole(ctx context.Context, to io.Writer, from io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if _, err := io.Copy(to, file); err != nil {
+	// Each piece wakes two goroutines. The file's own WriteTo would choose small ones.
+	if _, err := io.CopyBuffer(to, struct{ io.Reader }{file}, make([]byte, 256<<10)); err != nil {
 		return err
 	}
 	if !before.Mode().IsRegular() {

@@ -44,7 +44,7 @@ func (b *Batcher) add(key, value []byte, valueSize uint32, line uint64) error {
 		return b.in.errorAt(line, err)
 	}
 	if b.batch == nil {
-		b.batch, b.since = &api.ImportRows{Input: b.in.Index, Data: make([]byte, 0, batchBytes+batchBytes/16)}, time.Now()
+		b.batch, b.since = &api.ImportRows{Input: b.in.Index, Data: spare()}, time.Now()
 	}
 	batch := b.batch
 	batch.Data = append(append(batch.Data, key...), value...)

@@ -34,7 +34,7 @@ type chunker struct {
 	ended bool
 }
 
-// parseAll calls parse for each chunk, and returns the error that is earliest in the text.
+// parseAll calls parse for each chunk, and returns the error that is earliest in the text. parse must keep nothing of a chunk.
 func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 	var parsing []chan error
 	var parseErr, readErr error
@@ -54,6 +54,7 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		c.line += uint64(bytes.Count(chunk, []byte("\n")))
 		go func() {
 			defer release()
+			defer Recycle(chunk)
 			done <- parse(chunk, line)
 		}()
 		if parsing = append(parsing, done); len(parsing) > min(cores.Available(), maxParsers) {
@@ -76,7 +77,7 @@ func (c *chunker) makeRoom(chunk []byte) (release func(), err error) {
 }
 
 func (c *chunker) next() ([]byte, error) {
-	chunk := slices.Clip(c.rest)
+	chunk := append(spare(), c.rest...)
 	for len(chunk) < maxRecordBytes {
 		var err error
 		if chunk, err = c.readMore(chunk); errors.Is(err, io.EOF) {
@@ -87,7 +88,7 @@ func (c *chunker) next() ([]byte, error) {
 			return nil, c.in.readError(err)
 		}
 		if end := c.cut(chunk); end > 0 {
-			c.rest = chunk[end:]
+			c.rest = append(c.rest[:0], chunk[end:]...)
 			return chunk[:end], nil
 		}
 	}

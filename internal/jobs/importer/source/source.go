@@ -143,7 +143,13 @@ func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reade
 		return in.readError(err)
 	}
 	in.converted = f.converts(string(mark))
-	text, head, err := withLineFeeds(transform.NewReader(marked, unicode.BOMOverride(f.encoding.NewDecoder())))
+	var decoded io.Reader = marked
+	if in.converted {
+		decoded = transform.NewReader(marked, unicode.BOMOverride(f.encoding.NewDecoder()))
+	} else if string(mark) == byteOrderMark {
+		_, _ = marked.Discard(len(mark)) // It is in the buffer.
+	}
+	text, head, err := withLineFeeds(decoded)
 	if err != nil {
 		return in.readError(err)
 	}
