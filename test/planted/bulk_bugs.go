@@ -11,4 +11,9 @@ var bulkBugs = []bug{
 		[]edit{{"internal/ranges/store/withheld.go", " || logged[len(logged)-1].GetTerm() != m.Withheld.LastTerm", ""}},
 		storeTests, "TestWithheldEntriesAreTheOnesNamedAndAreWantedOnce",
 	},
+	{
+		"I8", "a table is counted whole though a part of it is gone",
+		[]edit{{"internal/storage/lsm/alone.go", "!first.Covers(keys)", "keys.Empty()"}},
+		"./internal/storage/mvcc", "TestATableIsCountedUnreadOnlyIfItIsWholeAndAlone",
+	},
 }
