@@ -134,7 +134,12 @@ func (b bound) receive(ctx context.Context, into any, readLarge func(Unread) ([]
 		}
 		context.AfterFunc(ctx, func() { b.inUse.Release(size) })
 	}
-	if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, into); err != nil {
+	if upload, ok := into.(*api.RunImportRequest); ok {
+		err = upload.UnmarshalVTUnsafe(data) // Its sender would wait while the rows were copied.
+	} else {
+		err = codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, into)
+	}
+	if err != nil {
 		return api.Errorf(api.Code_INVALID, "the request is not valid: %v", err)
 	}
 	return nil

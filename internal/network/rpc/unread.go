@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -77,8 +78,16 @@ func (u Unread) Read(ctx context.Context, patience time.Duration, moved func(byt
 
 // ReadSmall is Read with endless patience.
 func (u Unread) ReadSmall() ([]byte, error) {
-	data := make([]byte, u.Size)
-	return data, u.fill(data)
+	got, err := u.stream.Read(u.Size)
+	if err != nil {
+		return nil, unreadable(err)
+	}
+	defer got.Free()
+	pieces := make([][]byte, len(got))
+	for i, piece := range got {
+		pieces[i] = piece.ReadOnlyData()
+	}
+	return bytes.Join(pieces, nil), nil // Unlike make, that does not clear the memory first.
 }
 
 func (u Unread) fill(piece []byte) error {
