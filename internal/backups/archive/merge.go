@@ -111,7 +111,7 @@ func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(
 	statuses, order := chain.Statuses(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
 	for i, more := order.winner(); more; i, more = order.winner() {
 		r := readers[i]
-		appeared, err := statuses.VisibleFrom(r.Entry)
+		appeared, err := statuses.VisibleFrom(&r.Entry)
 		if err != nil || !visit(&r.Entry, appeared) {
 			return err
 		}

@@ -85,7 +85,7 @@ func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced
 		if !summed {
 			continue
 		}
-		if appeared, err := chain.Statuses(last.Ledger).VisibleFrom(*e); err != nil {
+		if appeared, err := chain.Statuses(last.Ledger).VisibleFrom(e); err != nil {
 			return p, err
 		} else if appeared <= last.End {
 			p.state.Add(e)

@@ -44,7 +44,7 @@ func firstOfEach(statuses Statuses) Statuses {
 func (l Statuses) Completed(before Statuses, met map[uint64]hlc.Timestamp) Statuses {
 	known, missing := firstOfEach(slices.Concat(l, before)), maps.Clone(met)
 	maps.DeleteFunc(missing, func(id uint64, at hlc.Timestamp) bool {
-		appeared, err := known.VisibleFrom(rows.Entry{Import: id})
+		appeared, err := known.VisibleFrom(&rows.Entry{Import: id})
 		return err == nil && appeared == at
 	})
 	return firstOfEach(slices.Concat(NewStatuses(missing), l))
@@ -55,7 +55,7 @@ func compareOutcomes(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b
 // VisibleFrom returns when a version appeared: its own timestamp or, for an import's row, that of the
 // import's commit. The rows of an import that has not committed never appear, and get hlc.Max.
 // This is the guard against aborted rows that holds even in the middle of their import (B7).
-func (l Statuses) VisibleFrom(e rows.Entry) (hlc.Timestamp, error) {
+func (l Statuses) VisibleFrom(e *rows.Entry) (hlc.Timestamp, error) {
 	if e.Import == 0 {
 		return e.Timestamp, nil
 	}

@@ -68,14 +68,24 @@ func NewWriter(store blob.Store, prefix string, limits Limits) *Writer {
 
 // Add appends a version to the run. It keeps nothing of e.
 func (w *Writer) Add(ctx context.Context, e rows.Entry) error {
-	if len(w.last.Key) > 0 && !follows(&e, w.last.Key, w.last.Timestamp) {
+	return w.grow(ctx, &e, rows.Append(w.block, e))
+}
+
+// AddPacked is Add for a version that comes with its bytes from a block of package rows.
+func (w *Writer) AddPacked(ctx context.Context, e *rows.Entry, packed []byte) error {
+	return w.grow(ctx, e, append(w.block, packed...))
+}
+
+// grow takes the open block with e appended.
+func (w *Writer) grow(ctx context.Context, e *rows.Entry, block []byte) error {
+	if len(w.last.Key) > 0 && !follows(e, w.last.Key, w.last.Timestamp) {
 		return api.Errorf(api.Code_INTERNAL, "the version of %q at %d was exported out of order", keys.Bare(e.Key), e.Timestamp)
 	}
 	if len(w.block) == 0 {
 		w.first.Key = slices.Clone(e.Key)
 	}
 	w.last.Key, w.last.Timestamp = append(w.last.Key[:0], e.Key...), e.Timestamp
-	if w.block = rows.Append(w.block, e); len(w.block) < w.limits.BlockBytes {
+	if w.block = block; len(w.block) < w.limits.BlockBytes {
 		return nil
 	}
 	return w.endBlock(ctx)

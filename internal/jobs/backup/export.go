@@ -82,11 +82,11 @@ type spill struct {
 	state *chain.StateSum
 }
 
-func (s *spill) add(ctx context.Context, e rows.Entry) error {
+func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte) error {
 	if s.room <= 0 {
-		return s.w.Add(ctx, e)
+		return s.w.AddPacked(ctx, e, packed)
 	}
-	if s.inline = rows.Append(s.inline, e); len(s.inline) <= s.room {
+	if s.inline = append(s.inline, packed...); len(s.inline) <= s.room {
 		return nil
 	}
 	block := s.inline
@@ -98,7 +98,8 @@ func (s *spill) add(ctx context.Context, e rows.Entry) error {
 func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) error {
 	defer rows.Recycle(page)
 	var noted uint64
-	for e, err := range rows.All(page) {
+	for e := new(rows.Entry); len(page) > 0; {
+		rest, err := e.Cut(page)
 		if err != nil {
 			return err
 		}
@@ -109,11 +110,12 @@ func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) err
 			s.imports[e.Import], noted = e.Timestamp, e.Import
 		}
 		if s.state != nil {
-			s.state.Add(&e)
+			s.state.Add(e)
 		}
-		if err := s.add(ctx, e); err != nil {
+		if err := s.add(ctx, e, page[:len(page)-len(rest)]); err != nil {
 			return err
 		}
+		page = rest
 	}
 	return nil
 }
