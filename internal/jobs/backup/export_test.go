@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +19,8 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/backups/spool/spooltest"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -106,6 +110,30 @@ func TestFailedUploadOfAnyObjectEvenTheLastGivesNoReceipt(t *testing.T) {
 		require.True(t, api.HasCode(err, api.Code_UNAVAILABLE), "object %d: %v", failing, err)
 		require.Nil(t, resp)
 	}
+}
+
+func TestAnExportFreesItsPlaceWhileASpooledObjectUploadsAndStillAwaitsThat(t *testing.T) {
+	from := newSource(t)
+	defer from.Close()
+	value := make([]byte, api.MaxValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	for i := range 5 {
+		from.write(t, i, 1, value)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	server, packed := blobtest.NewMemory(), make(chan struct{})
+	server.SetFault(func(ctx context.Context, _ blobtest.Call) error {
+		select {
+		case <-packed:
+			return api.Errorf(api.Code_PERMISSION_DENIED, "refused after the place was free")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	req := &wire.ExportSpansRequest{Prefix: "p", End: 1, Spans: []*wire.ExportSpan{{Span: chainpb.Spans(everything)[0]}}}
+	_, err := exportSpans(ctx, from, server.Store(), Limits{Pack: pack.Limits{Spool: spool.New(new(spooltest.Disk))}}, req, func() { close(packed) })
+	require.ErrorContains(t, err, "refused after the place was free")
 }
 
 // B3.

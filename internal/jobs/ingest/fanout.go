@@ -36,6 +36,11 @@ func price(rowBytes int, rows uint64, amongLive bool) int {
 	return requestCost + cost
 }
 
+// pagePrice is that of one range's answer to a step that brings no rows.
+func pagePrice(step wire.ImportStep_Step, resp *wire.Response) int {
+	return price(0, resp.Skipped, resp.AmongLive && step != wire.ImportStep_COUNT)
+}
+
 // tally is what the ranges answered to a step.
 type tally struct {
 	// vote is the highest of their timestamps.
@@ -56,7 +61,7 @@ func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.Import
 	}
 	stores := max(len(p.router.Stores()), 1)
 	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
-		p.Throttle.Pay(ctx, price(0, resp.Skipped, resp.AmongLive && step.Step != wire.ImportStep_COUNT)/stores)
+		p.Throttle.Pay(ctx, pagePrice(step.Step, resp)/stores)
 	})
 }
 
