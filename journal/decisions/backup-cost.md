@@ -49,6 +49,15 @@ until the waiting client next polled.
 The first guess was that packing costs most. Reading does: the first backup takes twice the CPU time of the second, which finds the
 blocks in the cache. SHA-256 and compression are an eighth each of the second.
 
+With backup format 4 that backup took 0.29 s, and its lead over `pg_dump` fell from 4.0 to 3.3 times. In a profile the rows' fingerprint is 20% of its CPU, and the spool about 5%. Authors do not show.
+Both stay, and two things make up for them:
+
+- A node has memory for four exports, and each kept its place while its last object was uploaded: 13 ms beside 45 of work. A spooled object takes no memory, so the next export now starts meanwhile.
+  With that alone, on 12 idle cores, five runs took 0.19 to 0.26 s, with a median of 0.21. The old version did not run in turn with them.
+- An export appends a row's bytes as they came, and does not encode them again. That was about 4% of the profile, and was not timed by itself.
+
+Of such a run, 24 ms pass before the first export and 20 after the last.
+
 One range is still read by one export, so a cluster with fewer ranges than cores is not fully used.
 
 ## Spreading a restore

@@ -38,20 +38,37 @@ These are for 8 M rows of 15 bytes, on three nodes that shared four cores of a b
 | And pages of up to 4 MiB, as files | 3.0, 2.3 | 8.1, 8.1 |
 
 The 30 M rows then took 8.4 s, against 14.6 s for their import. The largest node had 581 MB of memory afterwards, and 847 MB after the import.
+On 12 idle cores, one run of `bench purge --rows 30000000` took 3.7 s against 10.3, and the largest node peaked at 1,946 MiB against 1,980.
 
 A large page holds up its range's writes, and empties its keys from the cache. So it is used only while the job's node has no clients, and the range has had no write since the purge began.
 
 ## The speed of a partner's file
 
-The aim was twice the speed of PostgreSQL's `MERGE`, beside traffic. These are single runs on the same four cores, of 2 M lines over 2 M live rows, a fifth of them cancellations.
+The aims were twice the speed of PostgreSQL's `MERGE` beside traffic, and a p99 that rises by a quarter at most. **No pace meets both.**
 
-| | Seconds |
-|---|---|
-| PostgreSQL 15 with two standbys, one synchronous: `COPY` to a temporary table and `MERGE`, with no traffic | 14.3 |
-| The import, with no traffic | 3.4 |
-| The import beside one writer, whose p99 was 8 ms | 23.5 |
+On four busy cores, 2 M lines took 3.4 s with no traffic and 23.5 s beside one writer. The cause is `import_rate`, which holds whether a node has one client or is full. It also
+charged the count before the commit (I8) as much as clearing the rows, which by arithmetic was a quarter of the time. A count now pays an eighth of that.
 
-So the aim is missed beside traffic, where the default `import_rate` sets the pace.
+These are single runs of `bench merge --rows 2000000 --duration 4s --import-rates 1MiB,2MiB,4MiB,64MiB`, on an idle 32-core AMD EPYC with three nodes on 12 cores. The lines lie among the rows of all the ledger's
+shipments, which has 50,000 requests/s. Alone, its p99 was 3.5 to 3.9 ms for reads and 16 to 17.5 for transactions. PostgreSQL 18 with two standbys and no traffic took 20.7 s for `COPY` and `MERGE`.
+
+| Rows among live ones go as | `import_rate` | Seconds: sort + ingest + commit | Times `MERGE` | Reads' p99 | Transactions' p99 | Core-seconds, with the traffic's |
+|---|---|---|---|---|---|---|
+| **Batches of 128 KiB** | **1 MiB** | 12.8: 2.8 + 8.2 + 1.7 | 1.6 | 1.39× | 1.13× | 48 |
+| | 2 MiB | 7.4: 1.6 + 4.1 + 1.5 | 2.8 | 1.52× | 1.17× | 37 |
+| | 4 MiB | 5.4: 1.0 + 2.4 + 1.8 | 3.8 | 1.76× | 1.35× | 33 |
+| | 64 MiB | 5.1: 0.7 + 2.0 + 2.2 | 4.0 | 1.63× | 1.71× | 36 |
+| Tables of 1 MiB | 1 MiB | 11.9: 2.8 + 7.3 + 1.7 | 1.7 | 1.37× | 1.13× | 34 |
+| | 2 MiB | 6.9: 1.6 + 3.7 + 1.4 | 3.0 | 1.51× | 1.48× | 31 |
+| | 4 MiB | 4.7: 1.0 + 2.0 + 1.5 | 4.4 | 1.84× | 1.30× | 23 |
+| | 64 MiB | 3.6: 0.7 + 0.8 + 1.9 | 5.8 | 1.63× | 1.67× | 22 |
+| Tables of 384 KiB | 2 MiB | 6.9: 1.6 + 3.9 + 1.3 | 3.0 | 1.52× | 1.81× | 30 |
+
+For the tables, the engine skipped its flush unless a write buffer had an entry at the table's own timestamp. I expected the write buffers to be what disturbs, and they are not: tables save 7 to 14 core-seconds, but reads
+fare no better. Transactions fare worse in some seconds, perhaps because the log waits for each table's sync. So batches stay.
+
+The default stays too. Doubling it would meet the first aim and miss the second by more, and it was not tried on full nodes. Second by second, the reads' p99 is 4 to 5 ms during the ingest, and 5 to 7 during the sort and the commit,
+which write no rows. So the place to look next is their bursts of CPU: messages of 4 MiB, and scans of up to 100,000 entries, on a node that keeps few threads. That is a guess.
 
 ## Schedules
 

@@ -37,7 +37,7 @@ its own ranges, so what a link has of some keys lies in one *run* for each range
 | Idle nodes take the last units of busy ones | With the line above and twice as many units, the 2.1 GB chain went from 8.0 to 7.1 s, idle, but from 7,907 reads to 12,523 |
 
 So a read is as large as a range's share of a link. The chain of 20 GB came to 815 KiB a read, which misses the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
-Only sending all of a stretch of keys to one writer would make reads independent of ranges.
+Only sending all of a stretch of keys to one writer would make reads independent of ranges. That would send most of every incremental over the network, and ask each idle range from another node, for a restore that already meets its time. It was not built.
 
 ## Prefixes, listings and deletions
 
@@ -62,18 +62,21 @@ The ledger's mean row has 153 bytes, and 85 in one copy of the store. The floor 
 A heavy chain has 2.5 times the versions to fetch, hash and decompress, and must order them, for about 350 ns more. So even at the floor it costs one and a half times
 the CPU of one full backup. Today, with more spent on ingesting, it costs 1.2 times at 20 GB.
 
-The aim of 60 MB a core-second is missed, at 40. Two things are not explained: at 20 GB one full backup kept only 6 of 12 cores busy where the chain kept 9.6, and at 2.1 GB the chain kept 5.
+The aim of 60 MB a core-second is missed: it was 40 before the count went by footers. Two things are not explained: at 20 GB one full backup kept only 6 of 12 cores busy where the chain kept 9.6, and at 2.1 GB the chain kept 5.
 
 | Tried | Result |
 |---|---|
 | Decoding a row in place, with a short path for common lengths | `BenchmarkMerge` of one link: 148 ms became 99. Kept |
 | Using an ingest's blocks again, at sender and holder | They were a third of the bytes allocated. With the line above, 37.8 MB a core-second became 39.0, idle. Kept |
+| Counting a table's staged rows by its footer (I8), and two fewer passes over each block | On a chain of 0.8 GB and four busy cores, twice in turn: one full backup went from 30.3 and 30.5 MB a core-second to 36.1 and 34.7, and the chain from 19.8 and 18.9 to 22.8 and 21.2. The count had been 13% of a profile. Kept |
 | Comparing 16 bytes of key without branches (`3804bfde`) | 289 to 325 ms for 170 links, against 251 to 319. Taken out |
 | Touching a link's next row ahead of its turn | 306 to 453 ms. Not kept |
 | Hashing a row with one write in place of three | 202 to 230 ns against 218. Not kept |
 
-What is left above the floor, in a profile of the small chain: a sixth to a third for the first touch of pages, 6% for the count of the staged rows before the commit (I8),
-about 5% for three checks of each block at its holder, and two copies of each table on its way into Raft. Building the table where the rows are merged would save the checks and one copy.
+The footer counts only if the table is whole, has one timestamp and no erasure, and no other entry lies among its keys. Otherwise the rows are read as before.
+
+The rest of the profile is flat: 16% in the kernel, 13% in SHA-256, 13% in copies and 8% in compression. A table is copied twice on its way into Raft, and three times more for each follower. Two hashes
+at once would take about 6% off on AMD's cores, by estimate, but no library offers that. Even with all the copies gone, the aim would barely be met for one full backup, and not for a chain.
 
 ## The fingerprint
 

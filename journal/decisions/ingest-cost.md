@@ -50,6 +50,17 @@ Most of a split is the wait for the directory, which only the last level needs. 
 | Reusing blocks | A request that was given up may still be queued somewhere, and would ingest other rows |
 | One Pebble ingest for many ranges | With the flush gone, ingests take 3% of the CPU |
 
+## From a client's file
+
+An import of 280 MB took 1.05 to 1.11 s on 12 idle cores, in two warm runs: 0.52 for the upload, 0.04 for the last sort, 0.05 for splits, 0.41 for the ingest and 0.05 for the commit.
+
+| Change | Gain by itself |
+|---|---|
+| Sorting by radix, with eight more bytes of the keys wherever those tie. It is in the times above | Comparisons had been 8% of the nodes' CPU in a profile of an import among live rows. Not timed |
+| The client reads in pieces of 256 KiB, passes UTF-8 through no decoder, and uses its buffers again | The upload took 0.45 s |
+| [Counting tables by their footers](heavy-chains.md#what-a-restore-costs) | The commit took 0.03 s. With the line above, the import took 1.03 and 1.04 |
+| The node copies each message once, into memory that it has not cleared | Not timed. Its sender waits meanwhile, and the two copies were 1.3% of a profile of all the CPU |
+
 ## Among live rows
 
 Rows already went as batches of 128 KiB, four at a time. Timing the two halves apart showed that the abort was the worse: it asked

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -13,7 +14,7 @@ import (
 func TestATableIsCountedUnreadOnlyIfItIsWholeAndAlone(t *testing.T) {
 	const id, position = 9, 5
 	staged := func() *Engine {
-		e := open(t)
+		e := openOn(t, vfs.NewMem(), 1) // so that a removal cuts the table
 		for _, block := range [][]byte{blockOf("b", "d", "f"), blockOf("m", "n")} {
 			table, err := e.Table(block, position, id)
 			require.NoError(t, err)
