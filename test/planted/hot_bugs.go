@@ -26,6 +26,11 @@ var hotBugs = []bug{
 		storeTests, "TestOwnIDConflictsOnlyWithWhatHasCommitted",
 	},
 	{
+		"X15", "a commit conflicts with a part that is yet to be decided",
+		[]edit{{"internal/ranges/holder/evaluate.go", "in.Written():", "in.Part != nil:"}},
+		"./internal/ranges/holder", "TestCommitConflictsWithAPartAsSoonAsThatIsWritten",
+	},
+	{
 		"X4", "a caller's own ID conflicts with a write that is then lost",
 		[]edit{{"internal/ranges/holder/evaluate.go", "in != nil && in.Durable &&", "in != nil &&"}},
 		"./internal/ranges/holder", "TestCommitConflictsWithAWriteThatItWaitedFor",

@@ -89,7 +89,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 	case in == nil:
 		e.unapplied = h.txns.Intents.Unapplied(plan)
 		return e, h.log.room()
-	case in.Part == nil && plan.Txn.Claim != nil:
+	case in.Part == nil && plan.Txn.Claim != nil, in.Written():
 		e.contested = in.Overwrites(plan)
 		return e, verdict{}
 	case txn.Yields(attempt, in) || h.txns.Intents.YieldsBehind(attempt, in):

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +24,23 @@ func TestCommitConflictsWithAWriteThatItWaitedForOnlyIfThatIsDurable(t *testing.
 		require.False(t, v.stops())
 		require.Equal(t, want, e.contested)
 	}
+}
+
+// X4, X15: if it waited for the round that stores the part, its own other parts would be in others' way as long.
+func TestCommitConflictsWithAPartAsSoonAsThatIsWritten(t *testing.T) {
+	key := []byte("um")
+	plan, err := txn.NewPlan(&wire.Txn{ReadTimestamp: 10, Reads: []*wire.Span{{Start: key}}})
+	require.NoError(t, err)
+	h := committer{core: &core{env: &Env{DiskFull: func(wire.StoreID) bool { return false }, Mono: func() time.Duration { return 0 }}}}
+	h.open(rangeOf(7, "uc", "up"), &granted{})
+	part := h.addPart(&command.Part{Vote: 20, Attempt: &wire.Attempt{}, Writes: []*command.Version{{Key: key}}})
+	c := &Call{Request: &wire.Request{Key: key}}
+	_, v := h.enter(c, plan, nil, nil, 30)
+	require.True(t, v.stops())
+
+	h.txns.Intents.Decide(part, 20)
+	h.txns.Intents.Resolve(part)
+	e, v := h.enter(c, plan, nil, nil, 30)
+	require.False(t, v.stops())
+	require.Equal(t, key, e.contested)
 }

@@ -113,16 +113,16 @@ func (h *committer) contested(c *Call, id *wire.TxnID, plan *txn.Plan) []byte {
 }
 
 // staleRead is what a part under a caller's own ID has in place of that guess: a key that it read, and that has a newer
-// stored version, or nil. Otherwise it would queue for the key's lock only to learn that it has lost.
+// stored version, or nil. Otherwise it would wait for a lock or a part only to learn that it has lost.
 func (h *committer) staleRead(c *Call, plan *txn.Plan) []byte {
 	if c.Request.Prepare.Id.Born != 0 || len(plan.Txn.Reads) == 0 || !plan.Txn.Small() {
 		return nil
 	}
 	h.mu.Lock()
-	state, locked := h.state, !h.txns.Locks.Empty() && plan.Within(h.bounds)
+	state, mayWait := h.state, plan.Within(h.bounds) && (!h.txns.Locks.Empty() || h.txns.Intents.Blocker(plan) != nil)
 	h.mu.Unlock()
 	for _, read := range plan.Txn.Reads {
-		if locked && api.HasCode(h.unchanged(c.Brief, state, read, plan.Txn.ReadTimestamp, hlc.Max), api.Code_CONFLICT) {
+		if mayWait && api.HasCode(h.unchanged(c.Brief, state, read, plan.Txn.ReadTimestamp, hlc.Max), api.Code_CONFLICT) {
 			return read.Start
 		}
 	}

@@ -73,7 +73,7 @@ func (in *Intent) blocks(p *Plan) bool {
 	if in.Part == nil {
 		return readsAny(p.Txn.Reads, in.Writes)
 	}
-	if in.writtenBy(anyTime) {
+	if in.Written() {
 		return p.Txn.ReadTimestamp < in.Commit && readsAny(p.Txn.Reads, in.Writes)
 	}
 	if in.addsIn != 0 && p.addsIn != 0 && in.addsIn != p.addsIn {

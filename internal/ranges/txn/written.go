@@ -12,6 +12,9 @@ import (
 // through the log, and lies above it. So nobody need wait for that round of replication, if they take the part's writes
 // for stored ones. Nor need anybody wait for the removal of an aborted part, which is written with nothing.
 
+// Written reports whether the intent is such a part. Whatever it still blocks has read what it overwrites, and so has lost.
+func (in *Intent) Written() bool { return in.writtenBy(anyTime) }
+
 func (in *Intent) writtenBy(ts hlc.Timestamp) bool {
 	return in.Resolving && max(in.Commit, 1) <= ts
 }
