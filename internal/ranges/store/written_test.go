@@ -98,3 +98,34 @@ func TestGetDoesNotPassBelowAWrittenPart(t *testing.T) {
 		require.Equal(t, "2", Value(<-read))
 	})
 }
+
+// X15: no follower hears of the resolution.
+func TestGetsThatWaitForAPartSeeItOnceItIsWritten(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		startChains(c)
+		l := startLink(c, "1", true)
+		l.prepare()
+		locking := Get("z", 0)
+		locking.Get.LockOwner = 7
+		plain, locked := c.Start(1, Get("z", 0)), c.Start(1, locking)
+		commit := c.Must(l.decision()).Timestamp
+		c.Cut(1, true)
+		c.Start(1, l.resolution(commit))
+		require.Equal(t, "1", Value(<-plain))
+		require.Equal(t, "1", Value(<-locked))
+	})
+}
+
+func TestOwnIDsPartThatHasLostWaitsForNoOther(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		before, _ := writePart(c)
+		startLink(c, "2", true).prepare()
+		stale := c.Start(1, &wire.Request{Key: Key("z"), Prepare: &wire.Prepare{
+			Id: &wire.TxnID{Anchor: Key("own")}, Attempt: &wire.Attempt{Nonce: 9}, Alone: true,
+			Txn: &wire.Txn{ReadTimestamp: before, Reads: []*wire.Span{{Start: Key("z")}}},
+		}})
+		time.Sleep(10 * time.Millisecond)
+		require.NotEmpty(t, stale)
+		require.Equal(t, api.Code_CONFLICT, (<-stale).Error.GetCode())
+	})
+}
