@@ -26,7 +26,12 @@ Commits a second there, with no gaps between syncs. Each is one run of 1.2 or 2.
 - The holder saw one read for a whole batch, so the hottest key seemed cooler than it was. By itself that change is within the noise.
 - A replay with two contended keys is now urgent. With the usual gaps between syncs, that took `trio` from 998 to 1,352, and left `transfer` at 8,061 and 11,409, from 8,100 and 12,336. It costs such a transaction packets of its own.
 
-As a check on shapes that we had not tuned to, two of the same four keys went from 283 to 404 with the first three changes. Four keys from Zipf 1.0 lost a sixth with the table's last row, and nothing with the others that we kept.
+As a check on shapes that we had not tuned to, two of the same four keys went from 283 to 404 with the first three changes. Four keys from Zipf 1.0 lost a sixth with the table's last row. With all that we kept, and the usual gaps:
+
+| | Four from Zipf 1.0, 64 callers | `hubs`, 64 | `depot`, 64 | One key and an entry, 64 | `transfer`, 16 |
+|---|---|---|---|---|---|
+| Before | 1,957, 1,965 | 6,654, 6,612 | 4,246, 4,262 | 9,978, 9,748 | 2,970, 2,947 |
+| After | 2,730, 2,431 | 6,818, 6,682 | 4,257, 4,251 | 10,028, 10,745 | 3,100, 3,060 |
 
 ## What failed
 

@@ -209,7 +209,7 @@ func (t *Table) Deciding(id *wire.TxnID) *Intent {
 
 // Blocker returns an intent that must be gone before p can be evaluated, or nil. A part locks all
 // that it read and wrote (X1). A commit in flight only holds up the validation of reads: writes and
-// lookups may follow it through the log (X5). A written part holds up only reads from before it (X15).
+// lookups may follow it through the log (X5). A written part blocks only reads from before it (X15).
 func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 	if t.parts == 0 && len(p.Txn.Reads) == 0 {
 		return nil
