@@ -38,6 +38,13 @@ func (r *Replica) AtRest(visit func(command.Machine)) {
 	})
 }
 
+// RepeatCommit has a leader say again what is committed. A follower of an idle range that has missed that never learns it otherwise.
+func (r *Replica) RepeatCommit() {
+	if r.group != nil && r.group.Status().Leads {
+		r.group.Probe()
+	}
+}
+
 // Mend takes the next step toward a copy for a replica that is Unsound. Only a leader sends one, so the lease must go first,
 // to a store that is sound or, if it insists and there is none, to any.
 func (r *Replica) Mend(sound func(wire.StoreID) bool, insists bool) {

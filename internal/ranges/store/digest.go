@@ -65,6 +65,7 @@ func (s *Store) digestAsHolder(r *replica.Replica, page *wire.DigestPage) (*wire
 	if h == nil || r.Holder() != h || m.State.Range.Generation != d.Generation || m.State.Oldest > page.Newest {
 		return nil, errRangeChanged
 	}
+	host{s}.Post(r, r.RepeatCommit)
 	page.Range, page.Index, page.Oldest = d.Id, m.Progress.Index, m.State.Oldest
 	return view.Digest(page, m.State.Committed, pagesPerDigest*s.env.PageBytes)
 }
