@@ -1,0 +1,52 @@
+# New features, under cuts, damage and recoveries
+
+A second tester who wrote none of the code tried to make it lose confirmed data or answer wrongly, choosing what [the first trials](new-features-tested.md) had left out.
+The runs were of `31c83246` to about `61b42703`. The later builds also had the changes to the engine's tiers and to replication that were then still to be merged.
+They used three cores of a busy machine, and each took one to five minutes. So they can show a bug, and not that there is none.
+
+## Method
+
+Every node was its own process, and so was the blob server. The rig was a throwaway program on the public Go client. A proxy before each node made the cuts.
+
+- **The model.** Four spans of 40 to 3,000 keys each had up to four overlapping jobs held at once, for up to 15 s: imports under each rule, with deletions or `--unchanged-since`, purges and replacements.
+  A third were aborted, and some aborts raced commits. Puts, deletes and adds raced both staging and commits. There were also reverts, and restores in place. `history` was 4 s, or 10 s in upgrades.
+  Leases moved, and ranges split and merged. The rig worked out every version from the acknowledgements alone.
+- **Compared with it:** reads of the present and the past; every replica at the end; every version in the chain; the chain's state at random moments, at and just before commits; and consumers of parts of feeds,
+  which fell behind the history and caught up from the chain.
+- **Faults.** Kills of one node or all, pauses, absences of up to 18 s, a crash beside a stopped node, cuts that were whole, partial, one-way or flapping, and an old or empty disk.
+  Bytes were flipped in tables and logs, also beside an absent node.
+- **A small build,** used in most runs of the model, had a write buffer of 64 or 256 KiB and a log of 1 MiB, so that compactions and copies were frequent. Its clock could be set.
+- **The check's power.** With a planted purge that deletes later writes, one run of six purges found nothing, and a second failed after 3 s. No other bug was planted.
+
+## What broke
+
+The first three were suspected from the code, and then reproduced. All are fixed.
+
+| Bug | What happened |
+|---|---|
+| [770](../bugs/770-whole-recovery-kept-a-barred-outcome.md) | After `recover --whole`, a repeat under an own ID was acknowledged and never applied |
+| [771](../bugs/771-held-replacement-stalled-a-recovery.md) | A held replacement kept such a recovery from ending |
+| [772](../bugs/772-revert-of-a-restore-lost-outcomes.md) | If it undid a restore of all keys, repeats applied twice |
+| [773](../bugs/773-idle-follower-could-not-be-compared.md) | `range check` failed once on a healthy, idle cluster |
+
+One stated limit also showed: a repeat applies twice if a recovery has lost its outcome. `txn status` said `unknown`, as P4 has it.
+
+## What held
+
+| Tried | Runs | Notes |
+|---|---|---|
+| The model, on three, five and six nodes | 10 | Three with zones and `dead_after` of 12 s; two with a standby under the same faults; two with pauses of two nodes at once |
+| The same through an upgrade from `72cf4eef`, with a schedule, a feed, and faults between the nodes' turns | 3 | In two, a node first went back and forth twice, and two imports were held throughout. One was then committed, and one aborted |
+| The same, then `recover --whole` beside held jobs, and a crash just after the start | 2 | Five nodes that were killed, and six of which the survivors stopped cleanly |
+| Cuts under transactions and imports, a crash of all nodes, the loss of two, and `recover --whole` | 11 | After the fixes. Each change was whole, kept just if it was before the whole time, and agreed with its ID's status |
+| Random transactions on three hot keys: replays, counters, absent keys, scans and functions that fail. Purges and deleting imports of those keys, with lease moves, splits and merges | 5 | 64,743 commits. One run had clocks that were off, or leapt. Two sent 2,004 own IDs from two clients at once |
+| Purges and writes sent to a standby throughout its promotion, with a node killed. It then became the next one's primary | 9 promotions | Four `--as-applied` |
+| Files of up to 150,000 rows, with duplicates, deletions, binary keys and long values | 1 | 22 imports, local and from storage |
+| TypeScript, with cancelled calls, and two parts of a feed | 1 | 900,378 versions, and 11 stops within a period. Only 125 commits |
+| `range check` after each fault, restart or round of lease moves | 3 | 87 checks. None repeated 773 |
+
+The 15 runs of the model had 192 faults, about 2,500 committed and 1,600 aborted jobs, 1,600 restores, and 11,000 reads of a chain's state.
+
+## Not tried
+
+The loss of unsynced writes, full disks, TLS, Python, Java, and schedules of purges. No run was long enough for ranges to forget committed imports, or for outcomes to expire.
