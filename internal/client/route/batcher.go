@@ -15,6 +15,10 @@ const (
 	narrowHold = 2 * time.Millisecond
 	wideHold   = 4 * time.Millisecond
 	wideFlush  = 8
+	// After a flush of so many cheap calls, a client leaves a gap unasked. Fewer are often callers that wait for each other, and lose by it.
+	busyFlush = 100
+	// A program that has time to spare sees its timers only this often. Calls that those begin look so much earlier than they are.
+	timerGrain = time.Millisecond
 )
 
 // batcher sends what a router's sessions have queued.
@@ -67,6 +71,9 @@ func (r *batcher) run(ctx context.Context) {
 		for _, s := range due {
 			gap, now = max(gap, time.Duration(s.gap.Load())), s.link.router.mono()
 		}
+		if last >= busyFlush && len(due) > 0 && due[0].link.router.cheap.Load() {
+			gap = max(gap, narrowHold)
+		}
 		if !gaps.Worthwhile(now) {
 			gap = 0
 		}
@@ -83,7 +90,12 @@ func (r *batcher) run(ctx context.Context) {
 		r.pacer.Share(len(due), hold)
 		if gap > 0 && r.pacer.Pause(gap) {
 			router := due[0].link.router
-			gaps.Left(now, time.Duration(r.lastAdded.Load()), router.mono(), r.underWay(router, due))
+			lastAdded, ended := time.Duration(r.lastAdded.Load()), router.mono()
+			// Writers get no benefit of the doubt, since those that wait for each other's locks come late in a gap too.
+			if router.cheap.Load() {
+				lastAdded = min(lastAdded+min(timerGrain, gap/3), ended)
+			}
+			gaps.Left(now, lastAdded, ended, r.underWay(router, due))
 		}
 		clear(due)
 	}

@@ -1,0 +1,66 @@
+package route
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/client/route/table"
+	"github.com/tallowmere/waybill/test/bubble"
+)
+
+func TestWhichCallersLeaveGaps(t *testing.T) {
+	const ms = time.Millisecond
+	// In each period the calls come together, at some time into it. Their number varies by less than spread.
+	for name, c := range map[string]struct {
+		asked, period, at time.Duration
+		calls, spread     int
+		writes, wanted    bool
+	}{
+		"reads that timers begin":            {asked: 3 * ms, period: 3 * ms, at: 3 * ms / 2, calls: 40, spread: 5, wanted: true},
+		"writes at the same times":           {asked: 3 * ms, period: 3 * ms, at: 3 * ms / 2, calls: 40, spread: 5, writes: true},
+		"reads that follow their answers":    {asked: 3 * ms, period: 3 * ms, at: ms / 5, calls: 40, spread: 5},
+		"very many reads, unasked":           {period: 2 * ms, at: ms, calls: busyFlush, spread: 5, wanted: true},
+		"as many callers that wait, unasked": {period: 2 * ms, at: ms, calls: busyFlush, spread: 1},
+		"fewer reads, unasked":               {period: 2 * ms, at: ms, calls: 40, spread: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := unattendedSession(t, io.Discard)
+				r := s.link.router
+				s.link.session.Store(s)
+				(*r.links.Load())[1] = s.link
+				s.gap.Store(int64(c.asked))
+				time.Sleep(time.Until(time.Now().Truncate(c.period).Add(c.period))) // Gaps end at such times.
+				defer time.Sleep(2 * c.period)                                      // for the last one
+				period := func(i int) {
+					time.Sleep(c.at)
+					s.mu.Lock()
+					s.failSent(reply{}, func(*waiter) bool { return true })
+					s.mu.Unlock()
+					for range c.calls + i%c.spread {
+						w := r.waiters.Get().(*waiter)
+						w.setGet([]byte("k"), 0, 0, table.Hint{})
+						w.reads = !c.writes
+						s.enqueue(w)
+					}
+					time.Sleep(c.period - c.at)
+					synctest.Wait()
+				}
+				for s.callers.calls.Load() < sampleCalls {
+					period(0)
+				}
+				go r.batcher.run(t.Context())
+				kept := true
+				for i := 0; i < 100 && kept; i++ {
+					period(i)
+					kept = r.batcher.steady.Load()
+				}
+				require.Equal(t, c.wanted, kept)
+			})
+		})
+	}
+}
