@@ -26,10 +26,10 @@ Two cores were offered 1.5 times their top rate for 8 s. Four such clusters shar
 |---|---|---|
 | 1 s | 2 ms, and 256 calls a core | 31, 32, 35% |
 | 0.5 s | The same | 38, 41, 70% |
-| **1 s** | **10 ms, and 1,024** | **44, 47, 53%** |
+| 1 s | 10 ms, and 1,024 | 44, 47, 53% |
 | 0.5 s | The same | 42, 46, 75% |
 
-The second half-second costs little, and gives a small backlog time to go by itself. A first version had only the time. A lap often begins
+We first chose the third, and [later](#a-short-queue) nearly the second. A first version had only the time. A lap often begins
 with the program's own loop, which used all of that up, so 3% were served.
 
 ## What limits it
@@ -54,6 +54,26 @@ waiters whenever it shrinks the stack of one, so `runtime.adjustsudogs` took hal
 Telling them by their rate alone was not enough. Four handles that share the nodes' cores then kept 800 prompt transactions a second, against 3,100 before. So the share of reads counts too.
 
 Nor does the door fail dear calls, since their windows would take the backlog for ended. That was reasoned, and no gain from it showed.
+
+## A short queue
+
+With those settings, a program that bounds nothing kept 15 to 61% of its top rate. Printing each step showed three causes.
+
+- **Serving 10 ms of each lap keeps the queue cold.** Laps stayed at 30 to 80 ms, with thousands of goroutines. A failed call then took 6 to 7 µs against 13 for a served one, nine tenths of it in the program's own code.
+  A door that let a fixed 45% through from the first moment had no such queue, and kept 57%.
+- **Each served get had its stack copied.** Go sizes new stacks by the mean at the last collection, and goroutines that have yet to run pull that down to 2 KiB. [A get now fits](client-cost.md#stacks).
+- **What is not failed at first must be failed later.** A second of judging left arrears that took 2 to 3 s of failing nearly everything. So a process is now judged in 0.6 s. The price is that a backlog which would have gone in 0.6 to 1 s now fails calls.
+
+Whole runs on a shared machine differed by a factor of two, so one overloaded process took four rules in turn, a second each:
+
+| Served in each lap | Served a second, with a whole core | With about three quarters of one | Mean lap, ms |
+|---|---|---|---|
+| 10 ms, and 1,024 calls | 47,300 | 41,500 | 16 to 17 |
+| **3 ms, and 256** | **58,700** | **40,000** | **5 to 7** |
+| 1 ms, and 128 | 45,700 | 35,100 | 5 |
+| An even share, regulated for laps of 2 ms | 60,800 | 33,800 | 3 |
+
+The regulated share went on failing calls for a second after a backlog had gone. A program whose own work makes its laps long gains nothing by the smaller allowance, so it gets the larger one after 3 s.
 
 ## Where it stands
 

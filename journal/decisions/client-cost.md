@@ -4,17 +4,44 @@ Figures are single runs on four cores of a shared machine.
 
 ## The library
 
-`bench/backlog -cost 15000` compares a program with the same one whose calls only wait. The library cost 13 and 16 µs a request at `72cf4eef`, and 10 to 15 once
-the batcher wrote to the sockets itself, which is within the noise. The target is 6. Of the program's 26 µs, Go's scheduler takes 36%, mostly to wake and stop threads. System calls on sockets take 9%, and growing stacks 7%.
+`bench/backlog -cost 15000` compares a program with the same one whose calls only wait. The target for the difference is 6 µs a request, and it is 12.5 here. That includes real sockets, which the target leaves out.
 
+| Of the 12.5 µs, by `perf` | |
+|---|---|
+| Sending, three quarters of it in the kernel, which on loopback also delivers | 2.4 |
+| Receiving, and waking the callers | 2.4 |
+| Transactions, which are 7% of the requests | 2.3 |
+| Gets, beyond the wait | 2.3 |
+| Growing stacks | 2.2 |
+| Go's scheduler | 0.8 |
+
+So one goroutine for batching, sending and receiving could save only a part of the last row.
 We had the batcher receive too. It silenced its sockets with `SO_RCVLOWAT`, sent, slept for 0.7 ms and read them all. That cost 10 and 13 µs against 8, besides the wait, so it was dropped.
+
+## Stacks
+
+A get went 1,500 bytes deep before it waited, of the 1,100 that a new goroutine has. Most of that was copies of its reply, which now stays in the waiter, and its steps follow one another.
+In an overloaded program, growing stacks fell from 16% of the CPU to 8%. At 15,000 requests/s no gain showed in the total.
+Growing a transaction's stack once, as it begins, took that row from 9.8% to 7.6% and left the total the same, so it was dropped.
+
+## Gaps
+
+Counting the batcher's rounds showed that handles with independent callers spent a third to half of their time without [gaps](pacing.md), and more as their rests doubled.
+An idle Go program sees its timers only once a millisecond, so its calls look early. With that allowed for, 24 handles kept their gaps throughout, and did 40,600 row operations per core-second against 37,700.
+
+No node asks one handle for gaps, and at 50,000 requests/s it sent every 0.8 ms.
+
+| A gap of 2 ms, unasked | Gain | Cost |
+|---|---|---|
+| After 8 calls | A third of the packets at that rate, and 73,500 against 63,700. The library takes about 1.3 µs less at 15,000 requests/s | Callers that wait for their answers and then think, or fan out, lose 15 to 40% |
+| Only while the rate holds, by `pace.Governor` | The same for the library | They lose up to a fifth |
+| **After 100 calls** | The same, from about 100,000 requests/s | Fewer callers than that never meet it |
 
 ## Many slow handles
 
 A handle with 200 calls a second has nothing to put together, and it gives up [its gaps](pacing.md), since a lone call comes halfway through one on average.
-A fast one gave them up for most of a run too. We guess that is because an idle Go program sees its timers only once a millisecond, so its calls look early.
 
-The commit "Have slow handles send together" allowed for both, and held a slow handle's call until the next gap's end on the wall clock, so that a crowded node woke once for all.
+The commit "Have slow handles send together" allowed for that, and held a slow handle's call until the next gap's end on the wall clock, so that a crowded node woke once for all.
 
 | | Without | With |
 |---|---|---|
