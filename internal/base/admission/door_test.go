@@ -114,6 +114,36 @@ func TestStarterKeepsTheRunQueueShort(t *testing.T) {
 	all.Wait()
 }
 
+func TestStarterHasCallersTakeTurnsOnlyAtItsLimit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := NewStarter()
+		s.turn <- struct{}{}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.True(t, s.Go(ctx, func(context.Context) {}))
+		s.unstarted.Add(s.limit)
+		require.False(t, s.Go(ctx, func(context.Context) { t.Error("it has run") }))
+		require.Empty(t, s.running)
+	})
+}
+
+func TestStarterLeavesNoneOfManyCallersWaiting(t *testing.T) {
+	const callers, each = 16, 500
+	s := NewStarter()
+	s.limit = 2
+	var all sync.WaitGroup
+	all.Add(callers * each)
+	for range callers {
+		all.Go(func() {
+			for range each {
+				assert.True(t, s.Go(t.Context(), func(context.Context) { all.Done() }))
+				assert.LessOrEqual(t, s.unstarted.Load(), s.limit+callers)
+			}
+		})
+	}
+	all.Wait()
+}
+
 func TestFullStarterWaitsForAPlaceOrItsContext(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, finish := NewStarter(), make(chan struct{})
