@@ -31,12 +31,6 @@ type Gaps struct {
 // Worthwhile reports whether the next batch should wait for a gap to end.
 func (g *Gaps) Worthwhile(now time.Duration) bool { return now >= g.until }
 
-// Idle is told of a gap that ended with no call queued or unanswered, which callers that come straight back never allow.
-func (g *Gaps) Idle() {
-	g.wasted, g.same = g.wasted-g.wasted/averagedGaps, g.same-g.same/averagedGaps
-	g.calls, g.left = 0, g.left+1
-}
-
 // Left is told of a gap, of when the last call came before its end, and of how many were then queued or unanswered.
 func (g *Gaps) Left(began, lastArrival, ended time.Duration, calls int) {
 	if g.same -= g.same / averagedGaps; calls == g.calls {

@@ -53,13 +53,7 @@ func (r *batcher) add(s *session, first bool, now time.Duration) {
 func (r *batcher) run(ctx context.Context) {
 	var due []*session
 	var gaps pace.Gaps
-	// idleGap is the gap that crowded nodes asked for, if the last one left nothing to do.
-	var idleGap time.Duration
 	for last := 0; r.pacer.Wait(ctx.Done()); {
-		// A slow handle has no calls to put together. But its packet can come with all the others', and so wake no thread.
-		if idleGap > 0 {
-			time.Sleep(time.Until(time.Now().Truncate(idleGap).Add(idleGap)))
-		}
 		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
 		if s := r.first(); last < pace.Crowd && !r.steady.Load() && s != nil && s.unanswered() >= pace.Crowd {
 			r.pacer.Hold(s.answered)
@@ -94,31 +88,17 @@ func (r *batcher) run(ctx context.Context) {
 			}
 		}
 		r.pacer.Share(len(due), hold)
-		if idleGap = 0; gap > 0 {
-			if idle := r.leaveGap(&gaps, now, gap, due); idle && due[0].crowded.Load() {
-				idleGap = gap
+		if gap > 0 && r.pacer.Pause(gap) {
+			router := due[0].link.router
+			lastAdded, ended := time.Duration(r.lastAdded.Load()), router.mono()
+			// Writers get no benefit of the doubt, since those that wait for each other's locks come late in a gap too.
+			if router.cheap.Load() {
+				lastAdded = min(lastAdded+min(timerGrain, gap/3), ended)
 			}
+			gaps.Left(now, lastAdded, ended, r.underWay(router, due))
 		}
 		clear(due)
 	}
-}
-
-// leaveGap waits after a flush, and reports whether a client that mostly reads was then left with nothing to do.
-// Writers get no benefit of the doubt, since those that wait for each other's locks come late in a gap too.
-func (r *batcher) leaveGap(gaps *pace.Gaps, began, gap time.Duration, flushed []*session) (idle bool) {
-	router := flushed[0].link.router
-	filled := r.pacer.Pause(gap)
-	calls, reading := r.underWay(router, flushed), router.reading.Load()
-	if filled {
-		lastAdded, ended := time.Duration(r.lastAdded.Load()), router.mono()
-		if reading {
-			lastAdded = min(lastAdded+min(timerGrain, gap/3), ended)
-		}
-		gaps.Left(began, lastAdded, ended, calls)
-	} else if idle = calls == 0 && reading; idle {
-		gaps.Idle()
-	}
-	return idle
 }
 
 // underWay counts the calls that are queued or unanswered. Among many nodes, it asks only those of the last flush.

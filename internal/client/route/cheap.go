@@ -26,9 +26,7 @@ func (s *session) noteCall(reads bool, now time.Duration) {
 	calls := c.calls.Add(1)
 	if calls%sampleCalls == 0 {
 		others, took := c.others.Swap(0), now-time.Duration(c.sampledAt.Swap(int64(now)))
-		reading := others <= sampleCalls-cheapReads
-		s.link.router.reading.Store(reading)
-		s.setCheap(reading && took < sampleTime)
+		s.setCheap(others <= sampleCalls-cheapReads && took < sampleTime)
 	}
 	if calls%callersPerHelp == 0 {
 		s.help(now)

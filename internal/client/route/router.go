@@ -47,7 +47,6 @@ type Router struct {
 	retries  retries
 	backlog  backlog
 	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
-	reading  atomic.Bool  // they were mostly plain reads, at whatever rate
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
 
 	started     time.Time

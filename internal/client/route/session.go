@@ -28,7 +28,6 @@ type session struct {
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
 	silent   atomic.Bool
-	crowded  atomic.Bool // the node has many busy streams
 	ping     atomic.Bool
 	gap      atomic.Int64 // what the node last asked for
 	// queuedAt is when a client's queue got its first call, or zero. polledAt is when its answers were last looked for.
@@ -232,7 +231,7 @@ func (s *session) receive() error {
 		s.polledAt.Store(int64(s.link.router.mono()))
 		s.link.hear(news)
 		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
-		if s.crowded.Store(news.Crowded); news.Crowded {
+		if news.Crowded {
 			s.link.router.relays.crowded.Store(true)
 		}
 		var weight int
