@@ -14,7 +14,7 @@ The client then held new calls back, which saved nothing: each had its stack alr
 |---|---|
 | Any goroutine may write a connection, or take in what has come, without waiting (`network/socket`) | Callers are the only goroutines that are sure to run. TLS keeps its state over a temporary error from below, so it needs nothing more. We had thought that it could not be done |
 | A swamped process fails a new call at the library's door | It has no waiter yet, and its stack has not grown |
-| `DB.Go` waits until the last 64 goroutines have begun | That follows the cores with no number to tune. A fixed bound of a few thousand would fill up with calls for one dead node within a tenth of a second |
+| `DB.Go` waits once 64 goroutines for each core have yet to begin | That follows the cores with no number to tune. A fixed bound of a few thousand would fill up with calls for one dead node within a tenth of a second |
 
 Earlier trials showed that helping alone and not holding back alone each gain nothing. Both together recovered at 50% of the top rate, and not at 75%.
 
@@ -77,11 +77,14 @@ The regulated share went on failing calls for a second after a backlog had gone.
 
 ## Where it stands
 
-One core of a shared machine, whose top rate was 85,000 to 178,000 requests/s from one run to the next. The runs in which it was highest did worst.
+A program that bounds nothing, before and after [the short queue](#a-short-queue). These are three alternating runs on an idle 32-core machine, whose host grew quieter from each to the next.
+Both targets are met by the median, and still missed on the quietest host.
 
-| | With `DB.Go`, single runs | A program that bounds nothing |
+| | Before | After |
 |---|---|---|
-| Paused for 1 s at 75% | Back in 2.5 s, and once not in 5. No call failed | Back in 2.0, 4.5, 6.0 and 7.0 s. In three runs it still failed calls after 7 s |
-| Offered too much | At 3 times: all of its top rate, in 37 MiB | At 1.5 times: 15 to 61% of it, in 100 to 400 MiB |
+| Offered 1.5 times its top rate for 8 s, on one core: the share of that rate kept | 46, 57, 43% | 80, 56, 32% |
+| The same on two cores | 52, 54, 58% | 79, 67, 41% |
+| Their top rate, requests/s | 154,000, 150,000, 154,000 | 139,000, 202,000, 199,000 |
+| Paused for 1 s at 75%, on one core: back in, s | 5.5, 2.0, 8.5 | 3.5, 1.5, 8.5 |
 
-Growing stacks took 23% of a swamped process, so a get now meets the door two calls earlier.
+With `DB.Go`, on one core of a shared machine, it was back in 2.5 s, and once not in 5. No call failed. Offered three times its top rate, it kept all of it, in 37 MiB.

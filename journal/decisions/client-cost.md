@@ -1,6 +1,6 @@
 # What the Go library and its handles cost
 
-Figures are single runs on four cores of a shared machine.
+Figures are single runs on four cores of a shared machine, unless they say otherwise.
 
 ## The library
 
@@ -49,4 +49,22 @@ The commit "Have slow handles send together" allowed for that, and held a slow h
 | Prompt transactions in `test/overload` over the capacity, with two cores for its 200 handles. It wants 0.28 | 0.06; 0.15; 0.19; 0.31; 0.44; 0.54; 0.71; 0.95; one shortened run gave no figure | 0.09; 0.09; 0.10; 0.20; 0.34; 0.41 |
 
 So it was taken out, though perhaps wrongly. The three worst runs without it came later, and `72cf4eef`'s client also missed in two runs of seven on those cores.
-In the bad runs, goroutines [piled up on a mutex](client-backlog.md#holding-back-stays-for-dear-calls). It deserves another trial on a quiet machine.
+In the bad runs, goroutines [piled up on a mutex](client-backlog.md#holding-back-stays-for-dear-calls).
+
+The commit "Have slow handles that mostly read send together" spares that test's handles. It gained 16% below, and was taken out too: a request of five reads in a row would wait for five gaps.
+
+## On an idle machine
+
+Three alternating runs on 32 cores, of 4 to 18 s, with the simple mix. The host was busy in the first three of the six, and nearly quiet in the last pair. "After" has the smaller stack, the gaps and that commit, and the old `DB.Go`.
+
+| | Before | After |
+|---|---|---|
+| The library's µs a request, on four cores | 23.2, 23.5, 21.8 | 23.9, 20.9, 19.8 |
+| 200 handles at 40,000 requests/s, row operations per core-second | 17,800, 17,800, 18,500 | 18,500, 21,400, 21,600 |
+| Their reads' p99, ms | 5.0, 6.1, 4.5 | 23.8, 7.2, 7.1 |
+| 64 handles at 350,000; only the last pair was within the latency limits | 69,000, 74,000, 76,300 | 73,700, 74,600, 86,400 |
+| One handle offered 350,000, and so far over the limits | 108,500, 111,000, 136,200 | 114,400, 124,800, 133,800 |
+| The requests/s that it served | 237,000, 240,000, 283,000 | 232,000, 261,000, 280,000 |
+
+That handle used four of its 20 cores, and the nodes 2.4 of 12. The likely bound is that its callers took turns in `DB.Go`, and all stood still after every 64 starts. They now wait only once 64 for each core have yet to run.
+Starting functions of 2 µs from four cores then took 2.4 to 2.5 µs each, against 3.9 to 4.1, which was no faster than from one. The handle's new top rate has not been measured.
