@@ -93,9 +93,19 @@ An election costs about 0.2 ms, so a failover grows with a node's leases. With 5
 Two more runs with 1,000 took 2.0 s after the loss. The wait after the return is for CPU: on simulated time, with 999 ranges, it was at most 0.15 s.
 Those runs are from before [its causes](../bugs/470-return-stalls-requests.md) were found.
 
-A failover and the first write take 32 messages, of which the poll and the vote are six. So polling or voting for a pair of stores at once could save little, and was not built.
-Asking about the last holder in the first claim, in place of a lease record that is bound to fail, left 28. But the 600 ranges of `TestAllRangesOfADenseStoreServeWithinThreeSeconds` then took 8.1 s, against 7.6, so that was dropped.
-Most of the rest are etcd's probes and notices of commits. The way that is left is to elect in the steady state, as a handoff does.
+A failover took 30 messages and two of etcd's Raft nodes. The poll and the vote were six of those, so voting for a pair of stores in one message could save little, and was not built.
+Most of the rest were etcd's probes and notices of commits. Asking about the last holder in the first claim, in place of a lease record that is bound to fail, saved four by itself, and no time.
+
+**The two voters that are left now elect in the steady state** (`consensus/elect.go`), and the winner asks in its first claim. That is safe there because a steady log holds no change of replicas.
+A failover takes 9 messages and no node. Any refusal, and a campaign that has failed for some seconds, goes to etcd's Raft as before. The messages are Raft's own, so no cluster version is needed.
+
+| Longest wait after the loss, s | Before (6752aa18) | After (e2e4f9f9) |
+|---|---|---|
+| [The drill](../../docs/testing.md#drills) with 2,000 probes a second, on 12 cores of a quiet machine | 1.9, 2.0, 1.8 | 1.8, 1.9, 1.9 |
+| On 4 | 3.1, 2.1, 6.6 | 1.9, 2.0, 2.0 |
+| With 1,000, on 4 cores of a machine with a load average of about 100 | 12.7 | 4.2 |
+
+So with a core for each node the target was met already. The work still grows with the leases: `TestAllRangesOfADenseStoreServeWithinThreeSeconds`, in which a message costs a millisecond, takes 5.3 s, and is still expected to fail.
 
 ## Wrong guesses
 
