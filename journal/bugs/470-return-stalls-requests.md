@@ -1,4 +1,4 @@
-# 470. A zone's return stalled requests for longer than its loss
+# 470. A zone's return stalled requests for longer than its loss (open on starved nodes)
 
 **How it showed.** With 3,700 replicas a node, requests waited 2.7 to 8.2 s after a lost zone had started again.
 
@@ -15,7 +15,7 @@
 The fourth was a quarter of a returning node's CPU in one profile, and was not timed by itself.
 
 **On real nodes.** `test/faults --nodes 9 --zones 3 --drill zone-lost --ranges 6000 --probes 300 --duration 15s`, on three cores of a shared machine with a load average of 140 to 290. The first runs of the two versions took turns.
-These show a direction, and no more. The stall is shorter, and not gone.
+These show a direction, and no more.
 
 | The longest wait, s | After the loss | After the return |
 |---|---|---|
@@ -37,4 +37,41 @@ In profiles of two such nodes, a third of the time went to replicas' ticks. No f
 
 **Wrong guess.** That the pace was too high. Counting messages by kind showed that most ranges were not paced at all.
 
-**Test.** `TestWritesDoNotWaitForAReturnedStoreToCatchUp`.
+## The root: work that grew with the delay
+
+A trace of one range showed 35 messages for its return, where five would do. With each message costing 3 ms on simulated time, a count by kind showed the rest: every range repeated its claim and its probe
+ten times a second, and had 40 ticks, for as long as the returned store's queue kept the answer back. So a late store was made later.
+
+| Cause | Fix |
+|---|---|
+| A recall started a Raft node, which added an entry and probed both followers | A steady leader resends up to 256 entries itself. The follower's backing says where its log ends |
+| A new leader took its absent follower to lack the whole log, and paced it as such | The same |
+| Repeats of all ranges came at once | Those that no commit waits for take one of 32 turns, and their ranges sleep meanwhile. A probe goes only to a follower that lags |
+| Each change of support ticked all replicas in one event, 14% of the survivors' CPU in a profile | A loop wakes 32 between its other events, and changes merge into the next round |
+
+| In `TestStarvedStoresTakeOneBackWithFewMessages`; the middle rows are single runs of a draft | Messages a range | Slowest write, s |
+|---|---|---|
+| Before | 34 to 36 | 4.7 to 7.2 |
+| Steady resends, and waking in slices | About 27 | 1.7 |
+| Repeats in turns | About 22 | 1.0 |
+| No recall before the backing | About 14 | 0.8 |
+| Probes only for laggards | 11 to 14 | 0.4 to 1.0 |
+
+| Longest wait after the return, 11,100 ranges, s | Before (6752aa18) | After (e2e4f9f9) |
+|---|---|---|
+| [The drill](../../docs/testing.md#drills) on 12 quiet cores | 0.2, 0.3, 0.3 | 0.2, 0.3, 0.3 |
+| On 4 | 1.0, 0.7, 1.3 | 0.4, 0.7, 0.6 |
+| On 4 of a machine with a load average of 90 to 130, before repeats took turns | 19.5 | 0.5 |
+
+**What failed.** Turns that last four times as long as recent ones took, in place of half a second, gained nothing that single runs could show.
+And at first a range that the returned store lacked kept its turn for the whole half second. A store that had lost a chain of 300 splits then got two ranges back a second. Its answer now ends the turn, and all are back in 2 s.
+
+## Still open
+
+Nine nodes on one core, which other work shared, still did not keep up. Requests took up to 3.7 s before the fault, and 81 s after it. Whole processes went unheard for seconds, so they elected again, and took turns at being found slow.
+That run ended with no wrong answer, and the old build's failed. With the suite's proxies on that core too, the new build's failed as well.
+Looks at all replicas were a quarter of the nodes' CPU: the planner's, the count of unserved ranges, and the drill's own lists of nodes.
+
+One cause has a test that is expected to fail, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits`. Each range that the store lacks sends it copies, which it refuses until it has applied the split before.
+
+**Tests.** `TestWritesDoNotWaitForAReturnedStoreToCatchUp`, `TestStarvedStoresTakeOneBackWithFewMessages`, `TestStoreThatHasLostItsLastSplitsGetsThemBackSoon`.

@@ -69,7 +69,10 @@ func (r *Replica) missing(to *wire.Replica) {
 	if r.sendCopy(to, Lack{}) {
 		// A chore has the applied index saved. An unsound replica's log may not reach back to the one that was saved last.
 		r.chores = append(r.chores, func() {})
+	} else {
+		r.repeating.end()
 	}
+	r.recall.end()
 }
 
 // strand acts on Raft's word that the log no longer reaches back to a follower. A copy is as of the saved applied index,
@@ -116,7 +119,10 @@ func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 				f.damagedUntil = 0
 			}
 			r.group.Copied(to.Serial, term, index)
-			r.lead.claims = repeat{}
+			if r.lead.claims = (repeat{}); err != nil {
+				r.lead.claims.tries = 1 // The next claim brings on the next copy, so it waits for a turn.
+			}
+			r.repeating.end()
 			r.claim(r.env.Mono())
 		})
 	})
