@@ -189,7 +189,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
 	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target < len(t.runs)-1, category: category}
-	if j.target < len(t.runs)-bulkLevels {
+	if size, _ := t.weigh(runs); j.target < t.level(0) || size < t.dataBytes/bulkShare {
 		out.blockBytes = db.smallBlockBytes()
 	}
 	defer out.Discard()
@@ -232,7 +232,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
 	above := coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
 	defer func() { err = cmp.Or(err, above.Close()) }()
-	below := t.runs[j.target+1:]
+	below := inUse(t.runs[j.target+1:])
 	dead := func(e entry.Entry) bool {
 		if j.sifts && above.cancels(e.Key(), e.Timestamp()) {
 			return true

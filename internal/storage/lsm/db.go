@@ -94,11 +94,11 @@ type DB struct {
 	// saved is the generation of the tree in the manifest.
 	saved atomic.Uint64
 
-	// compacting is held for each compaction, as saving is. resume is, for each level, where the next into it starts.
+	// compacting is held for each compaction, as saving is. It guards the descent into each tier and into the lowest
+	// level, and drained, which is where the tiers are next drained into that.
 	compacting chan struct{}
-	resume     [levels][]byte
-	// lowered is how far the young runs have been merged into a level, while that is under way.
-	lowered []byte
+	descents   [tiers + 1]descent
+	drained    []byte
 	// survey and complaints are the compactor's own. erasing counts the batches that have had erasures.
 	survey     survey
 	complaints rate.Sometimes
@@ -206,12 +206,8 @@ type Metrics struct {
 // Metrics measures the tree.
 func (db *DB) Metrics() Metrics {
 	s := db.state.Load()
-	m := Metrics{
-		BufferBytes: s.active.Bytes() + s.frozenBytes(), TableBytes: s.fileBytes,
+	return Metrics{
+		BufferBytes: s.active.Bytes() + s.frozenBytes(), TableBytes: s.fileBytes, Runs: len(s.used),
 		Flushes: db.flushes.Load(), Ingests: db.ingests.Load(), CompactedBytes: db.compacted.Load(),
 	}
-	for _, r := range s.runs {
-		m.Runs += min(len(r.slices), 1)
-	}
-	return m
 }

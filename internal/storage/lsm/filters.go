@@ -13,8 +13,8 @@ func (v View) MayHold(key []byte) bool {
 	if v.state.active.MayHold(hash) || slices.ContainsFunc(v.state.frozen, func(b *buffer.Buffer) bool { return b.MayHold(hash) }) {
 		return true
 	}
-	for i := range v.state.runs {
-		if s := v.state.runs[i].holding(key); s != nil {
+	for i := range v.state.used {
+		if s := v.state.used[i].holding(key); s != nil {
 			if may, err := s.file.MayHold(hash, v.Brief); may || err != nil {
 				return true
 			}

@@ -151,7 +151,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 	out := db.NewBuilder()
 	out.blockBytes, out.folders = db.smallBlockBytes(), true
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.runs, nil, true, hurried); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.used, nil, true, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {

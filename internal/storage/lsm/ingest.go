@@ -89,12 +89,11 @@ func (db *DB) lowestRunFor(s span.Span) (id uint64, err error) {
 		v = db.Pin()
 	}
 	t := v.state.tree
-	_, base := db.targets(t)
 	for i := range t.runs {
 		if found, err := newIterator(nil, 0, nil, t.runs[i:i+1], s, 0).any(); found || err != nil {
 			return id, err
 		}
-		if i < len(t.young()) || i >= len(t.young())+base {
+		if len(t.runs[i].slices) > 0 || i == t.level(lowest) {
 			id = t.runs[i].id
 		}
 	}

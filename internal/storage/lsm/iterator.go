@@ -59,7 +59,7 @@ var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 // Scan returns an iterator over the keys in s, which must not change meanwhile. Unless above is zero, it shows only
 // entries with higher timestamps, reads little else, and may only move forward.
 func (v View) Scan(s span.Span, above uint64) *Iterator {
-	it := newIterator(v.state.active, v.end, v.state.frozen, v.state.runs, s, above)
+	it := newIterator(v.state.active, v.end, v.state.frozen, v.state.used, s, above)
 	var folder uint64
 	if name := table.FolderOf(s); len(name) > 0 {
 		folder = entry.Hash(name)

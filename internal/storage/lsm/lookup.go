@@ -18,10 +18,10 @@ type lookup struct {
 }
 
 // Find returns an iterator that is at key, which must not change meanwhile, and cannot move. It reads no table that has
-// only older entries than it is asked for. If the key is likely to exist, the lowest level's filter is not worth asking.
+// only older entries than it is asked for. If the key is likely to exist, the lowest run's filter is not worth asking.
 func (v View) Find(key []byte, likely bool) *Iterator {
 	it := iterators.Get().(*Iterator)
-	l, runs := &it.lookup, v.state.runs
+	l, runs := &it.lookup, v.state.used
 	it.key, l.hash, l.brief = key, entry.Hash(key), v.Brief
 	it.touched += v.state.active.TouchFilter(l.hash)
 	for i := range runs {

@@ -68,7 +68,12 @@ func (db *DB) save() error {
 }
 
 func (db *DB) writeManifest(t *tree) error {
-	var content, fixed []byte
+	const usualBytes = 192
+	count := 0
+	for _, r := range t.used {
+		count += len(r.slices)
+	}
+	content, fixed := make([]byte, 0, count*usualBytes), []byte(nil)
 	for i, r := range t.runs {
 		for _, s := range r.slices {
 			fixed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(fixed[:0], s.file.number), uint64(s.bytes))

@@ -230,6 +230,16 @@ func (h *history) ingest() {
 	}
 }
 
+// modelled leaves out the ballast.
+var modelled = span.Span{Start: Everything.Start, End: []byte("z")}
+
+// addBallast gives most trees with a small buffer so large a lowest level that their writes pass through one or more tiers.
+func (h *history) addBallast(bufferBytes int64) {
+	if size := bufferBytes * []int64{0, 80, 400, 1000}[h.IntN(4)]; size > 0 && size < 1<<20 {
+		ingestNoise(h, h.db, modelled.End, size)
+	}
+}
+
 func (h *history) flush() {
 	h.retry(h.db.Flush)
 	h.durable.Store(int64(h.step))
@@ -292,6 +302,7 @@ func (h *history) run(bufferBytes int64) {
 	require.NoError(h, h.db.Commit(h.nextStep()))
 	h.remember()
 	h.flush()
+	h.addBallast(bufferBytes)
 	old, oldModel := h.db.Pin(), maps.Clone(h.model)
 	for range 400 {
 		switch draw := h.IntN(100); {
@@ -330,7 +341,7 @@ func (h *history) run(bufferBytes int64) {
 func (h *history) checkAfter(cut powerCut, bufferBytes int64) {
 	db := openOn(h, cut.disk, bufferBytes)
 	v := db.Pin()
-	got, err := read(v, Everything, 0)
+	got, err := read(v, modelled, 0)
 	v.Close()
 	require.NoError(h, cmp.Or(err, db.Close()))
 	if len(got) == 0 && cut.durable == 0 {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// levelRatio is how many times larger each level is than the one above.
-	levelRatio = 8
-	// The lowest bulkLevels hold nearly all the data.
-	bulkLevels = 2
+	// The tiers hold one part in tieredShare of what the lowest level does. That bounds the garbage in it.
+	tieredShare = 8
+	// A run of one part in bulkShare of the tree gets the blocks of its bulk.
+	bulkShare = 256
 	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
 	// also the size of the smallest level worth having.
 	youngRuns, levelBuffers = 4, 8
@@ -48,61 +48,24 @@ func (db *DB) smallestLevel() int64 { return levelBuffers * db.opts.BufferBytes 
 
 // backlog measures the young runs, by their number or size.
 func (db *DB) backlog(t *tree) int64 {
-	var size int64
-	for _, r := range t.young() {
-		size += r.bytes
-	}
+	size, _ := t.weigh(t.young())
 	return max(int64(len(t.young())), size*youngRuns/db.smallestLevel())
 }
 
-// targets returns the size that each level should have, and the level that young runs go to.
-func (db *DB) targets(t *tree) (sizes [levels]int64, base int) {
-	all := t.runs[len(t.young()):]
-	base = levels - 1
-	for _, r := range all {
-		sizes[base] = max(sizes[base], r.bytes)
+// weigh returns the size of some runs, and what their erasures would free.
+func (t *tree) weigh(runs []run) (size, garbage int64) {
+	for i := range runs {
+		size, garbage = size+runs[i].bytes, garbage+t.garbage(&runs[i])
 	}
-	for i := levels - 2; i >= 0; i-- {
-		if sizes[i] = sizes[i+1] / levelRatio; sizes[i] >= db.smallestLevel() || len(all[i].slices) > 0 {
-			base = i
-		}
-	}
-	return sizes, base
+	return size, garbage
 }
 
-// plan chooses the most urgent compaction, if any is due.
+// plan chooses the most urgent compaction, if any is due. One is due from an urgency of 1 on.
 func (db *DB) plan(t *tree) (c compaction, err error) {
-	young := len(t.young())
-	sizes, base := db.targets(t)
-	var size, garbage int64
-	for i := range young {
-		size, garbage = size+t.runs[i].bytes, garbage+t.garbage(&t.runs[i])
-	}
-	worthwhile := size+garbage >= min(t.runs[young+base].bytes/worthRatio, db.smallestLevel())
-	urgency, from := float64(db.backlog(t))/youngRuns, -1
-	if worthwhile && garbage >= max(size, db.idleBytes()) {
-		urgency = max(urgency, 1)
-	}
-	similar := similarRuns(t.young())
-	if !worthwhile && similar < 2 {
-		urgency = 0
-	}
-	if young == 0 {
-		db.lowered = nil
-	} else if db.lowered != nil {
-		worthwhile, urgency = true, max(float64(db.backlog(t))/youngRuns, 1)
-	}
-	for level := base; level < levels-1; level++ {
-		r := &t.runs[young+level]
-		over := float64(r.bytes+t.garbage(r)) / float64(max(sizes[level], db.smallestLevel()))
-		if sizes[level] < db.smallestLevel()/2 && len(r.slices) > 0 {
-			over = max(over, 1) // the tree has shrunk, and no longer needs this level
-		}
-		if over > urgency {
-			urgency, from = over, level
-		}
-	}
-
+	young, lower := db.youngUrgency(t)
+	tier, full := db.fullTier(t)
+	drain := db.drainUrgency(t)
+	urgency := max(young, full, drain)
 	if c.workers, c.urgent = 1, urgency >= urgentBacklog/float64(youngRuns); c.urgent {
 		c.workers = min(max(cores.Available()/2, 1), mostWorkers)
 	}
@@ -111,16 +74,52 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		if c = db.shedWaste(t); len(c.jobs) == 0 {
 			c = compaction{jobs: db.joinSmall(t), workers: 1}
 		}
-	case from >= 0:
-		c.jobs, err = db.divide(t, young+from, young+from+1, &db.resume[from+1], c.workers)
-	case worthwhile:
-		if c.jobs, err = db.divide(t, 0, young+base, &db.lowered, mostWorkers); bytes.Equal(db.lowered, Everything.End) {
-			db.lowered = nil
+	case urgency == young && lower:
+		if !db.descents[0].begun && !db.usesTiers(t) {
+			db.descents[0] = descent{begun: true, level: lowest}
 		}
+		c.jobs, err = db.descend(t, 0, c.workers)
+	case urgency == young:
+		c.jobs, err = db.divide(t, 0, similarRuns(t.young())-1, new([]byte), math.MaxInt)
+	case urgency == full:
+		c.jobs, err = db.descend(t, tier+1, c.workers)
 	default:
-		c.jobs, err = db.divide(t, 0, similar-1, new([]byte), math.MaxInt)
+		// Going round the keys, this always takes those for which the tiers hold most: twice the mean.
+		c.jobs, err = db.divide(t, t.level(0), t.level(lowest), &db.drained, c.workers)
 	}
 	return c, err
+}
+
+// usesTiers reports false for a tree so small that its young runs go straight to the lowest level.
+func (db *DB) usesTiers(t *tree) bool {
+	return t.bottom().bytes/tieredShare >= db.smallestLevel() || emptyAtStart(t.tiered()) < lowest
+}
+
+// youngUrgency also reports whether the young runs should go to a level, and not merge with each other.
+func (db *DB) youngUrgency(t *tree) (urgency float64, lower bool) {
+	if len(t.young()) == 0 {
+		db.descents[0] = descent{}
+		return 0, false
+	}
+	size, garbage := t.weigh(t.young())
+	urgency, lower = float64(db.backlog(t))/youngRuns, size+garbage >= min(t.bottom().bytes/worthRatio, db.smallestLevel())
+	switch {
+	case db.descents[0].begun, lower && garbage >= max(size, db.idleBytes()):
+		return max(urgency, 1), true
+	case !lower && similarRuns(t.young()) < 2:
+		return 0, false
+	}
+	return urgency, lower
+}
+
+func (db *DB) drainUrgency(t *tree) float64 {
+	size, garbage := t.weigh(t.tiered())
+	allowed := t.bottom().bytes / tieredShare
+	urgency := float64(size+garbage) / float64(max(allowed, db.smallestLevel()))
+	if allowed < db.smallestLevel()/2 && db.usesTiers(t) {
+		return max(urgency, 1) // The tree has shrunk, and no longer needs them.
+	}
+	return urgency
 }
 
 // planAboveDamage merges the young runs that are newer than any damaged one, or each flush would add a run for good.

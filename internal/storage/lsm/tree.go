@@ -11,20 +11,17 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
-// levels is how many runs are always there, if empty. They are enough for some 30 TB.
-const levels = 7
-
 // tree is the runs on disk. It never changes.
 type tree struct {
 	// generation rises with each edit.
 	generation uint64
 	// runs is the young runs, which flushes and ingests add, from newest to oldest, and then the levels.
 	runs []run
+	// used leaves out the empty ones, for reads.
+	used []run
 	// These measure the tables that have a slice in a run, each as a whole.
 	fileBytes, dataBytes, entries int64
 }
-
-func (t *tree) young() []run { return t.runs[:len(t.runs)-levels] }
 
 // run is slices in key order, which do not overlap.
 type run struct {
@@ -195,9 +192,13 @@ func (e *edit) finish() (_ *tree, dropped []*file) {
 		}
 	}
 	t := e.tree
-	young := slices.DeleteFunc(slices.Clone(t.young()), func(r run) bool { return len(r.slices) == 0 })
-	t.runs = append(young, t.runs[len(t.runs)-levels:]...)
+	t.runs = append(inUse(t.young()), t.runs[t.level(0):]...)
+	t.used = inUse(t.runs)
 	return &t, dropped
+}
+
+func inUse(runs []run) []run {
+	return slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return len(r.slices) == 0 })
 }
 
 func (t *tree) count(f *file, sign int64) {

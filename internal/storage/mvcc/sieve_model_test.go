@@ -110,9 +110,12 @@ func (p *sievedPair) compact(t *rapid.T) {
 	if rapid.Bool().Draw(t, "flush") {
 		require.NoError(t, p.e.Flush())
 	}
-	// The number of runs depends on the compactor too, so a draw must not.
-	a, b := rapid.IntRange(0, 8).Draw(t, "run"), rapid.IntRange(0, 8).Draw(t, "other run")
-	require.NoError(t, p.e.db.CompactRuns(func(runs int) (first, target int) { return min(a, b, runs-1), min(max(a, b), runs-1) }))
+	// The number of runs depends on the compactor too, so a draw must not. Negative ones count from the lowest.
+	a, b := rapid.IntRange(-3, 6).Draw(t, "run"), rapid.IntRange(-3, 6).Draw(t, "other run")
+	require.NoError(t, p.e.db.CompactRuns(func(runs int) (first, target int) {
+		a, b := (a+runs)%runs, (b+runs)%runs
+		return min(a, b), max(a, b)
+	}))
 }
 
 // No read from the oldest time on changes, whichever runs are merged and whatever those above them have erased.
