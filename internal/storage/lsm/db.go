@@ -99,6 +99,7 @@ type DB struct {
 	compacting chan struct{}
 	descents   [tiers + 1]descent
 	drained    []byte
+	lull       lull
 	// survey and complaints are the compactor's own. erasing counts the batches that have had erasures.
 	survey     survey
 	complaints rate.Sometimes

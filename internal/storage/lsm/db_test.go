@@ -425,6 +425,35 @@ func TestIngestedTablesAreRewrittenOnlyOnceTheyAreMany(t *testing.T) {
 	})
 }
 
+func TestSmallTablesAreJoinedOnceAfterIngestsHaveEnded(t *testing.T) {
+	inBubble(t, 4<<20, nil, func(t *testing.T, db *DB, fs vfs.FS) {
+		const tables = 300
+		for i := range tables {
+			ingestNoise(t, db, numbered(i*7919%tables), 32<<10)
+			time.Sleep(joinAfter / 100)
+		}
+		ingested := db.Metrics()
+		require.Zero(t, ingested.CompactedBytes)
+		time.Sleep(2 * joinAfter)
+		names, err := fs.List("tree")
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(names), fewSlices+1)
+		require.Less(t, db.Metrics().CompactedBytes, ingested.TableBytes)
+		require.Equal(t, tables, countKeys(t, db))
+	})
+}
+
+func TestTablesWithAllTheKeysThatFitAreNotJoined(t *testing.T) {
+	const size = 12 << 20
+	full := &file{}
+	full.DataBytes, full.FilterPages = size, maxTableKeys/4096
+	var all []slice
+	for i := range 8 {
+		all = append(all, slice{span.Key(numbered(i)), full, size})
+	}
+	require.True(t, smallNeighbours(all, 128<<20).Empty())
+}
+
 // A store of 1 TB, in which a tenth of the rows of 1 kB have been deleted and collected.
 func TestGarbageOfALargeTree(t *testing.T) {
 	large := tree{dataBytes: 1e12, entries: 1e9}

@@ -36,9 +36,6 @@ func (db *DB) tableBytes(r *run) int64 {
 	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes, db.rewritable.Load())
 }
 
-// manySlices is how many slices a run may have before its small ones are joined: 16,384 with a buffer of 64 MiB.
-func (db *DB) manySlices() int { return int(max(db.opts.BufferBytes*db.opts.Scale>>12, 16)) }
-
 // garbage estimates how much a run's erasures would free.
 func (t *tree) garbage(r *run) int64 {
 	return int64(float64(r.erasures) * float64(t.dataBytes) / float64(max(t.entries, 1)))
@@ -229,18 +226,6 @@ func (t *tree) rewrite(f *file, sifts bool) compaction {
 	return c
 }
 
-// joinSmall returns a job that rewrites slices where they are, if they are too many.
-func (db *DB) joinSmall(t *tree) []job {
-	for i := range t.runs {
-		if r := &t.runs[i]; len(r.slices) > db.manySlices() {
-			if small := smallNeighbours(r.slices, db.tableBytes(r)); !small.Empty() {
-				return []job{{first: i, target: i, merged: small}}
-			}
-		}
-	}
-	return nil
-}
-
 // emptiestFile returns the table with the least share of its data in slices, or nil if every table has all.
 func (t *tree) emptiestFile() (emptiest *file) {
 	used, least := map[*file]int64{}, 1.0
@@ -255,19 +240,4 @@ func (t *tree) emptiestFile() (emptiest *file) {
 		}
 	}
 	return emptiest
-}
-
-// smallNeighbours returns the span of the most neighbouring slices that fit into one table, if they are at least four.
-func smallNeighbours(all []slice, tableBytes int64) (best span.Span) {
-	const fewest = 4
-	var size int64
-	for first, last, most := 0, 0, fewest-1; last < len(all); last++ {
-		for size += all[last].bytes; size > tableBytes; first++ {
-			size -= all[first].bytes
-		}
-		if n := last - first + 1; n > most {
-			best, most = span.Span{Start: all[first].Start, End: all[last].End}, n
-		}
-	}
-	return best
 }

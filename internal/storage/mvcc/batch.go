@@ -113,7 +113,9 @@ func (b *Batch) Commit() error { return b.commitBy(b.e.db.Commit) }
 
 // commitBulk is Commit with some locals, for a change that may be large.
 func (b *Batch) commitBulk(locals []Local) error {
-	if b.setLocals(locals); b.b.Len() < b.e.opts.BulkBytes {
+	// The entries of a block of tiny rows take so many times its size.
+	const mostGrowth = 4
+	if b.setLocals(locals); b.b.Len() < mostGrowth*b.e.opts.BulkBytes {
 		return b.Commit()
 	}
 	return b.commitBy(b.e.db.CommitApart)

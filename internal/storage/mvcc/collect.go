@@ -118,10 +118,9 @@ func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes
 // CollectAndSettle is Collect for one step, after which the rows there of the imports that settling knows read the same
 // whatever the outcomes say of those imports. They must have committed by threshold.
 //
-// Its batches are bounded whatever the step holds, so some may survive a crash that loses the locals (R2). They change no
+// Its batches are small, so that they bring on no flush. Some may survive a crash that loses the locals (R2). They change no
 // read at or above threshold, and taking the step again ends as if nothing had happened.
 func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outcomes, settling Outcomes, locals ...Local) error {
-	const batchesPerBuffer = 4
 	b, c := e.NewBatch(), e.spanCursor(step.Span)
 	settled, hidden := false, false
 	for c.first(); c.valid && step.DownTo <= threshold; c.leaveHeld() {
@@ -142,8 +141,8 @@ func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outc
 				settled = true
 			}
 			found, hidden = found || decides, hidden || outcomes.hides(&c.Entry)
-			if int64(b.b.Len()) >= e.opts.MemTableBytes/batchesPerBuffer {
-				c.fail(b.commitBulk(nil))
+			if b.b.Len() >= e.SmallBytes() {
+				c.fail(b.Commit())
 			}
 			if !c.valid || c.Timestamp == downTo {
 				break

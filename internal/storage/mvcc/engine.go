@@ -57,8 +57,8 @@ type Options struct {
 	SharedMemory bool
 	// MemTableBytes is how much is written between flushes. The default is 64 MiB.
 	MemTableBytes int64
-	// BulkBytes is the size from which an ingest, clear or collection brings on a flush, and a snapshot is
-	// staged in tables. It is also the size of a snapshot's frames. The default is 256 KiB.
+	// BulkBytes is the size from which a block of rows or a snapshot is worth tables of its own.
+	// It is also the size of a snapshot's frames. The default is 256 KiB.
 	BulkBytes int
 	Logger    *slog.Logger
 	// Disk is the tree's, and may be nil.

@@ -21,6 +21,9 @@ func filterPages(keys, blockBytes int) int64 {
 	return int64(keys*bits/(8*filterPageBytes) + 1)
 }
 
+// MostKeys bounds the keys and folders of a table, by the size of its filter.
+func (i *Info) MostKeys() int64 { return i.FilterPages * 8 * filterPageBytes / fewBitsPerKey }
+
 func pageOf(hash uint64, pages int64) int64 { return int64(hash >> 32 * uint64(pages) >> 32) }
 
 // line returns a key's cache line, and the numbers of its bits there, 9 bits each.
