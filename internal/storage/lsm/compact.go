@@ -188,7 +188,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 
 func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
 	runs := t.runs[j.first : j.target+1]
-	out := &Builder{db: db, tableBytes: db.tableBytes(&t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target < len(t.runs)-1, category: category}
+	out := &Builder{db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target < len(t.runs)-1, category: category}
 	if size, _ := t.weigh(runs); j.target < t.level(0) || size < t.dataBytes/bulkShare {
 		out.blockBytes = db.smallBlockBytes()
 	}

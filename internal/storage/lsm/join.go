@@ -41,7 +41,7 @@ func (db *DB) joinSmall(t *tree) []job {
 	}
 	for i := range t.runs {
 		if r := &t.runs[i]; len(r.slices) > most {
-			if small := smallNeighbours(r.slices, db.tableBytes(r)); !small.Empty() {
+			if small := smallNeighbours(r.slices, db.tableBytes(t, r)); !small.Empty() {
 				return []job{{first: i, target: i, merged: small}}
 			}
 		}

@@ -30,10 +30,10 @@ const (
 	wasteRatio, shortWasteRatio = 16, 128
 )
 
-// tableBytes returns the size for a run's tables. It grows with the run, to keep their number down.
-func (db *DB) tableBytes(r *run) int64 {
-	const tablesPerRun = 2048
-	return min(max(r.bytes/tablesPerRun, db.opts.BufferBytes/4), 2*db.opts.BufferBytes, db.rewritable.Load())
+// tableBytes returns the size for a run's tables. It grows with the run and with the tree, to keep their number down.
+func (db *DB) tableBytes(t *tree, r *run) int64 {
+	const tablesPerRun, tablesPerTree = 2048, 8192
+	return min(max(r.bytes/tablesPerRun, t.dataBytes/tablesPerTree, db.opts.BufferBytes/4), 2*db.opts.BufferBytes, db.rewritable.Load())
 }
 
 // garbage estimates how much a run's erasures would free.
@@ -170,7 +170,7 @@ func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs
 		for size := int64(0); err == nil; {
 			j.merged.End = t.stretch(first, target, it.Key())
 			size, err = sizeOf(t.runs[first:target+1], j.merged)
-			if found = it.SeekGE(j.merged.End); !found || size >= 4*db.tableBytes(lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
+			if found = it.SeekGE(j.merged.End); !found || size >= 4*db.tableBytes(t, lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
 				break
 			}
 		}
