@@ -7,8 +7,8 @@ import "slices"
 // a larger run would rewrite several times as much of that.
 
 const (
-	// tiers are enough for some 16 TB. Beyond that, the lowest level is rewritten more often.
-	tiers, tierRuns = 6, 4
+	// tiers are enough for some 10 TB. Beyond that, the lowest level is rewritten more often.
+	tiers, tierRuns = 5, 5
 	// levels is how many runs are always there, if empty.
 	levels = tiers*tierRuns + 1
 	lowest = levels - 1

@@ -27,6 +27,7 @@ func ingestNoise(t testing.TB, db *DB, key []byte, size int64) {
 
 // The tree is 250 times its buffer, and grows by a half in scattered writes. It is reopened in the middle of merges.
 func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
+	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const n, bufferBytes = 36_000, 16 << 10
 		fs, noise, value := vfs.NewMem(), rand.NewChaCha8([32]byte{1}), make([]byte, 100)
