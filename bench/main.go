@@ -94,6 +94,7 @@ func rootCommand() *cobra.Command {
 		{"followers", "The cost of 10,000 followers of one key each, and of one follower of them all", b.followers},
 		{"faults", "The simple mix while a node is killed, paused and cut off", b.faults},
 		{"recovery", "How soon the ledger mix's transactions are timely again after a node is killed", b.recovery},
+		{"repair", "How fast a node that lost its disk is rebuilt, and what that costs the ledger mix", b.repair},
 		{"overload", "Timely answers and refusals at the highest rate, and at twice that", b.overload},
 		{"idle", "The CPU and memory of idle nodes with 1,500 replicas", b.idle},
 	} {
