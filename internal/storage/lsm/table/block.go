@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -94,6 +95,29 @@ func uvarint(data []byte, at int) (x uint64, next int) {
 	return 0, len(data) + 1
 }
 
+// readHead is uvarint for a head's four numbers. It reads those of the usual sizes with no branch on their lengths,
+// which the processor could not predict.
+func readHead(data []byte, at int) (shared, rest, size, distance uint64, next int) {
+	const usualBytes, more = 1 + 1 + 2 + 8, 0x8080808080808080
+	if len(data)-at >= usualBytes {
+		h := (*[usualBytes]byte)(data[at:])
+		long := uint64(h[2] >> 7)
+		high, x := uint64(h[3])&-long, binary.LittleEndian.Uint64(h[3+long:])
+		if ends := ^x & more; ends != 0 && uint64(h[0]|h[1])|high < 0x80 {
+			x &= (ends ^ (ends - 1)) &^ more
+			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+			x = x&0x000000000fffffff | x&0x0fffffff00000000>>4
+			return uint64(h[0]), uint64(h[1]), uint64(h[2]&0x7f) | high<<7, x, at + 4 + int(long) + bits.TrailingZeros64(ends)/8
+		}
+	}
+	shared, at = uvarint(data, at)
+	rest, at = uvarint(data, at)
+	size, at = uvarint(data, at)
+	distance, at = uvarint(data, at)
+	return shared, rest, size, distance, at
+}
+
 // parse reports whether the content is well formed and has an entry. The block points into it.
 func (b *block) parse(content []byte) bool {
 	first, at := uvarint(content, 0)
@@ -105,10 +129,7 @@ func (b *block) parse(content []byte) bool {
 	var ts, valueEnd, anyFlags uint64
 	for previous := 0; at < len(stored); {
 		var shared, rest, size, distance uint64
-		shared, at = uvarint(stored, at)
-		rest, at = uvarint(stored, at)
-		size, at = uvarint(stored, at)
-		distance, at = uvarint(stored, at)
+		shared, rest, size, distance, at = readHead(content, at)
 		start := len(keys)
 		if at > len(stored) || shared > uint64(start-previous) || rest > uint64(len(stored)-at) || valueEnd+size>>flagBits > entry.MaxBytes {
 			return false

@@ -19,10 +19,7 @@ func (b *block) pick(content, key []byte) (found, wellFormed bool) {
 	var ts, valueEnd, matched uint64
 	for at < len(stored) {
 		var shared, rest, size, distance uint64
-		shared, at = uvarint(stored, at)
-		rest, at = uvarint(stored, at)
-		size, at = uvarint(stored, at)
-		distance, at = uvarint(stored, at)
+		shared, rest, size, distance, at = readHead(content, at)
 		if at > len(stored) || rest > uint64(len(stored)-at) || valueEnd+size>>flagBits > entry.MaxBytes {
 			return false, false
 		}
