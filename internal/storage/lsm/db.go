@@ -1,7 +1,7 @@
 // Package lsm is a log-structured merge tree of entries, each under a key and a timestamp.
 //
 // Writes go to a buffer in memory. A flush makes the buffer a sorted run of tables, and compactions merge runs into
-// levels of rising size. There is no log: a crash keeps the batches up to some flush. A run is made of slices of
+// ever larger ones. There is no log: a crash keeps the batches up to some flush. A run is made of slices of
 // tables, so a span is removed or replaced by changing their bounds, with no data written.
 //
 // Keys are not empty, and sort below 0xff. A DB is safe for concurrent use, and its other types are not.
@@ -95,10 +95,10 @@ type DB struct {
 	saved atomic.Uint64
 
 	// compacting is held for each compaction, as saving is. It guards the descent into each tier and into the lowest
-	// level, and drained, which is where the tiers are next drained into that.
+	// level, and sunk, which is where the tiers next sink into that.
 	compacting chan struct{}
 	descents   [tiers + 1]descent
-	drained    []byte
+	sunk       []byte
 	lull       lull
 	// survey and complaints are the compactor's own. erasing counts the batches that have had erasures.
 	survey     survey

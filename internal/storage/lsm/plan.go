@@ -16,7 +16,7 @@ const (
 	// A run of one part in bulkShare of the tree gets the blocks of its bulk.
 	bulkShare = 256
 	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
-	// also the size of the smallest level worth having.
+	// also the size of a run of the first tier.
 	youngRuns, levelBuffers = 4, 8
 	// From so many on, a compaction takes several cores, and no breaks.
 	urgentBacklog = 7
@@ -61,8 +61,8 @@ func (t *tree) weigh(runs []run) (size, garbage int64) {
 func (db *DB) plan(t *tree) (c compaction, err error) {
 	young, lower := db.youngUrgency(t)
 	tier, full := db.fullTier(t)
-	drain := db.drainUrgency(t)
-	urgency := max(young, full, drain)
+	sink := db.sinkUrgency(t)
+	urgency := max(young, full, sink)
 	if c.workers, c.urgent = 1, urgency >= urgentBacklog/float64(youngRuns); c.urgent {
 		c.workers = min(max(cores.Available()/2, 1), mostWorkers)
 	}
@@ -82,7 +82,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		c.jobs, err = db.descend(t, tier+1, c.workers)
 	default:
 		// Going round the keys, this always takes those for which the tiers hold most: twice the mean.
-		c.jobs, err = db.divide(t, t.level(0), t.level(lowest), &db.drained, c.workers)
+		c.jobs, err = db.divide(t, t.level(0), t.level(lowest), &db.sunk, c.workers)
 	}
 	return c, err
 }
@@ -109,7 +109,7 @@ func (db *DB) youngUrgency(t *tree) (urgency float64, lower bool) {
 	return urgency, lower
 }
 
-func (db *DB) drainUrgency(t *tree) float64 {
+func (db *DB) sinkUrgency(t *tree) float64 {
 	size, garbage := t.weigh(t.tiered())
 	allowed := t.bottom().bytes / tieredShare
 	urgency := float64(size+garbage) / float64(max(allowed, db.smallestLevel()))
