@@ -24,7 +24,7 @@ func terabyteCommand() *cobra.Command {
 			return err
 		}
 		for n := range *days {
-			d, err := m.Run()
+			d, err := m.Run(cmd.Context())
 			get, timeline, readErr := m.ColdReads(30_000)
 			if err = cmp.Or(err, readErr); err != nil {
 				return err

@@ -6,6 +6,7 @@ package terabyte
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -134,7 +135,7 @@ type Day struct {
 }
 
 // Run adds a day of posts and collections. Each hour a thin import lands in one range, and a range is copied for each TB.
-func (m *Model) Run() (d Day, err error) {
+func (m *Model) Run(ctx context.Context) (d Day, err error) {
 	written, posts, batch := m.disk.written.Load(), m.posts, m.engine.NewBatch()
 	for end := m.seconds + day; m.seconds < end && err == nil; {
 		m.seconds++
@@ -148,7 +149,7 @@ func (m *Model) Run() (d Day, err error) {
 		if m.seconds%min(int(3600/m.TB), day) == 0 {
 			err = cmp.Or(err, m.copyRange(m.random.IntN(m.ranges)))
 		}
-		err = cmp.Or(err, m.engine.Settle())
+		err = cmp.Or(err, m.engine.Settle(), ctx.Err())
 	}
 	posts = m.posts - posts
 	size, needed := m.engine.Metrics().TableBytes, m.loadedBytes+int64(m.posts*eventBytes+min(m.posts, posts*history/day)*headerBytes)

@@ -13,7 +13,7 @@ func TestWorkFollowsWhatChanged(t *testing.T) {
 	require.NoError(t, err)
 	var d Day
 	for range 3 {
-		d, err = m.Run()
+		d, err = m.Run(t.Context())
 		require.NoError(t, err)
 	}
 	get, timeline, err := m.ColdReads(3000)
