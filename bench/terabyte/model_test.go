@@ -20,6 +20,7 @@ func TestWorkFollowsWhatChanged(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("%+v, %.2f reads a get, %.2f a timeline", d, get, timeline)
 	require.Less(t, d.Space, 1.15)
+	require.Less(t, d.Written, 15.0)
 	require.Less(t, (d.CollectionGB+d.SamplesGB)/d.StoredGB, 0.15)
 	require.Less(t, get, 1.2)
 	require.Less(t, timeline, 2.0)
