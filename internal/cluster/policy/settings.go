@@ -27,7 +27,7 @@ type Values struct {
 func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
-		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 128 << 20, CheckEvery: 7 * 24 * time.Hour,
+		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 256 << 20, CheckEvery: 7 * 24 * time.Hour,
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	// the network may hold many seconds of them.
 	progressEvery = time.Second
 	// busySlowdown is how many times slower snapshots go while clients' requests wait.
-	busySlowdown = 4
+	busySlowdown = 8
 )
 
 // SendSnapshot streams what write produces, and returns once the peer has applied it. It waits its

@@ -71,8 +71,8 @@ type Limits struct {
 	// Snapshots bounds the snapshots being sent to one peer. The default is 4. Twice as many may be sent in
 	// all, and apart from them received, so that a peer that falls silent cannot keep every turn.
 	Snapshots int
-	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 128 MiB. They get
-	// a quarter of it while the node is busy.
+	// SnapshotBytesPerSecond paces all outgoing snapshots together. The default is 256 MiB. They get
+	// an eighth of it while the node is busy.
 	SnapshotBytesPerSecond int
 }
 
@@ -82,7 +82,7 @@ func (l Limits) withDefaults() Limits {
 		BatchBytes:             cmp.Or(l.BatchBytes, 1<<20),
 		ChunkBytes:             cmp.Or(l.ChunkBytes, 256<<10),
 		Snapshots:              cmp.Or(l.Snapshots, 4),
-		SnapshotBytesPerSecond: cmp.Or(l.SnapshotBytesPerSecond, 128<<20),
+		SnapshotBytesPerSecond: cmp.Or(l.SnapshotBytesPerSecond, 256<<20),
 	}
 }
 
