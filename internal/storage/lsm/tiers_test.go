@@ -31,23 +31,27 @@ func ingestNoise(t testing.TB, db *DB, key []byte, size int64) {
 func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		const n, bufferBytes = 36_000, 16 << 10
-		fs, noise, value := vfs.NewMem(), rand.NewChaCha8([32]byte{1}), make([]byte, 100)
-		db := openOn(t, fs, 1<<20)
+		const n, bufferBytes = 2000, 16 << 10
+		fs, noise, value := vfs.NewMem(), rand.NewChaCha8([32]byte{1}), make([]byte, 2000)
+		db := openOn(t, fs, 16<<20)
 		defer func() { require.NoError(t, db.Close()) }()
-		fill(t, db, n, 1)
-		require.NoError(t, db.Close())
+		var b Batch
+		for i := range n {
+			_, _ = noise.Read(value)
+			b.Set(numbered(i), 1, value)
+		}
+		require.NoError(t, errors.Join(db.Commit(&b), db.Close()))
+		b.Reset()
 		db = openOn(t, fs, bufferBytes)
 		require.NoError(t, db.Compact())
 		loaded, compacted, deepest := db.Metrics().TableBytes, -db.Metrics().CompactedBytes, 0
-		var b Batch
 		for i := range n / 2 {
 			_, _ = noise.Read(value)
-			if b.Set(numbered(i*7919%n), 2, value); i%100 < 99 {
+			if b.Set(numbered(i*7919%n), 2, value); i%5 < 4 {
 				continue
 			}
 			require.NoError(t, errors.Join(db.Commit(&b), db.Flush()))
-			if b.Reset(); i%2300 == 99 {
+			if b.Reset(); i%115 == 4 {
 				require.NoError(t, db.Close())
 				compacted += db.Metrics().CompactedBytes
 				db = openOn(t, fs, bufferBytes)
@@ -64,7 +68,7 @@ func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
 		compacted += db.Metrics().CompactedBytes
 		t.Logf("rewritten %.1f times, down to tier %d", float64(compacted)/float64(loaded/2), deepest)
 		require.Positive(t, deepest)
-		require.Less(t, compacted, 13*loaded/2)
+		require.Less(t, compacted, 8*loaded/2)
 		require.Equal(t, n+n/2, countKeys(t, db))
 	})
 }
