@@ -34,7 +34,7 @@ requests/s, within the limits in one run of three (the baseline: 4,300 at 30,000
 | The longest wait at a fault at peak | [Six causes, each traced and fixed](../decisions/failover.md) | Ranges serve again in time. The hottest key's backlog then drains one turn at a time |
 | Fleet traffic, and its growth from 6 nodes | [Common rounds; four threads; a finer index; four cores for each node](fleet.md#bottlenecks); [three changes for the hot key](fleet.md#the-hottest-key) | [Packets](fleet.md#packets): every client sends to every node, over a network that makes each dear. From 700,000 requests/s, one key's queue too |
 | Waits at the fleet's faults | [A hot key's waiters no longer shed other calls; errands back off](fleet.md#bottlenecks) | Not traced. The waits include queues at hot keys, so they only bound how long a range was away |
-| Write amplification of 15, and repair at 250 MB/s | [Nothing: three other shapes of the tree were tried](terabyte-node.md#write-amplification) | Levels that are eight times apart; copies that are decoded and built again |
+| Repair at 250 MB/s | [Twice the default rate](../decisions/tiers.md#repair) | Copies that are decoded and built again |
 | 30 MB per core-second in a restore on the fleet | [Nothing yet: the run with 2 TB](two-terabytes.md) gave 26 to 27 | The profile is flat. The rehearsal's had system calls at 18%, the rows' fingerprint at 16% and building tables at 19% |
 | 500,000 ranges on 1,000 nodes | [Seeds in two steps; surveys that start nearby and slow down; fewer reads at the directory](fleet.md#a-thousand-nodes) | The [new directory](../decisions/directory.md) has run with 60 nodes, and with 200,000 ranges, but not at this size |
 

@@ -1,5 +1,7 @@
 # Toward a node of 1 TB
 
+These runs came before [tiers, the joining of small tables and the higher rate of repair](../decisions/tiers.md).
+
 Single runs on three cores of a shared machine, whose load average was 140 to 330 and which at times lost half its CPU to its host. So counts and bytes hold, times are upper bounds, and latencies say nothing.
 
 ## Three real nodes
