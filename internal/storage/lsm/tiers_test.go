@@ -43,8 +43,9 @@ func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
 		require.NoError(t, errors.Join(db.Commit(&b), db.Close()))
 		b.Reset()
 		db = openOn(t, fs, bufferBytes)
-		require.NoError(t, db.Compact())
-		loaded, compacted, deepest := db.Metrics().TableBytes, -db.Metrics().CompactedBytes, 0
+		// The first moves the one table down, and the second cuts it up.
+		require.NoError(t, errors.Join(db.Settle(), db.Compact()))
+		written, compacted, deepest := int64(n/2*len(value)), -db.Metrics().CompactedBytes, 0
 		for i := range n / 2 {
 			_, _ = noise.Read(value)
 			if b.Set(numbered(i*7919%n), 2, value); i%5 < 4 {
@@ -66,9 +67,9 @@ func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
 			}
 		}
 		compacted += db.Metrics().CompactedBytes
-		t.Logf("rewritten %.1f times, down to tier %d", float64(compacted)/float64(loaded/2), deepest)
+		t.Logf("rewritten %.1f times, down to tier %d", float64(compacted)/float64(written), deepest)
 		require.Positive(t, deepest)
-		require.Less(t, compacted, 8*loaded/2)
+		require.Less(t, compacted, 10*written)
 		require.Equal(t, n+n/2, countKeys(t, db))
 	})
 }
