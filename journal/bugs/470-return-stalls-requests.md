@@ -68,8 +68,8 @@ And at first a range that the returned store lacked kept its turn for the whole 
 
 ## Still open
 
-Nine nodes on one core, which other work shared, still did not keep up. Requests took up to 3.7 s before the fault, and 81 s after it. Whole processes went unheard for seconds, so they elected again, and took turns at being found slow.
-That run ended with no wrong answer, and the old build's failed. With the suite's proxies on that core too, the new build's failed as well.
+Nine nodes on one core, which other work shared, still did not keep up. In two runs, requests took up to 3.7 and 0.8 s before the fault, and 81 and 62 s after it. Whole processes went unheard for seconds, so they elected again, and took turns at being found slow.
+Both ended with no wrong answer. Of the old build's two runs, one failed and one was given up after three minutes. With the suite's proxies on that core too, the new build's failed as well.
 Looks at all replicas were a quarter of the nodes' CPU: the planner's, the count of unserved ranges, and the drill's own lists of nodes.
 
 One cause has a test that is expected to fail, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits`. Each range that the store lacks sends it copies, which it refuses until it has applied the split before.
