@@ -66,6 +66,30 @@ func TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit(t *testing.T) {
 	disturbEachCommit(t, func(s stage, run int) error { return s.db.Split(s.within(patience), fmt.Appendf(nil, "a%04d", run)) })
 }
 
+// X10: a far holder's split serves no renewal for longer than a lock lasts.
+func TestLongUpdateKeepsItsLocksThroughASlowSplit(t *testing.T) {
+	withFarNode(t, "b", func(s stage) {
+		key, runs := []byte("b"), 0
+		_, err := s.db.Update(s.within(2*time.Minute), func(tx *waybill.Tx) error {
+			if runs++; runs > 4 {
+				return errors.New("the Update has lost a run that renewed its locks")
+			}
+			if _, err := tx.GetManyForUpdate([][]byte{key}); err != nil {
+				return err
+			}
+			if runs < 4 {
+				time.Sleep(5500 * time.Millisecond) // Renewals end after twice this, and the election can take 7 s.
+			} else {
+				time.Sleep(300 * time.Millisecond)
+				require.NoError(s.t, s.db.Split(s.within(patience), []byte("aa")))
+			}
+			return tx.Put(key, nil)
+		})
+		require.NoError(s.t, err)
+		require.Equal(s.t, 4, runs)
+	})
+}
+
 // X10: so long a run is likely to keep its client or its holder from a renewal now and then.
 func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
 	t.Parallel()
@@ -142,8 +166,9 @@ func disturbEachRun(t *testing.T, disturb func(s stage)) {
 	})
 }
 
-// disturbEachCommit has slow Updates of the keys b and z commit beside writers of b.
-func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
+// withFarNode runs a test beside writers of the key b, on a cluster where all that node 2 sends to its peers is late.
+// That node gets the lease of the key far first, since it would seldom keep up with the writers well enough to take one.
+func withFarNode(t *testing.T, far string, run func(s stage)) {
 	// Two zones are equally far from each other, so the far node does not count as slow, and keeps its lease.
 	apart := func(s stage) { s.node(1).zone, s.node(2).zone, s.node(3).zone = "near", "far", "near" }
 	onPreparedStage(t, 3, apart, func(s stage) {
@@ -154,12 +179,20 @@ func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
 			s.network.distances[path{s.node(2).address, s.node(near).address}] = 300 * time.Millisecond
 		}
 		s.network.mu.Unlock()
-		keys := [][]byte{[]byte("b"), []byte("z")}
+		require.NoError(s.t, s.db.TransferLease(s.within(patience), []byte(far), 2))
 		defer s.crowd(8, func(ctx context.Context, _ int) error {
 			time.Sleep(20 * time.Millisecond)
-			_, err := s.db.Put(ctx, keys[0], number())
+			_, err := s.db.Put(ctx, []byte("b"), number())
 			return err
 		}).disperse()
+		run(s)
+	})
+}
+
+// disturbEachCommit has slow Updates of the keys b and z commit beside writers of b.
+func disturbEachCommit(t *testing.T, disturb func(s stage, run int) error) {
+	withFarNode(t, "z", func(s stage) {
+		keys := [][]byte{[]byte("b"), []byte("z")}
 		var moves sync.WaitGroup
 		defer moves.Wait()
 		runs := 0

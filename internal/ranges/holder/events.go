@@ -100,7 +100,7 @@ func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) 
 		}
 	}
 	if !bounds.Equal(old) {
-		if moved := c.txns.Reshape(bounds); cmd.Right != nil {
+		if moved := c.txns.Reshape(bounds, c.env.Mono()); cmd.Right != nil {
 			h.moved = moved
 		}
 	}

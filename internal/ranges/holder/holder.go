@@ -113,7 +113,7 @@ func mayBeBrief(req *wire.Request) bool {
 func (h *Holder) serve(c *Call) Wait {
 	switch req, commits := c.Request, &h.committer; {
 	case req.Get.GetRenews() != 0:
-		return h.core.locked(c, h.reader.renew)
+		return h.reader.renew(c)
 	case req.Get != nil:
 		return h.reader.get(c)
 	case req.Commit != nil:

@@ -154,11 +154,16 @@ func (h *reader) narrow(lock *txn.SpanLock, page span.Span) {
 	lock.Keep(page)
 }
 
-// renew answers with the range's route, which says what it has covered.
-func (h *reader) renew(c *Call, _ hlc.Timestamp) verdict {
+// renew answers with the range's route, which says what it has covered. Each try counts, also one that the gate stops,
+// since a split can close that for longer than a lock lasts.
+func (h *reader) renew(c *Call) Wait {
+	h.mu.Lock()
 	h.txns.Renew(c.Request.Get.Renews, c.deadline(), h.env.Mono())
-	h.noteLocks(h.env.Mono())
-	return h.describe()
+	h.mu.Unlock()
+	return h.locked(c, func(*Call, hlc.Timestamp) verdict {
+		h.noteLocks(h.env.Mono())
+		return h.describe()
+	})
 }
 
 func (h *reader) unlock(c *Call, now hlc.Timestamp) verdict {

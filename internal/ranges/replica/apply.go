@@ -271,6 +271,8 @@ func (r *Replica) openRight(c *command.Command, own bool) *Replica {
 	now := r.env.Mono()
 	if right.newborn = own; own {
 		right.handover = r.holder.Bequeath()
+	} else {
+		right.handover = r.handover.Noted() // This replica may win the new range's first election.
 	}
 	r.bequeath(right)
 	switch {

@@ -29,25 +29,51 @@ type Handover struct {
 	spans SpanLocks
 	// stale is when to drop them, or zero.
 	stale time.Duration
+	// split is when a split moved them, or zero.
+	split time.Duration
 }
 
 // Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
-func (s *Scheduler) Reshape(bounds span.Span) *Handover {
-	moved := &Handover{locks: s.Locks.narrow(bounds), spans: s.Spans.narrow(bounds)}
+func (s *Scheduler) Reshape(bounds span.Span, now time.Duration) *Handover {
+	moved := &Handover{locks: s.Locks.narrow(bounds), spans: s.Spans.narrow(bounds), split: now}
 	s.restart()
 	return moved
 }
 
-// Inherit is for a scheduler that has not been used yet. Locks that came without their time begin now, since nobody could
-// renew them while the range had no holder.
+// Inherit is for a scheduler that has not been used yet. Nobody could renew locks while the range had no holder. So those that
+// came without their time begin now, and renewed ones have what they had left at a split.
 func (s *Scheduler) Inherit(h *Handover, now time.Duration) {
 	if h.stale != 0 && h.stale <= now {
 		return
 	}
 	s.Locks, s.Spans = h.locks, h.spans
-	for _, k := range s.Spans.locks {
-		k.expires = cmp.Or(k.expires, now+k.owner.lockTime())
+	for _, k := range s.Locks.locks.all() {
+		s.Locks.takeUpRenewal(k)
+		k.expires = h.resumed(k.owner, k.expires, now)
 	}
+	for _, k := range s.Spans.locks {
+		k.expires = cmp.Or(h.resumed(k.owner, k.expires, now), now+k.owner.lockTime())
+	}
+}
+
+// resumed returns when a lock expires, now that its range has a holder again.
+func (h *Handover) resumed(o Owner, expires, now time.Duration) time.Duration {
+	if h.split == 0 || !o.renews || expires <= h.split {
+		return expires
+	}
+	return o.Until(now, expires-h.split)
+}
+
+// Noted returns a copy of the locks that came from the log, for the range that a split makes. h may be nil.
+func (h *Handover) Noted() *Handover {
+	if h == nil {
+		return nil
+	}
+	noted := &Handover{stale: h.stale}
+	for _, k := range h.spans.locks {
+		noted.spans.locks = append(noted.spans.locks, &SpanLock{Keys: k.Keys, joined: true, owner: k.owner, expires: k.expires})
+	}
+	return noted
 }
 
 // held is what one owner has locked.

@@ -142,7 +142,7 @@ func TestSplitLeavesEachLockWithItsKeys(t *testing.T) {
 	waiting := watch(left.Locks.Acquire([]byte("z"), aged(2), 0))
 	left.Renew(owner.ID, 0, LockTime-1)
 
-	right.Inherit(left.Reshape(span.Span{Start: []byte("a"), End: cut}), 0)
+	right.Inherit(left.Reshape(span.Span{Start: []byte("a"), End: cut}, 0), 0)
 	require.True(t, closed(waiting))
 	for key, s := range map[string]*Scheduler{"a": &left, "z": &right} {
 		_, locked := s.Locks.OwnerOf([]byte(key), LockTime)
