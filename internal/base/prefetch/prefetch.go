@@ -36,6 +36,13 @@ func Slice[T any](s []T) {
 	}
 }
 
+// Room is Struct for the memory that appending n more to s would write.
+func Room[T any](s []T, n int) {
+	if room := s[len(s):min(len(s)+n, cap(s))]; len(room) > 0 {
+		take(unsafe.Pointer(&room[0]), min(uintptr(len(room))*unsafe.Sizeof(room[0]), mostBytes))
+	}
+}
+
 // Between is Struct for the fields from *first up to *end, which is left out.
 func Between[T, U any](first *T, end *U) {
 	take(unsafe.Pointer(first), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))

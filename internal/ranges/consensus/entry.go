@@ -7,29 +7,30 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // encode makes a command's entry. One that changes the replicas is marked as such, because Raft must
 // not campaign past it; the change itself is worked out from the descriptors when it applies.
-func encode(c *command.Command, current *wire.Descriptor) *wire.Entry {
+func encode(c *command.Command, current *wire.Descriptor) raftlog.Entry {
 	data := command.Encode(c)
 	if c.State == nil || confChange(current, c.State.Range) == nil {
-		return &wire.Entry{Data: data}
+		return raftlog.Entry{Data: data}
 	}
 	wrapped, err := proto.Marshal(&raftpb.ConfChangeV2{Context: data})
 	if err != nil {
 		panic(err)
 	}
-	return &wire.Entry{Type: int32(raftpb.EntryConfChangeV2), Data: wrapped}
+	return raftlog.Entry{Type: raftpb.EntryConfChangeV2, Data: wrapped}
 }
 
 var commandSchema = protocol.SchemaOf(&command.Command{})
 
 // Decode returns an entry's command, or nil for a new leader's empty entry. It fails with REFUSED if
 // this program does not know all of the command (U2). A command that nothing refers to any more may go back to its pool.
-func Decode(e *raftpb.Entry) (*command.Command, error) {
+func Decode(e raftlog.Entry) (*command.Command, error) {
 	data := e.Data
-	if e.GetType() == raftpb.EntryConfChangeV2 {
+	if e.Type == raftpb.EntryConfChangeV2 {
 		var wrapper raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &wrapper); err != nil {
 			return nil, err

@@ -46,9 +46,9 @@ type Group struct {
 
 	// The rest goes with the node. state is its latest, and written its last entries.
 	state   raftlog.HardState
-	written []*raftpb.Entry
+	written []raftlog.Entry
 	// committed holds the entries that it gave out while it was being started.
-	committed []*raftpb.Entry
+	committed []raftlog.Entry
 	// absent is a follower without which the group may become steady.
 	absent uint32
 	// probing says that a follower's position may be in doubt, so that the next poll drops nothing.
@@ -115,7 +115,7 @@ func (g *Group) Steady() bool { return g.node == nil }
 // step ignores Raft's refusals, which are all of messages that may just as well have been lost.
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
-// Step takes a message from another replica.
+// Step takes a message from another replica. If the group stays steady, it keeps only the entries' data.
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
 		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.elect(m) || s.step(m) {
@@ -234,7 +234,7 @@ func (g *Group) LastIndex() uint64 {
 
 // Propose appends commands to a leader's log, and reports whether Raft took them.
 func (g *Group) Propose(commands ...*command.Command) bool {
-	entries := make([]*wire.Entry, len(commands))
+	entries := make([]raftlog.Entry, len(commands))
 	for i, c := range commands {
 		entries[i] = encode(c, g.machine.State.Range)
 	}
@@ -243,40 +243,32 @@ func (g *Group) Propose(commands ...*command.Command) bool {
 
 // ProposeAll is Propose for commands of which some are encoded already.
 func (g *Group) ProposeAll(proposals []command.Proposal) bool {
-	if p := proposals[0]; len(proposals) == 1 && p.Command == nil {
-		one := &struct { // one allocation
-			entry wire.Entry
-			list  [1]*wire.Entry
-		}{}
-		one.entry.Data, one.list[0] = p.Encoded, &one.entry
-		return g.propose(one.list[:])
-	}
-	entries := make([]*wire.Entry, len(proposals))
-	for i, p := range proposals {
+	entries := make([]raftlog.Entry, 0, 4)
+	for _, p := range proposals {
 		if p.Command == nil {
-			entries[i] = &wire.Entry{Data: p.Encoded}
+			entries = append(entries, raftlog.Entry{Data: p.Encoded})
 		} else {
-			entries[i] = encode(p.Command, g.machine.State.Range)
+			entries = append(entries, encode(p.Command, g.machine.State.Range))
 		}
 	}
 	return g.propose(entries)
 }
 
-func (g *Group) propose(entries []*wire.Entry) bool {
+func (g *Group) propose(entries []raftlog.Entry) bool {
 	if g.node == nil && g.steady.propose(entries) {
 		g.carryOut()
 		return true
 	}
-	return g.raft().Step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgProp), From: g.id.Serial, Entries: entries})) == nil
+	return g.raft().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.id.Serial)), Entries: toRaft(entries)}) == nil
 }
 
 // Applied tells Raft that committed entries have been applied.
-func (g *Group) Applied(entries []*raftpb.Entry) {
+func (g *Group) Applied(entries []raftlog.Entry) {
 	if g.applied += uint64(len(entries)); g.node == nil {
 		g.steady.applied(entries)
 		return
 	}
-	g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+	g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: toRaft(entries)})
 }
 
 // Reconfigure tells Raft of a change of descriptor that has just been applied. No steady group has an entry that

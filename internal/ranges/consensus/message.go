@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // Purpose is what a Raft message means for leases.
@@ -85,23 +86,18 @@ func fromWire(m *wire.RangeMessage) *raftpb.Message {
 	msg.Type, msg.From, msg.To = (*raftpb.MessageType)(&m.Type), &out.from, &out.to
 	msg.Term, msg.LogTerm, msg.Index, msg.Commit = &m.Term, &m.LogTerm, &m.Index, &m.Commit
 	msg.Reject, msg.RejectHint, msg.Context = &m.Reject, &m.RejectHint, m.Context
-	for _, e := range m.Entries {
-		msg.Entries = append(msg.Entries, entryOf(e))
+	entries := make([]raftlog.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		entries[i] = raftlog.Entry{Index: e.Index, Term: e.Term, Type: raftpb.EntryType(e.Type), Data: e.Data}
 	}
+	msg.Entries = toRaft(entries)
 	return msg
 }
 
-// entryOf shares only the data, and takes one allocation.
-func entryOf(e *wire.Entry) *raftpb.Entry {
-	own := &struct {
-		entry       raftpb.Entry
-		term, index uint64
-	}{term: e.Term, index: e.Index}
-	own.entry.Term, own.entry.Index, own.entry.Type, own.entry.Data = &own.term, &own.index, &normalEntry, e.Data
-	if kind := raftpb.EntryType(e.Type); kind != normalEntry {
-		own.entry.Type = kind.Enum()
+// toRaft shares only the data.
+func toRaft(entries []raftlog.Entry) (converted []*raftpb.Entry) {
+	for _, e := range entries {
+		converted = append(converted, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: &e.Type, Data: e.Data})
 	}
-	return &own.entry
+	return converted
 }
-
-var normalEntry = raftpb.EntryNormal

@@ -78,7 +78,7 @@ func (g *Group) replayElection() {
 	g.step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgTimeoutNow), To: g.id.Serial, Term: term - 1}))
 	for _, m := range g.node.Ready().Messages {
 		if m.GetType() == raftpb.MsgStorageApply {
-			g.committed = m.Entries
+			g.committed = raftlog.EntriesOf(m.Entries...)
 		}
 	}
 	for _, r := range g.machine.State.Range.Replicas {
@@ -136,7 +136,7 @@ func (g *Group) takeTail(s *steady) bool {
 	}
 	s.tail = slices.Clone(g.written[len(g.written)-int(n):])
 	for _, e := range s.tail {
-		if s.unappliedBytes += sizeOf(e); e.GetType() != raftpb.EntryNormal {
+		if s.unappliedBytes += sizeOf(e); e.Type != raftpb.EntryNormal {
 			return false
 		}
 	}

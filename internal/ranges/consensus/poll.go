@@ -17,7 +17,7 @@ type Output struct {
 	// Held, unless it is empty, goes to Stored once all that the log has been given is durable.
 	Held Held
 	// Committed entries are to be applied in order, and then passed to Applied.
-	Committed []*raftpb.Entry
+	Committed []raftlog.Entry
 	// Stranded followers are too far behind for the log, and need a copy of the range.
 	Stranded []uint32
 }
@@ -96,15 +96,16 @@ func (g *Group) pollNode(out *Output, prompt bool) {
 			if m.Term != nil {
 				g.state = raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
 			}
-			if len(m.Entries) > 0 {
-				g.written = m.Entries
+			entries := raftlog.EntriesOf(m.Entries...)
+			if len(entries) > 0 {
+				g.written = entries
 			}
-			if g.write(g.state, m.Entries) || len(m.Responses) > 0 {
+			if g.write(g.state, entries) || len(m.Responses) > 0 {
 				out.Held = Held{Entries: len(m.Entries), due: true, raft: append(m.Responses, voteRequests...)}
 				g.unsynced++
 			}
 		case t == raftpb.MsgStorageApply:
-			out.Committed = append(out.Committed, m.Entries...)
+			out.Committed = append(out.Committed, raftlog.EntriesOf(m.Entries...)...)
 		case t == raftpb.MsgSnap:
 			out.Stranded = append(out.Stranded, uint32(m.GetTo()))
 		case t == raftpb.MsgApp && len(m.Entries) == 0 && !prompt:
@@ -129,7 +130,7 @@ func (g *Group) saveCommit(out *Output) {
 	}
 }
 
-func changesReplicas(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }
+func changesReplicas(e raftlog.Entry) bool { return e.Type != raftpb.EntryNormal }
 
 // carryOut takes steady's effects. Its writes enter the log at once, where a new node would look for them.
 func (g *Group) carryOut() {
@@ -154,7 +155,7 @@ func (g *Group) carryOut() {
 //
 // It leaves a new commit index to go with the next entries. It must be no later than that, or a
 // replica could restart with a second change of replicas in its log and not know the first is committed.
-func (g *Group) write(state raftlog.HardState, entries []*raftpb.Entry) bool {
+func (g *Group) write(state raftlog.HardState, entries []raftlog.Entry) bool {
 	if len(entries) == 0 && state.Term == g.stored.Term && state.Vote == g.stored.Vote {
 		return false
 	}

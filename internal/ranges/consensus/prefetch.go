@@ -9,6 +9,6 @@ func (g *Group) Prefetch() { prefetch.Between(&g.node, &g.state) }
 func (g *Group) PrefetchLog() {
 	prefetch.Struct(g.log)
 	if tail := g.steady.tail; len(tail) > 0 {
-		prefetch.Struct(tail[0])
+		prefetch.Slice(tail[0].Data)
 	}
 }

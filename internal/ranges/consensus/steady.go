@@ -44,7 +44,7 @@ type steady struct {
 	// synced is the last index that is durable here.
 	synced uint64
 	// tail holds the entries that have not been given out as committed.
-	tail           []*raftpb.Entry
+	tail           []raftlog.Entry
 	unappliedBytes int
 
 	// A leader or a successor has followers. Entries from termStart on are of its own term.
@@ -62,7 +62,7 @@ type steady struct {
 	effects
 
 	// The lists start here, so that they take no cache misses of their own while they are short.
-	tailRoom      [4]*raftpb.Entry
+	tailRoom      [3]raftlog.Entry
 	followersRoom [2]follower
 	mailRoom      [3]*wire.RangeMessage
 
@@ -86,7 +86,9 @@ type effects struct {
 }
 
 func (s *steady) message(t raftpb.MessageType, to uint32) *wire.RangeMessage {
-	return &wire.RangeMessage{Range: s.id.Range, From: s.id.Serial, To: to, Type: int32(t), Term: s.state.Term}
+	m := wire.NewRangeMessage()
+	m.Range, m.From, m.To, m.Type, m.Term = s.id.Range, s.id.Serial, to, int32(t), s.state.Term
+	return m
 }
 
 func (s *steady) step(m *wire.RangeMessage) bool {
@@ -130,7 +132,7 @@ func (s *steady) accept(m *wire.RangeMessage) bool {
 	}
 	s.follow(m)
 	for _, e := range m.Entries {
-		s.append(entryOf(e))
+		s.append(raftlog.Entry{Index: e.Index, Term: e.Term, Data: e.Data})
 	}
 	s.state.Commit = max(s.state.Commit, min(m.Commit, s.last.Index))
 	if !m.Notice {
@@ -152,13 +154,13 @@ func (s *steady) heartbeat(m *wire.RangeMessage) bool {
 	return true
 }
 
-func (s *steady) append(e *raftpb.Entry) {
-	s.tail, s.last = append(s.tail, e), raftlog.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+func (s *steady) append(e raftlog.Entry) {
+	s.tail, s.last = append(s.tail, e), raftlog.Position{Index: e.Index, Term: e.Term}
 	s.unwritten++
 	s.unappliedBytes += sizeOf(e)
 }
 
-func sizeOf(e *raftpb.Entry) int { return entryOverhead + len(e.Data) }
+func sizeOf(e raftlog.Entry) int { return entryOverhead + len(e.Data) }
 
 // answered takes a follower's answer to an append or a heartbeat of this term.
 func (s *steady) answered(m *wire.RangeMessage) bool {
@@ -197,17 +199,20 @@ func (s *steady) commit() {
 	s.unackedBytes = 0
 }
 
-func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []*wire.Entry) *wire.RangeMessage {
+func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []raftlog.Entry) *wire.RangeMessage {
 	m := s.message(raftpb.MsgApp, follower)
-	m.Index, m.LogTerm, m.Commit, m.Entries = after.Index, after.Term, s.state.Commit, entries
+	m.Index, m.LogTerm, m.Commit = after.Index, after.Term, s.state.Commit
+	for _, e := range entries {
+		m.AddEntry(e.Index, e.Term, e.Data)
+	}
 	return m
 }
 
 // propose gives entries their positions, and sends them to all followers.
-func (s *steady) propose(entries []*wire.Entry) bool {
+func (s *steady) propose(entries []raftlog.Entry) bool {
 	size := 0
 	for _, e := range entries {
-		if size += entryOverhead + len(e.Data); raftpb.EntryType(e.Type) != raftpb.EntryNormal {
+		if size += entryOverhead + len(e.Data); e.Type != raftpb.EntryNormal {
 			return false
 		}
 	}
@@ -219,14 +224,14 @@ func (s *steady) propose(entries []*wire.Entry) bool {
 	return true
 }
 
-func (s *steady) replicate(entries []*wire.Entry) {
+func (s *steady) replicate(entries []raftlog.Entry) {
 	after := s.last
 	for _, e := range entries {
 		e.Term, e.Index = s.state.Term, s.last.Index+1
-		s.append(entryOf(e))
+		s.append(e)
 	}
 	for f := range s.active {
-		s.mail = append(s.mail, s.appendTo(f.serial, after, entries))
+		s.mail = append(s.mail, s.appendTo(f.serial, after, s.tail[len(s.tail)-len(entries):]))
 	}
 	s.announced = s.state.Commit
 }
@@ -275,7 +280,7 @@ func (s *steady) awaitsStored() bool {
 }
 
 // takeCommitted appends the entries that may be applied now, once each.
-func (s *steady) takeCommitted(committed []*raftpb.Entry) []*raftpb.Entry {
+func (s *steady) takeCommitted(committed []raftlog.Entry) []raftlog.Entry {
 	first := s.last.Index + 1 - uint64(len(s.tail))
 	n := int(max(min(s.state.Commit, s.synced)+1, first) - first)
 	if n > 0 {
@@ -285,7 +290,7 @@ func (s *steady) takeCommitted(committed []*raftpb.Entry) []*raftpb.Entry {
 	return committed
 }
 
-func (s *steady) applied(entries []*raftpb.Entry) {
+func (s *steady) applied(entries []raftlog.Entry) {
 	for _, e := range entries {
 		s.unappliedBytes -= sizeOf(e)
 	}

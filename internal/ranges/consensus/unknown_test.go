@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // U2
@@ -30,7 +30,7 @@ func TestCommandThatIsOnlyPartlyKnownIsRefused(t *testing.T) {
 			State:  &command.State{Range: &wire.Descriptor{Replicas: []*wire.Replica{{Store: 1, Role: wire.Replica_LEARNER}}}},
 		}
 		change(c)
-		_, err := Decode(&raftpb.Entry{Data: command.Encode(c)})
+		_, err := Decode(raftlog.Entry{Data: command.Encode(c)})
 		if want == "" {
 			require.NoError(t, err)
 		} else {

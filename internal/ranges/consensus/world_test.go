@@ -105,9 +105,9 @@ func (m *member) poll(prompt bool) {
 			m.held = append(m.held, out.Held)
 		}
 		for _, e := range out.Committed {
-			require.Equal(w.t, m.machine.Progress.Index+1, e.GetIndex(), "entries apply in order")
-			m.machine.Progress.Index, m.machine.Progress.Term = e.GetIndex(), e.GetTerm()
-			w.choose(e.GetIndex(), e.GetTerm(), e.Data)
+			require.Equal(w.t, m.machine.Progress.Index+1, e.Index, "entries apply in order")
+			m.machine.Progress.Index, m.machine.Progress.Term = e.Index, e.Term
+			w.choose(e.Index, e.Term, e.Data)
 		}
 		if more = out.RoleChanged || len(out.Committed) > 0; len(out.Committed) > 0 {
 			m.Applied(slices.Clone(out.Committed))

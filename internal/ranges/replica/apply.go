@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/slab"
@@ -15,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 var (
@@ -54,7 +53,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 	for _, e := range r.committed {
 		c, err := consensus.Decode(e)
 		if err != nil {
-			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.GetIndex(), r.id.Range, err))
+			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.Index, r.id.Range, err))
 			break
 		}
 		if c.Slow() {
@@ -66,7 +65,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			save = true
 			break
 		}
-		if r.advance(e.GetIndex(), e.GetTerm(), c).accepted {
+		if r.advance(e.Index, e.Term, c).accepted {
 			write(batch, c, r.records.Apply)
 			if c.ReleaseTo == r.env.Store || c.ReleaseTo == 0 && c.Locks != nil {
 				r.handover = txn.Received(c.Locks, r.env.Mono())
@@ -108,12 +107,12 @@ func (r *Replica) Save(batch *mvcc.Batch) uint64 {
 
 // expels reports whether an entry takes this replica out of its range. Such an entry is never applied,
 // so a stored descriptor always lists the store that holds it.
-func (r *Replica) expels(e *raftpb.Entry, c *command.Command) bool {
+func (r *Replica) expels(e raftlog.Entry, c *command.Command) bool {
 	if c.GetState() == nil || c.State.Range.ReplicaOn(r.env.Store) != nil {
 		return false
 	}
 	trial := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
-	return trial.Apply(e.GetIndex(), e.GetTerm(), c)
+	return trial.Apply(e.Index, e.Term, c)
 }
 
 func (r *Replica) advance(index, term uint64, c *command.Command) stagedEntry {

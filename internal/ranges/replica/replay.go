@@ -23,18 +23,18 @@ func Replay(engine *mvcc.Engine, log *raftlog.Group, m *command.Machine, visit f
 		if err != nil {
 			return err
 		}
-		for _, e := range entries {
+		for _, e := range raftlog.EntriesOf(entries...) {
 			c, err := consensus.Decode(e)
 			if err == nil && c.GetAbsorb() != 0 {
 				trial := command.Machine{State: m.State, Progress: m.Progress.CloneVT()}
-				if trial.Apply(e.GetIndex(), e.GetTerm(), c) {
+				if trial.Apply(e.Index, e.Term, c) {
 					err = checkFrozen(engine, c, m.State.Range)
 				}
 			}
 			if errors.Is(err, errNotFrozen) {
 				return nil
 			}
-			if err == nil && m.Apply(e.GetIndex(), e.GetTerm(), c) {
+			if err == nil && m.Apply(e.Index, e.Term, c) {
 				err = visit(c)
 			}
 			if err != nil {

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -110,7 +109,7 @@ type Replica struct {
 	// unnoticed is for the replica's only unsynced write, if no receipt is on its way for that.
 	unnoticed Receipt
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
-	committed []*raftpb.Entry
+	committed []raftlog.Entry
 	staged    []stagedEntry
 	// saved is the applied index that the engine holds.
 	saved uint64

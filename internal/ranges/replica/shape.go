@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // shape is a copy, within the replica, of what every entry needs of the descriptor. That takes eight cache misses to read, four of them in a row.
@@ -25,7 +24,7 @@ type member struct {
 // room is where a replica's lists start, so that they too lie within it while they are short.
 type room struct {
 	mail      [3]Envelope
-	committed [3]*raftpb.Entry
+	committed [2]raftlog.Entry
 	staged    [2]stagedEntry
 }
 

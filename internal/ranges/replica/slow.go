@@ -33,7 +33,7 @@ func (r *Replica) startSlow() {
 		return
 	}
 	before := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
-	staged := r.advance(e.GetIndex(), e.GetTerm(), c)
+	staged := r.advance(e.Index, e.Term, c)
 	m, locals, damaged := r.machine, Locals(r.machine), false
 	r.offload(func(ctx context.Context) (err error) {
 		defer r.yieldWhileDiskFails(ctx)()
@@ -41,7 +41,7 @@ func (r *Replica) startSlow() {
 		case !staged.accepted:
 			return CommitLocals(r.env.Engine, locals)
 		case len(c.Table) > 0:
-			err = r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.GetIndex()), c.Ingest.Span.Span(), locals...)
+			err = r.env.Engine.IngestTable(c.Table, r.env.Log.Group(r.id).SideFile(e.Index), c.Ingest.Span.Span(), locals...)
 		default:
 			if err = checkFrozen(r.env.Engine, c, before.State.Range); err == nil {
 				err = r.applySlow(ctx, c, m.State, locals)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // Any bytes are either refused, or give a state and an entry that apply without lowering the floor, and
@@ -33,9 +34,9 @@ func FuzzStateAndCommand(f *testing.F) {
 			require.True(t, api.HasCode(err, api.Code_DAMAGED) || api.HasCode(err, api.Code_REFUSED), err)
 			return
 		}
-		entry := &raftpb.Entry{Data: data}
+		entry := raftlog.Entry{Data: data}
 		if wrapped {
-			entry.Type = raftpb.EntryConfChangeV2.Enum()
+			entry.Type = raftpb.EntryConfChangeV2
 		}
 		c, err := consensus.Decode(entry)
 		if err != nil {

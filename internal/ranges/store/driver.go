@@ -78,7 +78,9 @@ func (d *driver) handle(events []event) (rest []event) {
 		}
 		switch {
 		case e.message != nil:
-			e.replica.Receive(e.from, e.message)
+			if spent := e.replica.Receive(e.from, e.message); spent {
+				e.message.Recycle()
+			}
 		case e.receipt != nil:
 			e.receipt.Deliver()
 		case e.run != nil:

@@ -48,7 +48,7 @@ var parts = map[string]part{
 			defer l.Close()
 			for i := uint64(1); i <= 10 && err == nil; i++ {
 				e := &raftpb.Entry{Index: new(i), Term: new(uint64(1)), Data: bytes.Repeat([]byte{byte(i)}, 300)}
-				l.Append([]raftlog.Write{{Group: l.Group(group), Entries: []*raftpb.Entry{e}}}, func() { ended <- nil })
+				l.Append([]raftlog.Write{{Group: l.Group(group), Entries: raftlog.EntriesOf(e)}}, func() { ended <- nil })
 				err = <-ended
 			}
 		},

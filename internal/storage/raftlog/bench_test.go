@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A load appends batches of 300-byte entries, spread over 1,500 groups.
@@ -23,7 +22,7 @@ func newLoad(l *Log, batch int) *load {
 		d.groups = append(d.groups, l.Group(GroupID{Range: i}))
 	}
 	for range batch {
-		d.writes = append(d.writes, Write{Entries: []*raftpb.Entry{entry(1, 1, 300)}})
+		d.writes = append(d.writes, Write{Entries: EntriesOf(entry(1, 1, 300))})
 	}
 	return d
 }
@@ -32,7 +31,7 @@ func (d *load) commit() {
 	for i := range d.writes {
 		w := &d.writes[i]
 		w.Group = d.groups[d.next%len(d.groups)]
-		*w.Entries[0].Index = w.Group.LastIndex() + 1
+		w.Entries[0].Index = w.Group.LastIndex() + 1
 		d.next++
 	}
 	commit(d.log, d.writes...)

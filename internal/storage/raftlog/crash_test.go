@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
@@ -28,7 +27,7 @@ type model struct {
 type modelGroup struct {
 	state   HardState
 	base    Position
-	entries []*raftpb.Entry
+	entries []Entry
 }
 
 func (g modelGroup) last() uint64 { return g.base.Index + uint64(len(g.entries)) }
@@ -47,11 +46,11 @@ func (m model) matches(t *testing.T, l *Log) bool {
 			return false
 		}
 		cut := base.Index - want.base.Index
-		if (cut == 0 && base != want.base) || (cut > 0 && base.Term != want.entries[cut-1].GetTerm()) {
+		if (cut == 0 && base != want.base) || (cut > 0 && base.Term != want.entries[cut-1].Term) {
 			return false
 		}
-		if !slices.EqualFunc(all(t, g), want.entries[cut:], func(a, b *raftpb.Entry) bool {
-			return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && bytes.Equal(a.Data, b.Data)
+		if !slices.EqualFunc(EntriesOf(all(t, g)...), want.entries[cut:], func(a, b Entry) bool {
+			return a.Index == b.Index && a.Term == b.Term && bytes.Equal(a.Data, b.Data)
 		}) {
 			return false
 		}
@@ -92,7 +91,7 @@ func (m model) change(rng *rand.Rand, l *Log) (model, bool) {
 			keep -= rng.Uint64N(g.last() - g.state.Commit + 1)
 		}
 		for i := range 1 + rng.Uint64N(3) {
-			w.Entries = append(w.Entries, entry(keep+1+i, g.state.Term, rng.IntN(1+rng.IntN(1+rng.IntN(5000)))))
+			w.Entries = append(w.Entries, EntriesOf(entry(keep+1+i, g.state.Term, rng.IntN(1+rng.IntN(1+rng.IntN(5000)))))...)
 		}
 		g.entries = slices.Concat(g.entries[:keep-g.base.Index], w.Entries)
 	}

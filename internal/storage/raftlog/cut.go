@@ -186,7 +186,7 @@ func (l *Log) keep(g *Group, base Position, entries []*raftpb.Entry) {
 	if len(entries) > 0 {
 		probeCarried.Hit()
 	}
-	l.add(&record{flags: flagKeep | flagState, group: g.id, base: base, state: g.state}, entries, true)
+	l.add(&record{flags: flagKeep | flagState, group: g.id, base: base, state: g.state}, EntriesOf(entries...), true)
 }
 
 // unlist carries the notes forward and, once all that was carried is synced, has the writer take the

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -111,7 +110,7 @@ func TestTornTailIsDroppedAndOverwritten(t *testing.T) {
 	lookalike.fillHeader(l.disk.salt + 1)
 	e := entry(2, 1, 1000)
 	e.Data = append(e.Data, lookalike.data...)
-	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{e}})
+	commit(l, Write{Group: l.Group(one), Entries: EntriesOf(e)})
 
 	fs = crash(fs)
 	flip(t, fs, segmentFiles(t, fs)[0], 600)
@@ -139,7 +138,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add(appendRecord(nil, &record{flags: flagNote, name: []byte("n"), value: []byte("v")}, nil))
 	f.Add(appendRecord(nil, &record{flags: flagDrop, group: one}, nil))
 	f.Add(appendRecord(nil, &record{flags: flagKeep | flagState, group: two, base: Position{4, 1}, state: HardState{2, 1, 4}},
-		[]*raftpb.Entry{entry(5, 2, 3), entry(6, 2, 0)}))
+		EntriesOf(entry(5, 2, 3), entry(6, 2, 0))))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var r record
 		n, err := r.decode(0, b)

@@ -71,19 +71,19 @@ func (x *index) position(i uint64) Position {
 
 // admissible returns the entries of w that lie above the base. A gap is a bug in the caller, and
 // must not reach the disk.
-func (g *Group) admissible(w *Write) []*raftpb.Entry {
+func (g *Group) admissible(w *Write) []Entry {
 	base, last, entries := g.base.Index, g.last(), w.Entries
 	if w.Reset != nil {
 		base, last = w.Reset.Index, w.Reset.Index
 	}
-	for len(entries) > 0 && entries[0].GetIndex() <= base {
+	for len(entries) > 0 && entries[0].Index <= base {
 		entries = entries[1:]
 	}
 	for i, e := range entries {
-		if e.GetIndex() > last+1 || (i > 0 && e.GetIndex() != last+1) {
-			panic(fmt.Sprintf("range %d: entry %d appended after entry %d", g.id.Range, e.GetIndex(), last))
+		if e.Index > last+1 || (i > 0 && e.Index != last+1) {
+			panic(fmt.Sprintf("range %d: entry %d appended after entry %d", g.id.Range, e.Index, last))
 		}
-		last = e.GetIndex()
+		last = e.Index
 	}
 	return entries
 }

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/storage/raftlog/shelf"
 )
 
@@ -76,7 +76,7 @@ type Write struct {
 	Reset *Position
 	State *HardState
 	// Entries replace any from the same index on. They must leave no gap.
-	Entries []*raftpb.Entry
+	Entries []Entry
 	// Drop forgets the group.
 	Drop bool
 	// Sync forces a sync even if only the commit index is new.
@@ -212,6 +212,7 @@ func (l *Log) write(w *Write) {
 	if !g.stored {
 		g = l.contents.group(g.id) // the handle may have outlived a drop
 	}
+	prefetch.Room(g.refs, 1)
 	l.contents.written = g
 	defer func() { l.contents.written = nil }()
 	r := record{group: g.id}
@@ -237,7 +238,7 @@ func (l *Log) write(w *Write) {
 }
 
 // add puts a record in the open frame and applies it, by the same path as recovery will.
-func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
+func (l *Log) add(r *record, entries []Entry, force bool) {
 	f := l.tail.open(l.opts.SegmentBytes)
 	start := len(f.data)
 	f.data = appendRecord(f.data, r, l.detach(f, entries))
@@ -245,6 +246,8 @@ func (l *Log) add(r *record, entries []*raftpb.Entry, force bool) {
 	if err := l.contents.apply(f.address+uint64(start), f.data[start:]); err != nil {
 		panic(err)
 	}
+	// The next record is likely to be as long.
+	prefetch.Room(f.data, len(f.data)-start)
 	if force {
 		l.tail.forced = f.position
 	}

@@ -54,7 +54,7 @@ func commit(l *Log, writes ...Write) {
 func fill(l *Log, id GroupID, n int) {
 	g := l.Group(id)
 	for range n {
-		commit(l, Write{Group: g, Entries: []*raftpb.Entry{entry(g.LastIndex()+1, 1, 200)}})
+		commit(l, Write{Group: g, Entries: EntriesOf(entry(g.LastIndex()+1, 1, 200))})
 	}
 }
 
@@ -72,7 +72,7 @@ func TestGroupFollowsRaftStorageRules(t *testing.T) {
 
 	change := entry(12, 3, 100)
 	change.Type = raftpb.EntryConfChangeV2.Enum()
-	l.Append([]Write{{Group: g, Reset: &Position{10, 2}, Entries: []*raftpb.Entry{entry(11, 2, 0), change, entry(13, 3, 100)}}}, nil)
+	l.Append([]Write{{Group: g, Reset: &Position{10, 2}, Entries: EntriesOf(entry(11, 2, 0), change, entry(13, 3, 100))}}, nil)
 	require.Equal(t, []GroupID{one}, l.Groups())
 	require.Equal(t, raftpb.EntryConfChangeV2, all(t, g)[1].GetType())
 
@@ -93,9 +93,9 @@ func TestGroupFollowsRaftStorageRules(t *testing.T) {
 		require.Len(t, entries, want)
 	}
 
-	l.Append([]Write{{Group: g, Entries: []*raftpb.Entry{entry(12, 4, 1)}}}, nil)
+	l.Append([]Write{{Group: g, Entries: EntriesOf(entry(12, 4, 1))}}, nil)
 	require.EqualValues(t, 12, g.LastIndex())
-	require.Panics(t, func() { l.Append([]Write{{Group: g, Entries: []*raftpb.Entry{entry(14, 4, 1)}}}, nil) })
+	require.Panics(t, func() { l.Append([]Write{{Group: g, Entries: EntriesOf(entry(14, 4, 1))}}, nil) })
 
 	l.Append([]Write{{Group: g, Drop: true}}, nil)
 	require.Empty(t, l.Groups())
@@ -113,7 +113,7 @@ func TestWritesDuringASyncShareTheNext(t *testing.T) {
 		var order, want []int
 		for i := range 100 {
 			g := l.Group(GroupID{Range: uint64(i)})
-			l.Append([]Write{{Group: g, Entries: []*raftpb.Entry{entry(1, 1, 10)}}}, func() { order = append(order, i) })
+			l.Append([]Write{{Group: g, Entries: EntriesOf(entry(1, 1, 10))}}, func() { order = append(order, i) })
 			want = append(want, i)
 			synctest.Wait()
 			require.Len(t, all(t, g), 1)
@@ -166,7 +166,7 @@ func TestCutDoesNotRestoreEntriesReplacedWhileItRead(t *testing.T) {
 	l := open(t, tiny(intercept(vfs.NewMem(), func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
 			if l := log.Swap(nil); l != nil {
-				l.Append([]Write{{Group: l.Group(two), Entries: []*raftpb.Entry{entry(2, 9, 5), entry(3, 9, 5)}}}, nil)
+				l.Append([]Write{{Group: l.Group(two), Entries: EntriesOf(entry(2, 9, 5), entry(3, 9, 5))}}, nil)
 			}
 		}
 		return nil
@@ -183,7 +183,7 @@ func TestEntryLargerThanSegmentAndCache(t *testing.T) {
 	opts := Options{FS: vfs.Default, Dir: t.TempDir(), SegmentBytes: 1 << 20, CacheBytes: 1 << 20}
 	l := open(t, opts)
 	big := entry(1, 1, 20<<20)
-	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{big}})
+	commit(l, Write{Group: l.Group(one), Entries: EntriesOf(big)})
 	fill(l, one, 1)
 	require.NoError(t, l.Close())
 	entries := all(t, open(t, opts).Group(one))

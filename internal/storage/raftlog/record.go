@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tallowmere/waybill/api"
 )
 
@@ -58,7 +56,7 @@ func appendBytes(b, value []byte) []byte {
 	return append(appendNumbers(b, uint64(len(value))), value...)
 }
 
-func appendRecord(b []byte, r *record, entries []*raftpb.Entry) []byte {
+func appendRecord(b []byte, r *record, entries []Entry) []byte {
 	if r.flags == flagNote {
 		return appendBytes(appendBytes(append(b, flagNote), r.name), r.value)
 	}
@@ -74,11 +72,11 @@ func appendRecord(b []byte, r *record, entries []*raftpb.Entry) []byte {
 		b = appendNumbers(b, r.state.Term, r.state.Vote, r.state.Commit)
 	}
 	if len(entries) > 0 {
-		b = appendNumbers(b, entries[0].GetIndex(), uint64(len(entries)))
+		b = appendNumbers(b, entries[0].Index, uint64(len(entries)))
 	}
 	for _, e := range entries {
-		b = appendNumbers(b, e.GetTerm(), uint64(1+len(e.Data)))
-		b = append(append(b, byte(e.GetType())), e.Data...)
+		b = appendNumbers(b, e.Term, uint64(1+len(e.Data)))
+		b = append(append(b, byte(e.Type)), e.Data...)
 	}
 	return b
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/probe"
@@ -44,9 +43,9 @@ type sideFile struct {
 }
 
 // stub returns the entry as a frame holds it.
-func (a *sideFile) stub(e *raftpb.Entry) *raftpb.Entry {
+func (a *sideFile) stub(e Entry) Entry {
 	data := appendNumbers(appendBytes(nil, []byte(a.name)), uint64(a.size), uint64(a.sum))
-	return &raftpb.Entry{Index: e.Index, Term: e.Term, Type: new(e.GetType() | hasSideFile), Data: append(data, a.head...)}
+	return Entry{Index: e.Index, Term: e.Term, Type: e.Type | hasSideFile, Data: append(data, a.head...)}
 }
 
 func decodeSideFile(payload []byte) (*sideFile, error) {
@@ -60,7 +59,7 @@ func decodeSideFile(payload []byte) (*sideFile, error) {
 }
 
 // detach starts to write the side files of entries that are about to join f, and returns what f is to hold.
-func (l *Log) detach(f *frame, entries []*raftpb.Entry) []*raftpb.Entry {
+func (l *Log) detach(f *frame, entries []Entry) []Entry {
 	if l.opts.SideFileBytes == nil {
 		return entries
 	}
@@ -71,7 +70,7 @@ func (l *Log) detach(f *frame, entries []*raftpb.Entry) []*raftpb.Entry {
 		}
 		head, content := e.Data[:len(e.Data)-size], e.Data[len(e.Data)-size:]
 		a := &sideFile{
-			kind: byte(e.GetType()), name: fmt.Sprintf("%016x-%x%s", f.position, len(f.sideFiles), sideFileSuffix),
+			kind: byte(e.Type), name: fmt.Sprintf("%016x-%x%s", f.position, len(f.sideFiles), sideFileSuffix),
 			size: uint32(size), sum: checksum(content), head: slices.Clone(head), data: e.Data, written: make(chan error, 1),
 		}
 		written := a.written

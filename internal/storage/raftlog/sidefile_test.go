@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/test/bubble"
 )
@@ -31,7 +30,7 @@ func TestSideFileHoldsTheEndOfItsEntryAndIsChecked(t *testing.T) {
 	l := open(t, withSideFiles(tiny(fs), len("head")))
 	e := entry(1, 1, 0)
 	e.Data = []byte("head, and the rest")
-	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{e, entry(2, 1, 1)}})
+	commit(l, Write{Group: l.Group(one), Entries: EntriesOf(e, entry(2, 1, 1))})
 	path := l.Group(one).SideFile(1)
 	require.Equal(t, ", and the rest", string(readFile(t, fs, path)))
 	require.Empty(t, l.Group(one).SideFile(2))
@@ -51,7 +50,7 @@ func TestSideFilesCountTowardWhatIsKeptAndRead(t *testing.T) {
 	g := l.Group(one)
 	const entries = 20
 	for i := range uint64(entries) {
-		commit(l, Write{Group: g, Entries: []*raftpb.Entry{entry(i+1, 1, int(opts.KeepBytes))}})
+		commit(l, Write{Group: g, Entries: EntriesOf(entry(i+1, 1, int(opts.KeepBytes)))})
 	}
 	first, err := g.Entries(1, entries, uint64(opts.KeepBytes))
 	require.NoError(t, err)
@@ -82,7 +81,7 @@ func TestShortDiskGetsBackTheLastSegmentsSideFiles(t *testing.T) {
 				}
 			}
 			last := entry(3, 1, 100)
-			commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{entry(1, 1, 100), entry(2, 1, 100), last}})
+			commit(l, Write{Group: l.Group(one), Entries: EntriesOf(entry(1, 1, 100), entry(2, 1, 100), last)})
 			cut(2)
 			require.Len(t, sideFilesIn(t, fs), 3, "followers may still be fetching them")
 
@@ -108,7 +107,7 @@ func TestSpoiledSideFileIsCutThoughAFollowerWantsIt(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	l := open(t, withSideFiles(tiny(fs), 1))
 	last := entry(3, 1, 20)
-	commit(l, Write{Group: l.Group(one), Entries: []*raftpb.Entry{entry(1, 1, 20), entry(2, 1, 20), last}})
+	commit(l, Write{Group: l.Group(one), Entries: EntriesOf(entry(1, 1, 20), entry(2, 1, 20), last)})
 	path := l.Group(one).SideFile(2)
 	disk := crash(fs)
 	flip(t, disk, path, 3)
