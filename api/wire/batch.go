@@ -121,22 +121,34 @@ func (b *RequestBatch) Split(frame []byte, take func(request []byte, forwarded b
 			b.Gets, frame = append(b.Gets, get), frame[1+n:]
 			continue
 		}
-		field, kind, n := protowire.ConsumeField(frame)
+		field, request, n := nextField(frame)
 		if n < 0 || field == protowire.Number(getsTag>>3) {
 			return ErrGarbled
 		}
-		if take != nil && kind == protowire.BytesType && (field == requests || field == forwarded) {
-			if request, _ := protowire.ConsumeBytes(frame[1:n]); take(request, field == forwarded) {
-				frame = frame[n:]
-				continue
-			}
+		var err error
+		switch {
+		case take != nil && (field == requests || field == forwarded) && take(request, field == forwarded):
+		case field == requests:
+			err = b.addRequest(request)
+		default:
+			err = b.UnmarshalVT(frame[:n])
 		}
-		if err := b.UnmarshalVT(frame[:n]); err != nil {
+		if err != nil {
 			return err
 		}
 		frame = frame[n:]
 	}
 	return nil
+}
+
+func (b *RequestBatch) addRequest(encoded []byte) error {
+	const few = 8
+	req, err := DecodeRequest(encoded)
+	if b.Requests == nil {
+		b.Requests = make([]*Request, 0, few)
+	}
+	b.Requests = append(b.Requests, req)
+	return err
 }
 
 // PlainGet is one of a batch's gets.

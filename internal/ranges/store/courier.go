@@ -143,8 +143,7 @@ func (s *Store) unpack(from wire.StoreID, m *wire.RangeMessage) {
 
 func (s *Store) serveQuestion(from wire.StoreID, id uint64, data []byte, urgent bool) {
 	answer := func(resp *wire.Response) { s.pack(from, id+answerBit, resp, urgent) }
-	req := &wire.Request{}
-	err := req.UnmarshalVTUnsafe(data)
+	req, err := wire.DecodeRequest(data)
 	if p := req.Prepare; err != nil || req.Operations() != 1 || req.Resolve == nil && (p.GetId() == nil || p.Attempt == nil || p.Txn == nil) {
 		answer(wire.Failure(api.Errorf(api.Code_INVALID, "a store's request must be a whole prepare or resolution")))
 		return
