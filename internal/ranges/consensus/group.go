@@ -173,7 +173,7 @@ func (g *Group) Announce() {
 	g.carryOut()
 }
 
-// OwesCommit reports whether followers wait for Announce, or the next entry, to learn what is committed.
+// OwesCommit reports whether followers wait for Announce, or a later entry, to learn what is committed.
 func (g *Group) OwesCommit() bool { return g.node != nil && g.owed || g.steady.owesCommit() }
 
 // StepDown makes a leader a follower in the next term.
@@ -238,11 +238,12 @@ func (g *Group) Propose(commands ...*command.Command) bool {
 	for i, c := range commands {
 		entries[i] = encode(c, g.machine.State.Range)
 	}
-	return g.propose(entries)
+	return g.propose(entries, true)
 }
 
-// ProposeAll is Propose for commands of which some are encoded already.
-func (g *Group) ProposeAll(proposals []command.Proposal) bool {
+// ProposeAll is Propose for commands of which some are encoded already. Unless announce, followers need not learn
+// from them what is committed.
+func (g *Group) ProposeAll(proposals []command.Proposal, announce bool) bool {
 	entries := make([]raftlog.Entry, 0, 4)
 	for _, p := range proposals {
 		if p.Command == nil {
@@ -251,11 +252,11 @@ func (g *Group) ProposeAll(proposals []command.Proposal) bool {
 			entries = append(entries, encode(p.Command, g.machine.State.Range))
 		}
 	}
-	return g.propose(entries)
+	return g.propose(entries, announce)
 }
 
-func (g *Group) propose(entries []raftlog.Entry) bool {
-	if g.node == nil && g.steady.propose(entries) {
+func (g *Group) propose(entries []raftlog.Entry, announce bool) bool {
+	if g.node == nil && g.steady.propose(entries, announce) {
 		g.carryOut()
 		return true
 	}

@@ -56,7 +56,7 @@ func (g *Group) AwaitsStored() bool {
 // Poll replaces out, whose slices it reuses, with what the group wants done. If its role has changed, it may have more.
 //
 // Unless prompt, followers are not sent a message just to tell them that entries are committed. That
-// halves an entry's messages; the news goes with the next entry instead.
+// halves an entry's messages; the news goes with a later entry instead.
 func (g *Group) Poll(out *Output, prompt bool) {
 	clear(out.Messages)
 	clear(out.Committed)

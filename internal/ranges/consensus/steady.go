@@ -22,6 +22,10 @@ const (
 	entryOverhead     = 128
 )
 
+// clumpBytes is how much a follower may be left to gather before it applies. A range's rows are neighbours in the
+// engine, so those of several entries share their cache misses.
+const clumpBytes = 6 << 10
+
 type role uint8
 
 const (
@@ -54,8 +58,9 @@ type steady struct {
 	// aside is the follower that is sent nothing, if any, whose log is thought to end at asideHas (see aside.go).
 	aside    uint32
 	asideHas uint64
-	// announced is the commit index that followers were last sent.
-	announced uint64
+	// announced is the commit index that followers were last sent, and unannouncedBytes the entries proposed since.
+	announced        uint64
+	unannouncedBytes int
 	// A successor waits for these two.
 	votedForSelf, votedFor bool
 
@@ -209,7 +214,7 @@ func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []raf
 }
 
 // propose gives entries their positions, and sends them to all followers.
-func (s *steady) propose(entries []raftlog.Entry) bool {
+func (s *steady) propose(entries []raftlog.Entry, announce bool) bool {
 	size := 0
 	for _, e := range entries {
 		if size += entryOverhead + len(e.Data); e.Type != raftpb.EntryNormal {
@@ -220,20 +225,24 @@ func (s *steady) propose(entries []raftlog.Entry) bool {
 		return false
 	}
 	s.unackedBytes += size
-	s.replicate(entries)
+	s.unannouncedBytes += size
+	s.replicate(entries, announce)
 	return true
 }
 
-func (s *steady) replicate(entries []raftlog.Entry) {
+func (s *steady) replicate(entries []raftlog.Entry, announce bool) {
 	after := s.last
 	for _, e := range entries {
 		e.Term, e.Index = s.state.Term, s.last.Index+1
 		s.append(e)
 	}
-	for f := range s.active {
-		s.mail = append(s.mail, s.appendTo(f.serial, after, s.tail[len(s.tail)-len(entries):]))
+	if announce || s.unannouncedBytes > clumpBytes {
+		s.announced, s.unannouncedBytes = s.state.Commit, 0
 	}
-	s.announced = s.state.Commit
+	for f := range s.active {
+		m := s.appendTo(f.serial, after, s.tail[len(s.tail)-len(entries):])
+		m.Commit, s.mail = s.announced, append(s.mail, m)
+	}
 }
 
 // announce tells followers what is committed, if that is news.

@@ -33,7 +33,9 @@ const (
 const (
 	// promptTime is how long followers are told of commits at once, after an entry that they act on.
 	promptTime = 100 * time.Millisecond
-	// quietTime is how long they otherwise wait for the next entry to tell them.
+	// Otherwise an entry tells them once clumpTime has passed, or enough entries have gathered.
+	clumpTime = 500 * time.Millisecond
+	// quietTime is how long they wait if no entry comes.
 	quietTime = time.Second
 )
 
@@ -49,7 +51,9 @@ type leadership struct {
 	claims, probes repeat
 	// promptUntil ends the promptTime, and proposed is when the holder last had a command.
 	promptUntil, proposed time.Duration
-	followers             map[uint32]*follower
+	// clumpEnds ends the clumpTime.
+	clumpEnds time.Duration
+	followers map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
 	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.
@@ -268,7 +272,11 @@ func (r *Replica) proposeQueued(now time.Duration) {
 	if slices.ContainsFunc(proposals, followersActOn) {
 		r.lead.promptUntil = now + promptTime
 	}
-	if !r.group.ProposeAll(proposals) {
+	announce := now >= r.lead.clumpEnds || now < r.lead.promptUntil
+	if announce {
+		r.lead.clumpEnds = now + clumpTime
+	}
+	if !r.group.ProposeAll(proposals, announce) {
 		r.noteRole()
 		return
 	}

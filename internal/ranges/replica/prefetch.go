@@ -29,7 +29,8 @@ func (r *Replica) PrefetchLog() {
 
 // PrefetchStage is for Stage, after a poll.
 func (r *Replica) PrefetchStage() {
-	for _, e := range r.committed[:min(len(r.committed), len(r.room.committed))] {
+	const mostEntries = 12
+	for _, e := range r.committed[:min(len(r.committed), mostEntries)] {
 		prefetch.Slice(e.Data)
 	}
 }
