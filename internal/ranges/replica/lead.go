@@ -45,6 +45,7 @@ type leadership struct {
 	longCatchUp
 	stall stall
 	offer offer
+	calm  calm
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool
@@ -295,11 +296,15 @@ func followersActOn(p command.Proposal) bool {
 	return c != nil && (c.State != nil || c.Slow() || c.ReleaseTo != 0)
 }
 
+func (r *Replica) covers(c lease.Cover, now time.Duration) bool {
+	return c.Allows(now, hlc.Add(r.env.Clock.Now(), time.Millisecond))
+}
+
 func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	lead := r.lead
 	h := r.Holder()
-	if h != nil && !lead.handingOff {
-		if r.quorum().Cover().Allows(now, hlc.Add(r.env.Clock.Now(), time.Millisecond)) {
+	if lead.calm.until = 0; h != nil && !lead.handingOff {
+		if lead.calm.cover = r.quorum().Cover(); r.covers(lead.calm.cover, now) {
 			lead.deadline = 0
 		} else if lead.deadline == 0 {
 			lead.deadline = now + lapseTime
@@ -320,7 +325,11 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		due = r.nextRepeat(lead.claims)
 	}
 	if h != nil {
-		due = min(due, cmp.Or(r.tickHolder(h, now), Never), r.offerSeal(h, now))
+		upkeep := cmp.Or(r.tickHolder(h, now), Never)
+		if due = min(due, r.offerSeal(h, now)); due == Never && !poll {
+			r.noteCalm(now)
+		}
+		due = min(due, upkeep)
 	}
 	probeDue := r.awaitFollowers(now)
 	switch due = min(due, probeDue); {
@@ -366,7 +375,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	return lowest < last
 }
 
-// tickHolder tells the holder how its followers are doing, and runs its background tasks.
+// tickHolder tells the holder how its followers are doing, with a tick.
 func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Duration) {
 	d, last := r.desc(), r.group.LastIndex()
 	followers := holder.Followers{Generation: d.Generation}
@@ -397,6 +406,13 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 			followers.Ready = append(followers.Ready, store)
 		}
 	})
+	r.lead.calm.followers = followers
+	return r.runUpkeep(h, now)
+}
+
+// runUpkeep gives the holder a tick, and starts its background tasks.
+func (r *Replica) runUpkeep(h *holder.Holder, now time.Duration) (due time.Duration) {
+	followers := r.lead.calm.followers
 	tasks, due := h.Tick(followers)
 	if len(followers.Damaged) > 0 {
 		due = now // An idle range would never learn that they are mended.

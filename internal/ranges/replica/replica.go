@@ -281,9 +281,16 @@ const Never = time.Duration(math.MaxInt64)
 // routineTime is how long a leader whose entries flow steadily may go without a look at its followers.
 const routineTime = 200 * time.Millisecond
 
+func (r *Replica) routine() bool {
+	return !r.unusual && r.group != nil && r.group.Steady() && !r.Urgent()
+}
+
 // NextTick returns by when Tick must be called, now that the replica has come to rest after messages or proposals.
 func (r *Replica) NextTick(now time.Duration) time.Duration {
-	routine := !r.unusual && r.group != nil && r.group.Steady() && !r.Urgent()
+	routine := r.routine()
+	if !routine && r.lead != nil {
+		r.lead.calm.until = 0
+	}
 	switch r.unusual = false; {
 	case routine && r.lead == nil && r.holder == nil:
 		return Never

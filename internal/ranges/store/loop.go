@@ -134,7 +134,7 @@ func (l *loop) setDirty(r *replica.Replica) {
 	}
 }
 
-// scheduleTick gives a replica the first tick from a time on, if it has none sooner.
+// scheduleTick gives a replica the first tick from a time on, if it has none sooner. From zero on, a glance will not do.
 func (l *loop) scheduleTick(r *replica.Replica, from time.Duration) {
 	if r.Schedule.Awake {
 		r.Schedule.Due = min(r.Schedule.Due, from)
@@ -167,7 +167,12 @@ func (l *loop) tick() {
 	}
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica.Replica) bool {
 		if schedule := &r.Schedule; schedule.Due <= now {
-			if schedule.Due = r.Tick(now); schedule.Due <= now || r.HasMail() {
+			if schedule.Due == 0 {
+				schedule.Due = r.Tick(now)
+			} else {
+				schedule.Due = r.Glance(now)
+			}
+			if schedule.Due <= now || r.HasMail() {
 				l.setDirty(r)
 			}
 			schedule.Awake = schedule.Due != replica.Never
