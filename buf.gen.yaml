@@ -11,4 +11,3 @@ plugins:
     opt:
       - paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+pool
       - pool=github.com/tallowmere/waybill/internal/ranges/command.Command
-      - pool=github.com/tallowmere/waybill/api/wire.RangeMessage

@@ -60,21 +60,3 @@ func FuzzDecodeRequestAgreesWithTheGeneratedDecoder(f *testing.F) {
 		require.True(t, proto.Equal(want, got), "%v, not %v", got, want)
 	})
 }
-
-func TestARecycledMessageKeepsNothingAndSpoilsNoFrame(t *testing.T) {
-	full := &RangeMessage{Range: 1, Reject: true, Context: []byte("context"), Entries: []*Entry{{Index: 1, Type: 2, Data: []byte("a")}, {Index: 2, Term: 3}}}
-	bare := &RangeMessage{Range: 2, Entries: []*Entry{{}}}
-	for range 10 {
-		for _, m := range []*RangeMessage{full, bare, full} {
-			want, got := &PeerBatch{Messages: []*RangeMessage{m}}, &PeerBatch{}
-			frame := bytesOf(t, want)
-			require.NoError(t, got.Split(frame))
-			require.True(t, proto.Equal(want, got), got)
-			got.Messages[0].Recycle()
-			require.Equal(t, bytesOf(t, want), frame)
-		}
-		made := NewRangeMessage()
-		made.AddEntry(4, 5, nil)
-		require.True(t, proto.Equal(&RangeMessage{Entries: []*Entry{{Index: 4, Term: 5}}}, made), made)
-	}
-}

@@ -11,7 +11,6 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	sync "sync"
 )
 
 const (
@@ -25,7 +24,7 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	if m == nil {
 		return (*RangeMessage)(nil)
 	}
-	r := RangeMessageFromVTPool()
+	r := new(RangeMessage)
 	r.Range = m.Range
 	r.From = m.From
 	r.To = m.To
@@ -586,33 +585,6 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-var vtprotoPool_RangeMessage = sync.Pool{
-	New: func() interface{} {
-		return &RangeMessage{}
-	},
-}
-
-func (m *RangeMessage) ResetVT() {
-	if m != nil {
-		for _, mm := range m.Entries {
-			mm.Reset()
-		}
-		f0 := m.Entries[:0]
-		f1 := m.Context[:0]
-		m.Reset()
-		m.Entries = f0
-		m.Context = f1
-	}
-}
-func (m *RangeMessage) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_RangeMessage.Put(m)
-	}
-}
-func RangeMessageFromVTPool() *RangeMessage {
-	return vtprotoPool_RangeMessage.Get().(*RangeMessage)
-}
 func (m *RangeMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1021,14 +993,7 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Entries) == cap(m.Entries) {
-				m.Entries = append(m.Entries, &Entry{})
-			} else {
-				m.Entries = m.Entries[:len(m.Entries)+1]
-				if m.Entries[len(m.Entries)-1] == nil {
-					m.Entries[len(m.Entries)-1] = &Entry{}
-				}
-			}
+			m.Entries = append(m.Entries, &Entry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2164,14 +2129,7 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Entries) == cap(m.Entries) {
-				m.Entries = append(m.Entries, &Entry{})
-			} else {
-				m.Entries = m.Entries[:len(m.Entries)+1]
-				if m.Entries[len(m.Entries)-1] == nil {
-					m.Entries[len(m.Entries)-1] = &Entry{}
-				}
-			}
+			m.Entries = append(m.Entries, &Entry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

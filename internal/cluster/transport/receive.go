@@ -125,7 +125,7 @@ func (s *sender) receive() (*wire.PeerBatch, error) {
 func (s *sender) decode(frame []byte) (*wire.PeerBatch, error) {
 	clear(s.batch.Messages)
 	s.batch = wire.PeerBatch{Messages: s.batch.Messages[:0]}
-	return &s.batch, s.batch.Split(bytes.Clone(frame))
+	return &s.batch, s.batch.UnmarshalVTUnsafe(bytes.Clone(frame))
 }
 
 // deliverAtOnce is deliver, unless that might wait.

@@ -115,7 +115,7 @@ func (g *Group) Steady() bool { return g.node == nil }
 // step ignores Raft's refusals, which are all of messages that may just as well have been lost.
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
-// Step takes a message from another replica. If the group stays steady, it keeps only the entries' data.
+// Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
 		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.elect(m) || s.step(m) {

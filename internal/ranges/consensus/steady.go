@@ -91,9 +91,7 @@ type effects struct {
 }
 
 func (s *steady) message(t raftpb.MessageType, to uint32) *wire.RangeMessage {
-	m := wire.NewRangeMessage()
-	m.Range, m.From, m.To, m.Type, m.Term = s.id.Range, s.id.Serial, to, int32(t), s.state.Term
-	return m
+	return &wire.RangeMessage{Range: s.id.Range, From: s.id.Serial, To: to, Type: int32(t), Term: s.state.Term}
 }
 
 func (s *steady) step(m *wire.RangeMessage) bool {
@@ -204,12 +202,9 @@ func (s *steady) commit() {
 	s.unackedBytes = 0
 }
 
-func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []raftlog.Entry) *wire.RangeMessage {
+func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []*wire.Entry) *wire.RangeMessage {
 	m := s.message(raftpb.MsgApp, follower)
-	m.Index, m.LogTerm, m.Commit = after.Index, after.Term, s.state.Commit
-	for _, e := range entries {
-		m.AddEntry(e.Index, e.Term, e.Data)
-	}
+	m.Index, m.LogTerm, m.Commit, m.Entries = after.Index, after.Term, s.state.Commit, entries
 	return m
 }
 
@@ -231,16 +226,17 @@ func (s *steady) propose(entries []raftlog.Entry, announce bool) bool {
 }
 
 func (s *steady) replicate(entries []raftlog.Entry, announce bool) {
-	after := s.last
-	for _, e := range entries {
+	after, sent := s.last, make([]*wire.Entry, len(entries))
+	for i, e := range entries {
 		e.Term, e.Index = s.state.Term, s.last.Index+1
+		sent[i] = &wire.Entry{Index: e.Index, Term: e.Term, Data: e.Data}
 		s.append(e)
 	}
 	if announce || s.unannouncedBytes > clumpBytes {
 		s.announced, s.unannouncedBytes = s.state.Commit, 0
 	}
 	for f := range s.active {
-		m := s.appendTo(f.serial, after, s.tail[len(s.tail)-len(entries):])
+		m := s.appendTo(f.serial, after, sent)
 		m.Commit, s.mail = s.announced, append(s.mail, m)
 	}
 }

@@ -124,8 +124,8 @@ func (r *Replica) tell(to *wire.Replica, m *wire.RangeMessage) {
 	r.mail = r.enclose(r.mail, to.Store, m)
 }
 
-// Receive takes a message from another store's replica. It reports whether it is sure to have kept only the entries' data.
-func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) (spent bool) {
+// Receive takes a message from another store's replica.
+func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	if m.To > r.id.Serial && r.removed && m.Kind == wire.RangeMessage_CLAIM {
 		// This replica is slow to go, and may never. The copies that it keeps out tell the leader when to give up.
 		r.mail = append(r.mail, Envelope{store, &wire.RangeMessage{Range: m.Range, From: m.To, To: m.From, Kind: wire.RangeMessage_MISSING}})
@@ -134,7 +134,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) (spent bool)
 		r.Remove()
 	}
 	if r.group == nil || m.To != r.id.Serial || r.shuns(store) {
-		return false
+		return
 	}
 	if m.Seal != nil {
 		r.heedSeal(store, m.Seal)
@@ -149,7 +149,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) (spent bool)
 			} else if m.Kind != wire.RangeMessage_MISSING {
 				r.tell(from, &wire.RangeMessage{Kind: wire.RangeMessage_REMOVED})
 			}
-			return false
+			return
 		}
 		if r.strangers == nil {
 			r.strangers = map[uint32]wire.StoreID{}
@@ -170,7 +170,6 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) (spent bool)
 			r.countVote(store, m)
 		default:
 			r.group.Step(m)
-			return r.group.Steady()
 		}
 	case wire.RangeMessage_CLAIM:
 		r.claimed(from, m)
@@ -186,5 +185,4 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) (spent bool)
 	case wire.RangeMessage_SEALED:
 		r.sealAccepted(m)
 	}
-	return false
 }

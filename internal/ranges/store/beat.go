@@ -71,7 +71,7 @@ func (b *beat) add(out *replica.Outgoing, urgent bool) {
 
 var packets = sync.Pool{New: func() any { return new([]*wire.RangeMessage) }}
 
-// queue gives the network mail, which it spoils with its messages, and adds the stores that it is for to a set.
+// queue gives the network mail, which it spoils, and adds the stores that it is for to a set.
 func (b *beat) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.StoreID {
 	packet := packets.Get().(*[]*wire.RangeMessage)
 	defer packets.Put(packet)
@@ -84,9 +84,6 @@ func (b *beat) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.Stor
 			return l.To == to
 		})
 		b.store.cfg.Network.Queue(to, *packet...)
-		for _, m := range *packet {
-			m.Recycle()
-		}
 		if *packet = slices.Delete(*packet, 0, len(*packet)); !slices.Contains(stores, to) {
 			stores = append(stores, to)
 		}

@@ -78,9 +78,7 @@ func (d *driver) handle(events []event) (rest []event) {
 		}
 		switch {
 		case e.message != nil:
-			if spent := e.replica.Receive(e.from, e.message); spent {
-				e.message.Recycle()
-			}
+			e.replica.Receive(e.from, e.message)
 		case e.receipt != nil:
 			e.receipt.Deliver()
 		case e.run != nil:

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// Deliver hands messages from another store to their replicas. It takes over the messages, but not their slice, and does not wait.
+// Deliver hands messages from another store to their replicas. It keeps the messages, but not their slice, and does not wait.
 func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 	for some := range slices.Chunk(messages, fewEvents) {
 		s.deliver(from, some)

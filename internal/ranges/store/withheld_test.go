@@ -47,7 +47,7 @@ func TestWithheldEntriesAreTheOnesNamedAndAreWantedOnce(t *testing.T) {
 		beyondGap.Index, beyondGap.Withheld.LastIndex = head.Index+5, last.Index+5
 		require.Equal(t, beyondGap.Index, follower.Substitute(context.Background(), beyondGap).GetIndex())
 
-		follower.Deliver(1, []*wire.RangeMessage{whole.CloneVT()})
+		follower.Deliver(1, []*wire.RangeMessage{whole})
 		follower.AwaitLogged(context.Background(), id)
 		require.Equal(t, last.Index, follower.Substitute(context.Background(), head).GetIndex())
 	})

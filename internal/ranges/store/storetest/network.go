@@ -81,7 +81,7 @@ func (n network) send(to wire.StoreID, m *wire.RangeMessage) {
 	if n.cluster.passes(n.node.id, to, m) {
 		n.deliver(to, func(p *process, admitted bool) {
 			if admitted {
-				p.store.Deliver(n.node.id, []*wire.RangeMessage{m.CloneVT()}) // The filter may have kept it.
+				p.store.Deliver(n.node.id, []*wire.RangeMessage{m})
 			}
 		})
 	}
