@@ -44,7 +44,7 @@ func (r *Replica) Glance(now time.Duration) (due time.Duration) {
 // noteCalm is told of a tick that wanted nothing of any follower.
 func (r *Replica) noteCalm(now time.Duration) {
 	recalling := r.lead.recalled != 0 || r.recall.giveBack != nil
-	if lead := r.lead; !recalling && lead.deadline == 0 && lead.probes.tries == 0 && r.machine.State.FrozenFor == 0 {
+	if lead := r.lead; !recalling && lead.deadline == 0 && lead.claims.tries+lead.probes.tries == 0 && r.machine.State.FrozenFor == 0 {
 		lead.calm.until = now + calmTime
 	}
 }
