@@ -108,7 +108,19 @@ func (r *Reactor) ring() {
 	}
 }
 
+// stackBytes is about how deep tasks go.
+const stackBytes = 16 << 10
+
+// growStack makes room for that at once. Go would copy the stack three times on the way, with all the frames that it has by then.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [stackBytes]byte
+	return frame[i]
+}
+
 func (r *Reactor) run(w *runner) {
+	growStack(0)
 	r.mu.Lock()
 	for t := r.next(w); t != nil; t = r.next(w) {
 		r.mu.Unlock()

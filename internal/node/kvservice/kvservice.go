@@ -146,7 +146,7 @@ func Start(config Config) *Server {
 	}
 	s.turns.init(config.Admission)
 	available := cores.Available()
-	s.peekers.New = func() any { return &peeker{} }
+	s.peekers.New = newPeeker
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
 	s.bulk.allowed = s.bulkWorkersAllowed
 	s.bulk.start(s, max(minBulkWorkers, available))

@@ -27,6 +27,14 @@ type peeker struct {
 	count    int
 	out      *outbox
 	reserved int
+	// answerer is answer, which would otherwise be allocated for each batch.
+	answerer func(int, rows.Entry, hlc.Timestamp)
+}
+
+func newPeeker() any {
+	p := &peeker{}
+	p.answerer = p.answer
+	return p
 }
 
 // peek answers what gets it can, and appends the others to requests.
@@ -36,7 +44,7 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 	}
 	s, p := st.server, st.server.peekers.Get().(*peeker)
 	defer s.peekers.Put(p)
-	began, total, answer := s.mono(), 0, p.answer
+	began, total := s.mono(), 0
 	for batch := range slices.Chunk(gets, peekBatch) {
 		n, congested := 0, st.out.congested()
 		for _, encoded := range batch {
@@ -48,7 +56,7 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 			}
 		}
 		p.found, p.count, p.out, p.reserved = rpc.NewFrame(), 0, &st.out, 0
-		s.store.Peek(p.keys[:n], answer)
+		s.store.Peek(p.keys[:n], p.answerer)
 		st.out.addFound(p.found, p.count, p.reserved)
 		total += p.count
 		for i, get := range p.gets[:n] {

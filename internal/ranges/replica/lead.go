@@ -39,22 +39,21 @@ const (
 	quietTime = time.Second
 )
 
-// leadership is the state of one term as leader.
+// leadership is the state of one term as leader. What each entry needs comes first.
 type leadership struct {
 	*lease.Tenure
-	longCatchUp
 	stall stall
+	// promptUntil ends the promptTime and clumpEnds the clumpTime. proposed is when the holder last had a command.
+	promptUntil, clumpEnds, proposed time.Duration
+
+	longCatchUp
 	offer offer
 	calm  calm
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool
 	claims, probes repeat
-	// promptUntil ends the promptTime, and proposed is when the holder last had a command.
-	promptUntil, proposed time.Duration
-	// clumpEnds ends the clumpTime.
-	clumpEnds time.Duration
-	followers map[uint32]*follower
+	followers      map[uint32]*follower
 	// last is the last index of the log as of the previous tick.
 	last uint64
 	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.

@@ -10,7 +10,9 @@ func (r *Replica) PrefetchOwn() { prefetch.Between(&r.view, &r.strangers) }
 
 // Prefetch comes next.
 func (r *Replica) Prefetch() {
-	prefetch.Struct(r.lead)
+	if r.lead != nil {
+		prefetch.Between(&r.lead.Tenure, &r.lead.longCatchUp)
+	}
 	prefetch.Struct(r.machine.Progress)
 	if r.holder != nil {
 		r.holder.PrefetchLog()
@@ -22,6 +24,9 @@ func (r *Replica) Prefetch() {
 
 // PrefetchLog comes last.
 func (r *Replica) PrefetchLog() {
+	if r.lead != nil {
+		prefetch.Shared(r.lead.Tenure)
+	}
 	if r.group != nil {
 		r.group.PrefetchLog()
 	}

@@ -61,7 +61,9 @@ func (r *Replica) fits(s *wire.Seal) bool {
 }
 
 // shuns reports whether the replica must exchange no message with a store (R15, R16).
-func (r *Replica) shuns(store wire.StoreID) bool { return r.env.Seals.Shuns(store, r.desc()) }
+func (r *Replica) shuns(store wire.StoreID) bool {
+	return r.env.Seals.Shuns(store, r.currentShape().desc)
+}
 
 // keptApart reports whether the range has no holder, and the replica must shun one that is present. It may be called on any goroutine.
 func (r *Replica) keptApart() bool {

@@ -10,6 +10,7 @@ import (
 // shape is a copy, within the replica, of what every entry needs of the descriptor. That takes eight cache misses to read, four of them in a row.
 type shape struct {
 	of          *command.State
+	desc        *wire.Descriptor
 	bounds      span.Span
 	members     []member
 	membersRoom [3]member
@@ -36,6 +37,7 @@ func (r *Replica) currentShape() *shape {
 	d := r.desc()
 	both := append(append(s.boundsRoom[:0], d.Start...), d.End...)
 	s.of, s.bounds, s.members = r.machine.State, span.Span{Start: both[:len(d.Start)], End: both[len(d.Start):]}, s.membersRoom[:0]
+	s.desc = d
 	for _, m := range d.Replicas {
 		s.members = append(s.members, member{m.Serial, m.Store})
 	}

@@ -25,7 +25,7 @@ type index struct {
 
 	mu   sync.RWMutex
 	tree *slots
-	byID map[uint64]*slot
+	byID map[uint64]slot
 	// arriving holds the spans of snapshots that are being received.
 	arriving map[uint64]span.Span
 	// shared counts the ranges that each other store has in common with this one.
@@ -45,7 +45,7 @@ type slot struct {
 func (x *index) init(self wire.StoreID, onPeers func([]wire.StoreID, bool)) {
 	x.self, x.onPeers = self, onPeers
 	x.tree = &slots{}
-	x.byID, x.arriving, x.shared = map[uint64]*slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
+	x.byID, x.arriving, x.shared = map[uint64]slot{}, map[uint64]span.Span{}, map[wire.StoreID]int{}
 	x.byKey.Store(&keyMap{tree: x.tree.Copy()})
 }
 
@@ -56,10 +56,7 @@ func (x *index) find(key []byte, reverse bool) *replica.Replica {
 func (x *index) get(id uint64) *replica.Replica {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if s := x.byID[id]; s != nil {
-		return s.replica
-	}
-	return nil
+	return x.byID[id].replica
 }
 
 // addressees fills in the replicas, where there are any, of the ranges that some messages are for.
@@ -67,9 +64,11 @@ func (x *index) addressees(messages []*wire.RangeMessage, replicas []*replica.Re
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for i, m := range messages {
-		if s := x.byID[m.Range]; s != nil {
-			replicas[i] = s.replica
-			s.replica.PrefetchFront()
+		replicas[i] = x.byID[m.Range].replica
+	}
+	for _, r := range replicas {
+		if r != nil {
+			r.PrefetchFront()
 		}
 	}
 	return replicas
@@ -102,13 +101,13 @@ func (x *index) put(replicas ...*replica.Replica) (displaced []*replica.Replica)
 			d := r.Route().Range
 			peersChanged = x.count(d, 1) || peersChanged
 			for _, old := range overlapping(x.tree, d.Span()) {
-				peersChanged = x.drop(old) || peersChanged
+				peersChanged = x.drop(*old) || peersChanged
 				if old.replica != r {
 					displaced = append(displaced, old.replica)
 				}
 			}
 			s := &slot{desc: d, replica: r}
-			x.byID[d.Id] = s
+			x.byID[d.Id] = *s
 			x.tree.Set(string(d.Start), s)
 		}
 		return peersChanged
@@ -120,7 +119,7 @@ func (x *index) remove(r *replica.Replica) {
 	x.change(func() bool { return x.drop(x.byID[r.ID().Range]) })
 }
 
-func (x *index) drop(s *slot) (peersChanged bool) {
+func (x *index) drop(s slot) (peersChanged bool) {
 	delete(x.byID, s.desc.Id)
 	x.tree.Delete(string(s.desc.Start))
 	return x.count(s.desc, -1)

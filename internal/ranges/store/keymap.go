@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
@@ -123,6 +124,12 @@ func (f *flatMap) begin() search { return search{0, len(f.bounds), 1} }
 
 // narrow takes one step of a search that has not ended.
 func (f *flatMap) narrow(s *search, key string, reverse bool) {
+	// The four steps that may come after the next share a cache line.
+	if ahead := 4 * s.step; ahead < len(f.steps) {
+		prefetch.Shared(&f.steps[ahead])
+	} else {
+		prefetch.Shared(&f.owners[s.low])
+	}
 	middle, step := (s.low+s.high)/2, f.steps[s.step]
 	word := wordAt(key, step.offset)
 	// Arithmetic, since a branch would be mispredicted every other time.
