@@ -23,7 +23,10 @@ const (
 // A key that is kept holds all the bytes of a request, if that has no more than compactBytes.
 const compactBytes = 2 << 10
 
-// DecodeRequest is UnmarshalVT into a new request.
+// A shorter transaction gets no room, or a frame of empty ones would take more memory than it was admitted for.
+const leastTxnBytes = 48
+
+// DecodeRequest is UnmarshalVT into a new request. Its bytes may lie side by side, so none may be appended to.
 func DecodeRequest(encoded []byte) (*Request, error) {
 	if len(encoded) > compactBytes {
 		req := &Request{}
@@ -64,6 +67,9 @@ func nextField(encoded []byte) (field protowire.Number, body []byte, n int) {
 
 // decodeOperation returns a request that has only the given field, or nil unless that is a common operation.
 func decodeOperation(field protowire.Number, body []byte) (*Request, error) {
+	if (field == requestCommit || field == requestPrepare) && len(body) < leastTxnBytes {
+		return nil, nil
+	}
 	switch field {
 	case requestGet:
 		req, get := requestWith[Get]()

@@ -37,6 +37,12 @@ func TestACommonRequestTakesTwoAllocations(t *testing.T) {
 	}
 }
 
+func TestAnEmptyCommitGetsNoRoom(t *testing.T) {
+	req, err := decodeOperation(requestCommit, nil)
+	require.NoError(t, err)
+	require.Nil(t, req)
+}
+
 func FuzzDecodeRequestAgreesWithTheGeneratedDecoder(f *testing.F) {
 	others := []*Request{{}, {Commit: &Commit{}}, {Prepare: &Prepare{Txn: &Txn{}}}, {Resolve: &Resolve{}}, {Key: make([]byte, compactBytes), Get: &Get{}}}
 	all := slices.Concat(commonRequests(), others)
