@@ -66,7 +66,7 @@ engine's reads, which none of them touches. That resolves about 2% of the whole,
 | Prefetch instructions for plain loads; for no prefetching | −1%; −4% | Kept |
 | The replica's layout | Not told apart from that | Kept |
 | Replication's tasks take turns with requests (240,000/s) | Within the noise | Transactions' p99 25 ms for 27. Kept |
-| A second runner naps on its own thread, and does not end at once (240,000/s) | Within the noise | Kept, on reasoning alone |
+| A second runner naps on its own thread, and does not end at once (240,000/s) | Within the noise | Kept on reasoning alone, and [dropped once measured](write-path.md) |
 | Pools for all messages | −0.4% | Each message needs an owner. Dropped |
 | The log's goroutine sleeps on its own thread | None | Dropped |
 | An idle runner ignores its sockets for 0.4 ms | −3% | Reads wait for it, and they set the top rate. Dropped |

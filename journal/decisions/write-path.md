@@ -18,12 +18,18 @@ All figures are from six cores of a machine with much other work, unless they sa
 | Change | Side by side, for a post | Nodes' CPU by switches, % | Verdict |
 |---|---|---|---|
 | **The poller's gate closes** after a runner has parked | | −5.3, −3.7, −4.3, −3.4, −1.8 | Kept |
+| **A second runner ends** when it has no task, and does not nap | | −0.8, −3.2, −2.3, −3.9, −1.6 | Kept |
 | **Followers apply in clumps** | Inserts take 5 to 14% less | −3.0, −5.6, −5.0, −3.1, −4.4 | Kept. The switch overstates it, since work moves into the periods without it. We believe 1% |
 | **A calm leader glances** in place of most ticks | Ticks take 20 to 30% less | Within the noise | Kept. Ticks weigh more where ranges are many and each has few writes |
 | **A request is decoded in two allocations** | Decoding takes a quarter less | Within the noise | Kept |
-| **Fewer misses:** the search for a range prefetches two steps ahead, and a visit follows three pointers fewer | The search takes a third less | Within the noise | Kept |
+| **Fewer misses:** the search for a range prefetches two steps ahead, and a visit waits for three lines fewer | The search takes a third less | Within the noise | Kept |
 | **A new runner grows its stack once** | | The same. In a profile, growing fell from 1.0 to 0.3% | Kept |
 | **Entries are values,** and messages come from a pool: 16 allocations fewer | Nothing | | The values are kept, so that a clump lies together. The pool was dropped again, by the commit "Drop the pool of range messages" |
+| An idle runner leaves the sockets to one that is at work | | −1.1, +0.6, −3.6, +0.3, +0.8 | Dropped |
+| Runners never yield | | +0.6, +3.0, +0.8, +2.4, +2.0 | Dropped |
+| Another runner joins after 1.5 ms, not 1 | | −2.8, −0.7, −2.9, −2.0, −3.6 | Dropped: reads have no room for the wait |
+| The reactor's watch comes every 40 ms, not 10 | | −0.9, −1.2, −0.3, −2.3, −2.0 | Dropped: a task that meets the disk would hold up the others as long |
+| Packets as far apart as syncs | | −1.6, −0.6, −0.3, −2.8, +1.2 | Dropped |
 | Profile-guided compilation | 193 and 213 µs, against 199 and 203 | | Dropped |
 | Code on huge pages | 169 and 173 µs, against 170 and 178 | | Dropped |
 

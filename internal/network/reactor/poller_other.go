@@ -13,7 +13,6 @@ import (
 type (
 	poller struct{}
 	events struct{}
-	bell   struct{}
 )
 
 func newPoller() (*poller, error)                         { return nil, errors.ErrUnsupported }
@@ -24,5 +23,3 @@ func (*poller) ring()                                     {}
 func (*poller) wait(*runner, time.Duration, bool) []event { return nil }
 func receive(int, []byte) (int, syscall.Errno)            { return 0, syscall.ENOSYS }
 func send(int, []byte) (int, syscall.Errno)               { return 0, syscall.ENOSYS }
-func (*bell) ring()                                       {}
-func (*bell) nap()                                        {}

@@ -48,11 +48,9 @@ type Reactor struct {
 	// sleeper is the runner that waits for the sockets, if any, until sleepsUntil.
 	sleeper     *runner
 	sleepsUntil time.Duration
-	// spare is a runner that has had nothing to do, and naps in case it is called again.
-	spare   *runner
-	poller  *poller
-	sockets map[int32]*Conn
-	looked  time.Duration
+	poller      *poller
+	sockets     map[int32]*Conn
+	looked      time.Duration
 	// alarm calls watch at alarmAt.
 	alarm   *time.Timer
 	alarmAt time.Duration
@@ -68,7 +66,6 @@ type runner struct {
 	// parked says that its last sleep was in Go's scheduler, and no nap.
 	parked bool
 	events events
-	bell   bell
 }
 
 // New returns a reactor.
@@ -83,7 +80,7 @@ func (r *Reactor) Wait() time.Duration { return time.Duration(r.wait.Load()) }
 
 // attended reports whether some runner is about to look for its next task.
 func (r *Reactor) attended(now time.Duration) bool {
-	return slices.ContainsFunc(r.runners, func(w *runner) bool { return w != r.sleeper && w != r.spare && w.since > now-lateAfter })
+	return slices.ContainsFunc(r.runners, func(w *runner) bool { return w != r.sleeper && w.since > now-lateAfter })
 }
 
 // call gets one more runner to work, unless there are most already.
@@ -91,9 +88,6 @@ func (r *Reactor) call(now time.Duration, most int) {
 	switch {
 	case r.sleeper != nil:
 		r.ring()
-	case r.spare != nil:
-		r.spare.bell.ring()
-		r.spare = nil
 	case len(r.runners) < most:
 		w := &runner{since: never, yielded: now}
 		r.runners = append(r.runners, w)
@@ -154,16 +148,12 @@ func (w *runner) yield(now time.Duration) {
 
 // next waits for a runner's next task. It returns nil if the runner is not needed.
 func (r *Reactor) next(w *runner) *Task {
-	for napped := false; ; {
+	for {
 		now := r.now()
 		r.wakeDue(now)
 		switch polls := len(r.sockets) > 0 && r.sleeper == nil; {
 		case r.ready.empty() && !polls:
-			if napped || r.spare != nil || len(r.sockets) == 0 || r.cores < napCores {
-				return nil
-			}
-			napped = true
-			r.nap(w)
+			return nil
 		case r.ready.empty():
 			r.wait.Store(0)
 			r.sleeper, r.sleepsUntil = w, r.timers.next()
@@ -177,20 +167,10 @@ func (r *Reactor) next(w *runner) *Task {
 	}
 }
 
-func (r *Reactor) nap(w *runner) {
-	r.spare = w
-	r.mu.Unlock()
-	w.bell.nap()
-	r.mu.Lock()
-	if r.spare == w {
-		r.spare = nil
-	}
-}
-
 // awake counts the runners that are at work.
 func (r *Reactor) awake() (n int) {
 	for _, w := range r.runners {
-		if w != r.sleeper && w != r.spare {
+		if w != r.sleeper {
 			n++
 		}
 	}
