@@ -80,8 +80,7 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 		n = look(p.fd, into)
 	case p.quiet || !mayNap:
 		if n = look(p.fd, into); n == 0 {
-			p.park(patience)
-			n, w.parked = look(p.fd, into), true
+			n = p.park(w, patience)
 		}
 		p.quiet = time.Since(began) >= longestNap
 	default:
@@ -99,8 +98,8 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 	return into.ready[:n]
 }
 
-// park waits in Go's scheduler. The gate must not stay open afterwards, or each packet would also wake a thread of Go's.
-func (p *poller) park(patience time.Duration) {
+// park waits in Go's scheduler, and then looks. The gate must not stay open afterwards, or each packet would also wake a thread of Go's.
+func (p *poller) park(w *runner, patience time.Duration) (n int) {
 	// These fail only at the deadline, since the files are open.
 	raw, _ := p.gate.SyscallConn()
 	_ = p.gate.SetReadDeadline(time.Now().Add(min(patience, time.Hour)))
@@ -109,12 +108,19 @@ func (p *poller) park(patience time.Duration) {
 	}
 	open := false
 	_ = raw.Read(func(gate uintptr) (over bool) {
-		if over, open = open, true; !over {
-			pass(gate, unix.EPOLLIN)
+		if open {
+			return true
 		}
-		return over
+		// Linux may still list the gate as ready from the last time, and then tells Go nothing of what came before it opened.
+		pass(gate, unix.EPOLLIN)
+		open, n = true, look(p.fd, &w.events)
+		return n > 0
 	})
 	_ = raw.Control(func(gate uintptr) { pass(gate, 0) })
+	if n == 0 {
+		n, w.parked = look(p.fd, &w.events), true
+	}
+	return n
 }
 
 // doze waits on the caller's own thread.

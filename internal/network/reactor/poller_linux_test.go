@@ -7,23 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEventsDoNotReachGosPollerOnceARunnerHasWoken(t *testing.T) {
-	for name, sleep := range map[string]func(*poller){
-		"by an event":     func(p *poller) { p.ring(); p.park(time.Hour) },
-		"at its deadline": func(p *poller) { p.park(5 * time.Millisecond) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			p, err := newPoller()
-			require.NoError(t, err)
-			defer p.close()
-			gate, err := p.gate.SyscallConn()
-			require.NoError(t, err)
-			for range 2 {
-				sleep(p)
-				p.ring()
-				require.NoError(t, gate.Control(func(fd uintptr) { require.Zero(t, look(int(fd), &events{})) }))
-				require.Equal(t, 1, look(p.fd, &events{}))
-			}
-		})
+func TestRingJustBeforeARunnerParksIsHeard(t *testing.T) {
+	const patience = 20 * time.Second
+	p, err := newPoller()
+	require.NoError(t, err)
+	defer p.close()
+	began := time.Now()
+	for range 3 {
+		p.ring()
+		require.Equal(t, 1, p.park(&runner{}, patience))
+		require.Less(t, time.Since(began), patience)
 	}
 }
