@@ -60,8 +60,7 @@ The four that were kept add up to about 8%. No whole run has confirmed that. The
 | Growing a client goroutine's stack before its call | On a busy machine, growing stacks fell from 7.6% of the client's CPU to 5.4 at best, and the total by 3%. Dropped |
 | A bulk batch gets its own buffer and flush only from 2 MiB on, not 256 KiB | No result: the host was overcommitted, and the run did not end in 170 s. Not kept |
 
-That last one is the best lead. By reading the code, each range's block of an import ends the active buffer, so imports make hundreds of small runs, which are then merged again and again.
-On a fifth of the job, compactions took 12 µs a request during one import and 2 on average.
+That last one rested on [a wrong guess](tiers.md#small-runs): the main job's imports end no buffer.
 
 ## Wrong guesses
 
