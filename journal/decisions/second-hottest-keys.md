@@ -58,6 +58,27 @@ Sixteen callers waited 1.5 ms for each lock, though nobody else wanted it. The h
 Now they are urgent if others wait behind them in the client: 6,578 commits a second in the simulator against 3,992, and 4,157 and 4,476 against 3,331 and 2,911 on four shared cores.
 Making the lock's request urgent gained about as much, but would let new work pass the node's credit. Why this path had become 6% slower than in `72cf4eef` was not traced.
 
+## On an idle machine
+
+Commits a second at `61b42703`, on 32 AMD EPYC cores, in three runs of 1 s, or 2 s for the one key. The comparison ran in turn with each. That build has other work on the nodes and the client too.
+
+| Callers | Waybill | Compared with | |
+|---|---|---|---|
+| One key, 16 of one handle | 7,966; 6,917; 8,181 | `72cf4eef` | 4,786; 5,213; 5,469 |
+| `uniform`, 1 | 471; 436; 517 | | 408; 372; 429 |
+| 16 | 3,658; 3,539; 1,720 | | 2,034; 3,335; 3,402 |
+| 512 | 26,027; 25,443; 23,433 | | 18,477; 22,924; 25,162 |
+| `transfer`, 1 | 470; 456; 526 | PostgreSQL 18.6 | 665; 695; 732 |
+| 16 | 3,031; 2,980; 1,795 | | 3,604; 3,301; 3,800 |
+| 64 | 6,088; 5,519; 5,549 | | 3,296; 3,580; 3,833 |
+| 512 | 8,527; 8,645; 8,594 | | 3,968; 3,806; 3,670 |
+| `trio`, 16 | 1,328; 1,433; 1,620 | | 2,033; 2,059; 2,129 |
+| 64 | 1,654; 1,705; 1,835 | | 2,112; 2,079; 2,163 |
+| 512 | 1,524; 1,895; 1,729 | | 1,855; 2,169; 2,143 |
+
+`trio` went from half of PostgreSQL's rate to 0.8. **But `transfer`'s ratios did not move,** though the simulator had promised 20 to 45% more at 64 and 512 callers. Its rates rose by 4 and 16%, and PostgreSQL's on this machine by 8 and 11%.
+Our guess is that the hottest key's two round trips, which grow under load only on real cores, are the limit there. Nor did we trace why 16 callers now and then get half their rate, in both versions.
+
 ## Not built
 
 **Early reads of a second key** would take `trio` further. Its cooler keys now spend nearly all their time in two rounds of replication. But a run would have to agree with two chains at two holders (X8), and parts would have to build on undecided ones.

@@ -43,7 +43,7 @@ The first run of `99528cfd` then restored its seven moments, of 10.7 to 12.0 M r
 | `72cf4eef` | 5,429 | 44,876 | 16.9; 4.0 |
 | `99528cfd` | 5,019 | 52,332 | 15.9; 3.8 |
 
-Interactive commits are slower in every pair, by 2 to 8%. The cause was not traced.
+Interactive commits are slower in every pair, by 2 to 8%. The cause was not traced. The manual has [later runs](../decisions/second-hottest-keys.md#on-an-idle-machine) of this and of payments.
 
 ## Single runs of `99528cfd`
 
