@@ -23,7 +23,7 @@ We took five. With the filters, at a scale of 256, day 3 then gave 14.3 where th
 | Scattered writes of 320 MB into 800 MB, as fast as they go, with a buffer of 512 KiB and a disk in memory: until all are taken; CPU; the longest commit | 19 s; 17 s; 69 ms | 9 s; 9 s; 41 ms |
 | The most runs meanwhile | 24 | 37 |
 
-So a store of 4 GiB or more has more runs, and one of 1 TB about twice as many. Filters hide that from gets and from scans within a folder. Other short scans, and those of a folder that is written all day, read a block of each run. That was not measured.
+So a store of 4 GiB or more has more runs, and one of 1 TB about twice as many. Filters hide that from gets and from scans within a folder. Other short scans, and those of a folder that is written all day, read a block of each run. In the model of 100 GB, with the timeline's start left open, that was 6.8, 7.0 and 11.5 reads at three days' ends, for 7.2, 5.2 and 6.1.
 Smaller stores are merged as before, and so is the main job's at machine size.
 
 A tier's merge may be 100 GB. It goes a few tables at a time, and the young runs have their turns between. Tiers are places in the manifest's list of runs, so its format is the same, and an old store's levels become the last tiers' runs.
