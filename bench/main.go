@@ -105,6 +105,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		b.paymentsCommand(),
+		b.standbyCommand(),
 		terabyteCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
 		b.chainCommand("heavychain", "Backup, restore, verification and expiry of a chain on storage as slow as S3, with their requests", chains.Heavy, chains.Options{Links: 170, Times: 1, Repeats: 3}),
