@@ -105,7 +105,7 @@ func (d *standbyDrill) begin(ctx context.Context) (err error) {
 	if _, err := d.primary.DB.Backup(ctx, d.url, waybill.BackupOptions{}); err != nil {
 		return err
 	}
-	if _, err := d.primary.DB.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: d.url, Every: linkEvery}); err != nil {
+	if _, err := d.primary.DB.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: d.url, Every: linkEvery, FullEvery: 7 * 24 * time.Hour}); err != nil {
 		return err
 	}
 	d.job, err = d.standby.DB.StartStandby(ctx, d.url)

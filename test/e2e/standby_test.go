@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -82,4 +85,44 @@ func TestRunbookLostPrimary(t *testing.T) {
 	s.Nodes[0].Kill()
 	require.Contains(t, s.run(d.steps[0], "URL="+d.BackupURL(), "NEW_URL="+s.BackupURL()), "checked")
 	s.run("waybill put shipment/5 'after the promotion'")
+}
+
+// Both clusters and the blob server use TLS.
+func TestStandbyUnderTLS(t *testing.T) {
+	t.Parallel()
+	admin, billing, dir := t.TempDir(), t.TempDir(), t.TempDir()
+	start(t, "cert", "create", "--certs-dir", admin).requireExit(0)
+	start(t, "cert", "create", "--certs-dir", admin, "--role", "write", "--name", "billing", "--out", billing).requireExit(0)
+	auditor, clerk, site := certsFor(t, admin, "read"), certsFor(t, admin, "write"), t.TempDir()
+	// The standby has a copy, or its nodes would learn of a revocation from the primary's file.
+	require.NoError(t, os.CopyFS(site, os.DirFS(admin)))
+	secure := func(certs string) *drill {
+		c, err := dev.Start(context.Background(), dev.Config{Binary: binary, Dir: t.TempDir(), Nodes: 3, Cache: "8MiB", CertsDir: certs})
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		return &drill{Cluster: c, t: t, dir: dir}
+	}
+	as := func(certs string) string { return "WAYBILL_CERTS_DIR=" + certs }
+	d, s := secure(admin), secure(site)
+	url := "URL=" + d.BackupURL()
+	require.Contains(t, url, "https://")
+
+	d.run("waybill put invoice/1 loaded", as(billing))
+	d.run(`waybill backup create "$URL"`, as(admin))
+	require.Contains(t, s.run(`! waybill standby start "$URL"`, url, as(clerk)), "permission_denied")
+	s.run(`waybill standby start "$URL"`, url, as(site))
+	s.run("until waybill get invoice/1; do sleep 0.2; done", as(billing))
+
+	d.run("waybill put invoice/1 followed", as(billing))
+	d.run(`waybill cert revoke "$CERT"; waybill put invoice/2 last; waybill backup create "$URL"`, "CERT="+filepath.Join(billing, "client.crt"), as(admin))
+	s.run("until waybill get invoice/2; do sleep 0.2; done", as(auditor))
+	history := s.run("waybill history invoice/1", as(auditor))
+	require.Equal(t, 2, strings.Count(history, "by billing"), history)
+	require.Contains(t, s.run("waybill cert revoked", as(site)), "billing")
+	s.run("while waybill get invoice/1 --timeout 2s; do sleep 0.2; done", as(billing))
+
+	require.Contains(t, s.run("! waybill standby promote", as(clerk)), "permission_denied")
+	s.run("waybill standby promote", as(site))
+	require.Equal(t, d.run("waybill fingerprint", as(auditor)), s.run("waybill fingerprint", as(auditor)))
+	s.run("waybill put invoice/3 promoted", as(clerk))
 }

@@ -52,6 +52,14 @@ func (s stage) fillRows(value string) waybill.Timestamp {
 	return s.write(txn)
 }
 
+func (s stage) holdImportOf(key string) waybill.JobID {
+	held, err := s.db.ImportRows(s.within(patience), func(yield func(waybill.Row, error) bool) {
+		yield(waybill.Row{Key: []byte(key)}, nil)
+	}, waybill.ImportOptions{Hold: true})
+	require.NoError(s.t, err)
+	return held.Job
+}
+
 // step sends one of the standby's steps, as an earlier owner of its job might.
 func (s stage) step(part span.Span, step *wire.ImportStep) error {
 	status, err := s.db.Standby(s.within(patience))
@@ -160,19 +168,12 @@ func TestStandbyReadsItsPastRefusesWritesAndKnowsCallersIDs(t *testing.T) {
 // S3, S5, P6.
 func TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport(t *testing.T) {
 	onTwoSites(t, func(primary, site stage) {
-		importHeld := func(key string) waybill.JobID {
-			held, err := primary.db.ImportRows(primary.within(patience), func(yield func(waybill.Row, error) bool) {
-				yield(waybill.Row{Key: []byte(key)}, nil)
-			}, waybill.ImportOptions{Hold: true})
-			require.NoError(t, err)
-			return held.Job
-		}
 		primary.fillRows("first")
-		aborted, late := importHeld("aborted"), importHeld("late")
+		aborted, late := primary.holdImportOf("aborted"), primary.holdImportOf("late")
 		primary.link(waybill.BackupOptions{})
 		site.follow()
 		require.NoError(t, primary.db.AbortImport(primary.within(patience), aborted))
-		importHeld("undecided")
+		primary.holdImportOf("undecided")
 		applied := primary.link(waybill.BackupOptions{}).End
 		site.awaitApplied(applied)
 		want := site.fingerprint(0)
