@@ -46,6 +46,11 @@ var standbyBugs = []bug{
 		"./test/sim", standbyFaults,
 	},
 	{
+		"S3", "a standby's table holds a deletion as a row",
+		[]edit{{"internal/storage/mvcc/mirror_table.go", "v.Value, v.Deleted, v.Author", "v.Value, false, v.Author"}},
+		"./internal/storage/mvcc", "TestMirrorTableStoresWhatMirrorDoes",
+	},
+	{
 		"S4", "an introduction is laid over the standby's rows",
 		[]edit{{"internal/jobs/restore/standby_unit.go", "!yield(rows.Entry{Key: row.Key, Timestamp: at, Deleted: true}, nil)", "false"}},
 		"./test/sim", "TestStandbyGoesByIntroductions",

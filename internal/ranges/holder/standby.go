@@ -164,8 +164,10 @@ func (h *importer) mirror(c *Call) Wait {
 	if err != nil || len(block) == 0 {
 		return h.finish(c, r, response, err)
 	}
-	cmd := &command.Command{Timestamp: step.Timestamp, Ingest: command.NewIngest(step.Import, r.span, block)}
-	cmd.Ingest.Mirrored = true
+	cmd, err := h.packVersions(step, r.span, block)
+	if err != nil {
+		return c.fail(err)
+	}
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
 			return v

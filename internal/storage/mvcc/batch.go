@@ -54,11 +54,17 @@ func (b *Batch) Delete(key []byte, ts hlc.Timestamp) {
 
 // Write is Put or Delete for a version that may have an author.
 func (b *Batch) Write(key []byte, ts hlc.Timestamp, value []byte, deleted bool, author []byte) {
+	head, value := appendUntagged(b.head[:0], value, deleted, author)
+	b.addVersion(key, ts, head, value)
+}
+
+// appendUntagged returns the head and the value that are stored for a version of no import.
+func appendUntagged(dst, value []byte, deleted bool, author []byte) (_, _ []byte) {
 	var flags byte
 	if deleted {
 		flags, value = deletedFlag, nil
 	}
-	b.addVersion(key, ts, appendAuthor(append(b.head[:0], flags), 0, author), value)
+	return appendAuthor(append(dst, flags), len(dst), author), value
 }
 
 // addVersion writes a version whose stored value starts with head.
