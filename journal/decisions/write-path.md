@@ -33,12 +33,26 @@ All figures are from six cores of a machine with much other work, unless they sa
 | Profile-guided compilation | 193 and 213 µs, against 199 and 203 | | Dropped |
 | Code on huge pages | 169 and 173 µs, against 170 and 178 | | Dropped |
 
-All that was kept but the gate, which both builds had, in two pairs of runs:
+All that was kept but the first two rows, in two pairs of runs:
 
 | CPU of three nodes and the client, µs | Before | After | Allocations |
 |---|---|---|---|
 | Post | 206; 204 | 193; 194 | 92 became 70 |
 | Hand-over | 546; 557 | 530; 509 | 335 became 280 |
+
+The switches then ran three times at machine size on an idle 32-core machine, at 240,000 requests/s with lease moves and no other events. One run resolves 0.7%.
+No change that was kept moved the reads' p99 by over 0.3 ms, or the transactions' by over 1.
+
+| Change | Nodes' CPU, % |
+|---|---|
+| The gate | −6.5, −7.9, −7.6 |
+| Clumps, overstated as above | −5.2, −6.0, −6.9 |
+| No nap | −1.4, +0.1, −1.0 |
+| Glances | −0.3, −1.6, +0.7 |
+| Decoding | −1.2, +0.2, −0.8 |
+| The search and the stack | −0.1, −1.3, +0.2 |
+| Dropped: leaving the sockets to a runner at work | +0.5, +0.8, −0.6, and up to 0.6 ms for reads |
+| Dropped: joining after 1.5 ms | −2.0, −2.4, −0.8, and up to 0.6 ms for reads |
 
 **The gate.** An idle reactor sleeps in Go's poller, behind a second epoll instance. That was armed for one event, but nothing took the event, so it stayed armed.
 From then on each packet also woke a thread of Go's. It showed as a nested epoll under `runtime.netpoll` in a busy node, which should have had nothing to do there.
