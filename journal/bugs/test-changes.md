@@ -389,7 +389,34 @@ A second reader judged these three.
 The simulator now collects each part of a merged range at its own horizon before it compares replicas ([541](541-merged-replicas-seemed-to-differ.md)). A second reader agrees that it passes over only versions that no read can see.
 
 `TestLongUpdateKeepsItsLocksThoughRenewalsAreLate` let its planted bug through in 4 of 20 runs. It now sets the same scene on four clusters, and caught the bug 24 times of 24; without the bug, 120 of 120 passed.
-Five slow spells in one run caught it too, but then 5 of 120 runs lost their locks without the bug. That was not traced; the spells may cost the holder its lease. Nobody else has read this change.
+Five slow spells in one run caught it too, but then 5 of 120 runs lost their locks without the bug. That was not traced; the spells may cost the holder its lease.
 
 `TestBatchAnswersEachCallAndHintsAtTheHolder` failed in 47 of 180 runs under the race detector on a busy machine. A trace showed the new cluster spreading its leases between two of the test's streams, so that two nodes rightly answered as the holder.
 The leases now stay put, and the test requires that exactly the two other nodes name the holder. It passed 201 of 201 such runs.
+
+A second reader finds both stricter. The first's planted bug was caught again, but nothing tests several slow spells in one run. The second no longer meets a moving lease, which it had met only by chance.
+
+### From 31c83246 on
+
+Someone who wrote none of them read these from the diff, up to 3c357e89. Every test that has gone is there under a new name.
+
+| Looser, and made strict again | What it lost | Now |
+|---|---|---|
+| `TestImportDoesNotWaitForAPartOfOtherKeys` allowed 5 s for a whole import beside a stranded part ([264](264-import-waits-for-any-part.md)). It had been expected to fail, and allowed 50 ms for the first rows | The design waits until the part is 3.5 s old. But the test would also have passed if each import waited that long anew, or over a second more | The rows must be in within 50 ms of that age, and the import committed within 300 ms. It runs with a new part and with one of that age, for which the old limit thus holds |
+
+| Looser, and left so | Why it stays |
+|---|---|
+| That test's old part had an anchor that answered. An import still waits for such a part, so the old test would still fail | The known issue was about an anchor without a majority, and going ahead can fail the job. The new `TestImportWaitsBrieflyForAPartWhoseAnchorAnswers` keeps the scene, and allows 1 s. It takes about 0.7 |
+
+| As strict | Why |
+|---|---|
+| `TestWritesDoNotWaitForAReturnedStoreToCatchUp` shares helpers | Its pause is now 40 messages' time, which is the same 20 ms |
+| `TestPlanAdvisesNoRestoreOfASystemRange` expects one warning for the range of own IDs | It requires that warning, and still allows no other |
+| `TestCompactionsOfAnyRunsChangeNoRead` draws from the top seven runs and the lowest three | It drew from seven in all. Runs between those are merged, but are never the first or the target |
+| `TestRandomHistoriesMatchAModel` leaves its new ballast out of the check after a power cut | Every key of the model is still compared. The ballast's own survival is not |
+| The checker models a restore in place, and the load has one more client | The new rules excuse no refused scan. Old seeds now run differently, so one that showed a bug may no longer set its scene |
+| The scenes with a far node move its first lease before the writers start. Nobody had listed this | The older tests' writers use another range, and each round still asks for the move |
+| The thin clients' busy key, long queue and TLS test moved | The assertions are the same, and TLS has one more |
+| `TestNodesCost` stops offering load to a way that has fallen behind. Nobody had listed this | It only measures, and prints the rate at which that happened |
+
+Stricter are `TestWaits`, `TestRandomHistoriesAreSafeAndEndSteady`, `TestWorkFollowsWhatChanged`, and `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun`, which is no longer expected to fail. The rest change only names and types.

@@ -30,26 +30,42 @@ func phaseTime(c *Cluster, l load) (at uint64) {
 }
 
 // I14: the part commits at the position of the import's rows, at that of the rows which it has moved, or after the import.
+// The import may wait until the part is out of reach, and for nothing else.
 func TestImportDoesNotWaitForAPartOfOtherKeys(t *testing.T) {
-	for commitsAfter := range 3 {
-		Run(t, 3, func(c *Cluster) {
-			part := preparePut("x", "mine")
-			defer strand(c, part)()
-			began := time.Now()
-			l := beginLoad(c, 1, "imported", wire.ImportStep_REPLACE)
-			for i, step := range []func(){
-				func() { l.ingest("m"); c.Must(Put("m", "to be replaced")); c.Transfer("m", 2) },
-				func() { l.step(wire.ImportStep_RECONCILE); c.Must(Put("m", "to be replaced too")) },
-				func() { l.commit(l.promise()) },
-			} {
-				if step(); i == commitsAfter {
-					resolveAt(c, part, phaseTime(c, l))
+	const outOfReach = 3500 * time.Millisecond
+	for _, age := range []time.Duration{0, outOfReach} {
+		for commitsAfter := range 3 {
+			Run(t, 3, func(c *Cluster) {
+				part := preparePut("x", "mine")
+				defer strand(c, part)()
+				stranded := time.Now()
+				time.Sleep(age)
+				l := beginLoad(c, 1, "imported", wire.ImportStep_REPLACE).ingest("m")
+				require.Less(t, time.Since(stranded), outOfReach+50*time.Millisecond)
+				for i, step := range []func(){
+					func() { c.Must(Put("m", "to be replaced")); c.Transfer("m", 2) },
+					func() { l.step(wire.ImportStep_RECONCILE); c.Must(Put("m", "to be replaced too")) },
+					func() { l.commit(l.promise()) },
+				} {
+					if step(); i == commitsAfter {
+						resolveAt(c, part, phaseTime(c, l))
+					}
 				}
-			}
-			require.Less(t, time.Since(began), 5*time.Second)
-			requireValues(c, 0, map[string]string{"m": "imported", "x": "mine"})
-		})
+				require.Less(t, time.Since(stranded), outOfReach+300*time.Millisecond)
+				requireValues(c, 0, map[string]string{"m": "imported", "x": "mine"})
+			})
+		}
 	}
+}
+
+// The coordinator is silent, so the anchor is asked at the first tick after half a second.
+func TestImportWaitsBrieflyForAPartWhoseAnchorAnswers(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(preparePut("x", "mine"))
+		prepared := time.Now()
+		beginLoad(c, 1, "imported", wire.ImportStep_FAIL).ingest("m")
+		require.Less(t, time.Since(prepared), time.Second)
+	})
 }
 
 // I14
