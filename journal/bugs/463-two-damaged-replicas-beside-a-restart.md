@@ -12,3 +12,5 @@
 **Limit.** A vote that they split for another reason, such as lost messages, still costs those 30 s.
 
 **Tests.** `TestReadOfABadBlockWaitsForTheSoundReplicaToReturn`. Only the test above shows the split, and seldom.
+
+**Again.** When a new leader began to ask about a lost holder's lease at once, that test failed in 24 of 100 runs, with waits of up to 5.4 s. A damaged leader no longer takes that short cut, and the longest of 600 waits was 3.6 s, as before it.

@@ -26,10 +26,11 @@ func (r *Replica) onlyAbsent() (serial uint32) {
 
 // lastHolderIsLost reports whether a new leader may ask about the last lease that it has applied, without first applying the rest of
 // its log. Should that hold a later lease, its record fails, and it asks again. The group must be steady, since the rest
-// then changes no replicas, and so the right stores report (L9).
+// then changes no replicas, and so the right stores report (L9). A damaged leader would wait out the ceilings,
+// only to find that it cannot apply its record.
 func (r *Replica) lastHolderIsLost() bool {
 	p := r.machine.Progress
-	return r.group.Steady() && !r.lead.ordered && !p.Released && p.Holder != 0 && r.peer(p.Holder).Supported() == 0
+	return r.group.Steady() && !r.Unsound() && !r.lead.ordered && !p.Released && p.Holder != 0 && r.peer(p.Holder).Supported() == 0
 }
 
 // askAbout has a leader collect reports on the lease of state m, and acquire its own above them.
