@@ -24,6 +24,11 @@ var leaseBugs = []bug{
 		consensusTests, "TestASteadyVoterRefusesAShorterLog",
 	},
 	{
+		"R7", "a steady candidate counts a handoff's vote without its order",
+		[]edit{{"internal/ranges/consensus/handoff.go", " && s.pairing.term != s.state.Term", ""}},
+		consensusTests, "TestASteadyCandidateDoesNotCountAHandoffsVote",
+	},
+	{
 		"R7", "a steady voter votes twice in a term",
 		[]edit{{"internal/ranges/consensus/elect.go", "request.Term <= s.state.Term", "request.Term < s.state.Term"}},
 		consensusTests, "TestASteadyVoterVotesOnceInATerm",

@@ -60,3 +60,38 @@ func TestASteadyCandidateAndItsVoterSpeakOnlyOnceTheirVotesAreDurable(t *testing
 	require.Equal(t, 1, w.deliverAll(nil), "the vote")
 	require.True(t, b.Status().Leads)
 }
+
+// R7: only an order lets a successor compare the logs, and a promise may be older than the leader's last entries.
+func TestASteadyCandidateDoesNotCountAHandoffsVote(t *testing.T) {
+	w, a, b, _ := steadyWorld(t)
+	b.CampaignWithout(a.serial)
+	b.poll(true)
+	w.deliver(w.mail[0])
+	promise := w.mail[1]
+	w.mail = nil
+
+	a.propose()
+	w.flow(appendsTo(b))
+	require.Greater(t, a.Status().Commit, b.LastIndex())
+	a.Transfer(b.serial)
+	a.poll(false)
+	w.mail = nil // the order
+	w.deliver(promise)
+	w.flow(nil)
+	if b.Status().Leads {
+		b.propose()
+		w.flow(nil)
+	}
+	require.False(t, b.Status().Leads)
+}
+
+func TestAPollDoesNotSpoilALaterHandoff(t *testing.T) {
+	w, a, b, _ := steadyWorld(t)
+	b.CampaignWithout(a.serial)
+	b.poll(true)
+	w.mail = nil
+	a.Transfer(b.serial)
+	a.poll(false)
+	w.flow(nil)
+	w.requireSteadyUnder(b)
+}

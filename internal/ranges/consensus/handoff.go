@@ -42,7 +42,7 @@ func (s *steady) succeed(order *wire.RangeMessage, d *wire.Descriptor) bool {
 		s.last != (raftlog.Position{Index: order.Index, Term: order.LogTerm}) {
 		return false
 	}
-	s.state.Commit = max(s.state.Commit, order.Commit)
+	s.state.Commit, s.pairing = max(s.state.Commit, order.Commit), pairing{}
 	s.vote(succeeding, s.id.Serial)
 	for _, r := range d.Replicas {
 		if r.Serial != s.id.Serial {
@@ -52,8 +52,9 @@ func (s *steady) succeed(order *wire.RangeMessage, d *wire.Descriptor) bool {
 	return true
 }
 
+// countVote takes the last leader's vote. A candidate that began the term by its own campaign has compared no logs, and must not.
 func (s *steady) countVote(m *wire.RangeMessage) {
-	if s.role == succeeding && m.Handoff {
+	if s.role == succeeding && m.Handoff && s.pairing.term != s.state.Term {
 		s.votedFor = true
 		s.leadIfElected()
 	}
