@@ -81,6 +81,11 @@ var standbyBugs = []bug{
 		"./test/sim", standbyReads,
 	},
 	{
+		"S6", "compactions go by the oldest time from before the standby began",
+		[]edit{{standbyHolder, ", Flush: state.Oldest < h.state.Oldest", ""}},
+		storeTests, "TestStandbyKeepsHistory",
+	},
+	{
 		"S6", "a standby collects the time that it shows",
 		[]edit{{"internal/ranges/holder/collect.go", "oldest = min(oldest, h.standby.Shown)", "_ = h.standby"}},
 		"./test/sim", standbyStops,

@@ -219,7 +219,8 @@ func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 	if s.Complete == 0 {
 		state.Oldest, state.Collected, state.Deeper = step.Timestamp, step.Timestamp, nil
 	}
-	return h.change(&command.Command{Timestamp: step.Timestamp, State: state})
+	// Compactions go by the state as of the last flush, and may meet the next link's tables before another.
+	return h.change(&command.Command{Timestamp: step.Timestamp, State: state, Flush: state.Oldest < h.state.Oldest})
 }
 
 func (h *importer) show(c *Call, _ hlc.Timestamp) verdict {
