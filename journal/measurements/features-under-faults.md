@@ -50,3 +50,29 @@ The 15 runs of the model had 192 faults, about 2,500 committed and 1,600 aborted
 ## Not tried
 
 The loss of unsynced writes, full disks, TLS, Python, Java, and schedules of purges. No run was long enough for ranges to forget committed imports, or for outcomes to expire.
+
+## A review of the later changes
+
+A third reader, who also wrote none of it, read the changes to the core from `31c83246` to `943e27a0`, and tested each suspicion. Two were right, and are fixed.
+Both were shown by directed tests, and neither on the real programs.
+
+| Bug | What happened |
+|---|---|
+| [820](../bugs/820-candidate-counted-a-handoffs-vote.md) | A candidate counted a handoff's vote without its order, and overwrote a committed entry |
+| [821](../bugs/821-standby-lost-history-to-an-old-horizon.md) | A compaction dropped versions that a standby had been sent as tables, and still covered |
+
+These held, with both fixes. The first five used throwaway tests.
+
+| Suspicion | Trial |
+|---|---|
+| A commit at an import's timestamp is lost, or shows an aborted import's rows | 600 histories on three stores. A stranded part committed at one of the phases' timestamps, beside an import that replaced, skipped, purged or replaced a span. About half aborted. Splits, lease moves and crashes came between the steps. Reads, counts and an export were checked, also after merges and a collection |
+| A table's footer miscounts staged rows | 43,817 counts agreed with a scan, among repeated tables, erasures, removals, live rows and compactions |
+| Polls, handoffs and recalls race in other ways | 8,000 short histories with lost and reordered messages. This is weak evidence: without the fix of 820, 5,647 passed and the next hung |
+| Elections without a Raft node, or clumps, lose writes beside `72cf4eef` | Three real clusters, with none, one and two such nodes, for 150 s each. After 85 kills, stops and pauses, all 405,906 acknowledged puts were there |
+| A buffer is used after it has been given back | The short tests of the library, imports and backups passed while each spare was overwritten on its return |
+| The quick decoder differs from the generated one | 33,276 inputs of its fuzz test. A search found no code that appends to a request's bytes |
+| Tiers or joins drop live versions | Only reading, and the existing model tests. Every merge takes neighbouring runs |
+| Earlier stores misread `LostUntil` or `RestoredUntil` | Each use was compared with that in `72cf4eef`, and four tests of upgrades passed. No directed test was written |
+
+Passing and noted locks were only read. They change the order of turns and not validation, and `72cf4eef` knows every field of a note.
+Seals beside the new elections were only read too, and no feed followed a commit at an import's timestamp.
