@@ -19,6 +19,11 @@ var outcomeBugs = []bug{
 		"./internal/node/rescue", "TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted",
 	},
 	{
+		"X7", "a partial recovery keeps an outcome whose writes may be lost",
+		[]edit{{"internal/node/rescue/whole.go", "order.Doubt = p.Whole", ""}},
+		"./internal/node/rescue", "TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost",
+	},
+	{
 		"R20", "a recovered node serves clients while it reverts",
 		[]edit{{"internal/node/kvservice/service.go", "if s.checkOpen != nil {", "if false {"}},
 		"./internal/node/rescue", "TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd",

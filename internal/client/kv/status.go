@@ -38,6 +38,9 @@ func (db *DB) Status(ctx context.Context, text string) (*api.TxnStatusResponse, 
 		}
 		return status, nil
 	case api.Code_TOO_OLD:
+		if id.Born == 0 { // A recovery has put its outcome in doubt.
+			return &api.TxnStatusResponse{State: api.TxnStatusResponse_UNKNOWN, KnownSince: known.Start}, nil
+		}
 		return nil, unknownOutcome("is too old for its outcome to be kept", known)
 	case api.Code_ABORTED, api.Code_CONDITION_FAILED:
 		if err := db.checkKnown(ctx, id, cluster, known); err != nil {

@@ -49,6 +49,37 @@ func TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted(t *testing.T) {
 	require.EqualValues(t, paid-1, c.planFor(2, 3).Whole)
 }
 
+// X7: the survivor has the outcome, but its replica of the key never got the write.
+func TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost(t *testing.T) {
+	c := start(t, 3)
+	c.Stop(2)
+	kept, lost := waybill.NewTxn().WithID("kept").Add(key(0), 1), waybill.NewTxn().WithID("lost").Add(key(1), 1)
+	whole := must(c.db.Exec(c.ctx, kept)).Timestamp
+	paid := must(c.db.Exec(c.ctx, lost)).Timestamp
+	c.sum() // It waits until the parts are resolved.
+	c.alter(span.Key(keys.User(key(1))), func(store *server.Stopped, m command.Machine) {
+		d := m.State.Range
+		log := store.Log.Group(raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).Serial})
+		require.NoError(t, replica.Replay(store.Engine, log, &m, func(cmd *command.Command) error {
+			return replica.WriteStopped(c.ctx, store.Engine, m, cmd)
+		}))
+		m.Progress.Floor = uint64(whole)
+		require.NoError(t, store.Engine.Remove(span.Key(keys.User(key(1))), replica.Locals(m)...))
+	})
+	require.EqualValues(t, whole, c.rescue(2, 3).Whole)
+
+	_, err := c.db.Exec(c.ctx, lost)
+	require.ErrorIs(t, err, waybill.ErrTooOld)
+	_, err = c.db.Get(c.ctx, key(1))
+	require.ErrorIs(t, err, waybill.ErrNotFound)
+	outcome := must(c.db.TxnStatus(c.ctx, "lost"))
+	require.Equal(t, waybill.TxnUnknown, outcome.State)
+	require.Greater(t, outcome.KnownSince, paid)
+
+	require.Equal(t, whole, must(c.db.Exec(c.ctx, kept)).Timestamp)
+	require.Equal(t, "1", string(must(c.db.Get(c.ctx, key(0)))))
+}
+
 // I9: the import fails after the recovery, though it may have committed at any time since its promise.
 func TestWholeTimeIsBeforeAnImportWhoseCommitMayBeLost(t *testing.T) {
 	c := start(t, 3)

@@ -181,6 +181,7 @@ func TestARangeWithNoReplicaLeftComesBackEmptyForARestore(t *testing.T) {
 		bounds = append(bounds, key(i))
 	}
 	require.NoError(t, c.db.Split(c.ctx, bounds...))
+	must(c.db.Exec(c.ctx, waybill.NewTxn().WithID("payment").Put(key(0), nil)))
 	before, link := c.sum(), must(c.db.Backup(c.ctx, url, waybill.BackupOptions{}))
 	c.awaitHealth()
 
@@ -195,6 +196,7 @@ func TestARangeWithNoReplicaLeftComesBackEmptyForARestore(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, emptied)
+	require.Equal(t, waybill.TxnUnknown, must(c.db.TxnStatus(c.ctx, "payment")).State)
 	_, err := c.db.Revert(c.ctx, waybill.Span{}, link.End)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 	for _, s := range emptied.Gaps(keys.Users) {

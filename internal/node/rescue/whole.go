@@ -27,8 +27,13 @@ func (p *Plan) leavesEmpty() bool {
 
 // order returns what is left for the survivors to do once they run.
 func (p *Plan) order() (order rewind.Order) {
-	if p.reverts {
+	switch {
+	case p.reverts:
 		order.To = p.Whole
+	case slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.From == nil && c.Span.Overlaps(keys.Users) }):
+		order.Doubt = 1 // Those keys have lost the writes of all times.
+	default:
+		order.Doubt = p.Whole
 	}
 	for _, s := range p.surveys {
 		for _, r := range s.Replicas {

@@ -29,6 +29,7 @@ var (
 // record is the one row by which the survivors agree on an order, and on who carries it out.
 type record struct {
 	To    hlc.Timestamp `json:",string"`
+	Doubt hlc.Timestamp `json:",string"`
 	Owner wire.StoreID
 	Done  bool
 
@@ -114,7 +115,11 @@ func (g *Gate) finish(ctx context.Context, n Node) error {
 		return err
 	}
 	if !r.Done {
-		g.closeFor(fmt.Sprintf("node %d is reverting all keys to %s", wire.NodeOf(r.Owner), hlc.Format(r.To)))
+		work := "reverting all keys to " + hlc.Format(r.To)
+		if r.To == 0 {
+			work = "marking the outcomes whose writes may be lost"
+		}
+		g.closeFor(fmt.Sprintf("node %d is %s", wire.NodeOf(r.Owner), work))
 		if r.Owner != n.Members.Self() {
 			return errNotOwner
 		}
@@ -141,7 +146,7 @@ func (g *Gate) agree(ctx context.Context, n Node) (r record, err error) {
 				return err
 			}
 			if earlier {
-				r = record{To: g.order.To, Done: g.order.To == 0}
+				r = record{To: g.order.To, Doubt: g.order.Doubt, Done: g.order.To == 0 && g.order.Doubt == 0}
 			}
 			r.Owner = n.Members.Self()
 			return r.write(tx)

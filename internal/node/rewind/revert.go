@@ -36,7 +36,11 @@ type reverter struct {
 
 // run returns the time at which it has marked the record as done.
 func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
-	for _, step := range []func(context.Context) error{r.endImports, r.revertRows, r.flush, r.awaitOutcomes} {
+	steps := []func(context.Context) error{r.endImports, r.revertRows, r.flush, r.awaitOutcomes}
+	if r.record.To == 0 {
+		steps = []func(context.Context) error{r.doubtOutcomes}
+	}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}

@@ -55,6 +55,9 @@ func (h *committer) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) 
 		}
 	}
 	e := api.AsError(refusal).CloneVT()
+	if len(e.Windows) > 0 { // A recovery has put this outcome in doubt.
+		from = max(from, e.Windows[0].Start)
+	}
 	e.Windows = []*api.Window{{Start: from, End: now}}
 	return e
 }
