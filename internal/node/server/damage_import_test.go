@@ -8,10 +8,17 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // startWithBadImport has a bad block in the first node's table of an import, which is also a side file of its log.
 func startWithBadImport(t *testing.T) *rotten {
+	r := startWithImport(t)
+	r.flipImport()
+	return r
+}
+
+func startWithImport(t *testing.T) *rotten {
 	r := &rotten{cluster: start(t, 3)}
 	r.awaitHealthy()
 	for i := range r.values {
@@ -31,8 +38,15 @@ func startWithBadImport(t *testing.T) *rotten {
 	}
 	r.Restart(0)
 	r.awaitHealthy()
-	r.flipIn("log", ".annex", r.values[badRow][:64])
 	return r
+}
+
+// flipImport damages the engine's table even if that is no longer the side file. On a slow machine the import sends its
+// rows twice, and a compaction then merges the two tables.
+func (r *rotten) flipImport() {
+	require.NoError(r.t, r.Node(0).Engine().Settle())
+	r.flipIn("log", ".annex", r.values[badRow][:64])
+	r.alterAny(0, "engine", ".table", flipping(r.values[badRow][:64]))
 }
 
 func (r *rotten) requireKeptAfterPowerCut() {
@@ -51,6 +65,20 @@ func TestMendedImportDoesNotCostTheStoreAtTheNextStart(t *testing.T) {
 	r.requireWhole()
 	require.False(t, r.Node(0).MetDamage())
 	require.Zero(t, r.Node(0).Healed(), "nothing was left to mend")
+}
+
+func TestImportThatWasStoredAgainIsMended(t *testing.T) {
+	r := startWithImport(t)
+	r.alterAny(0, "log", ".annex", func(table []byte) bool {
+		for range 4 { // So many are always compacted.
+			require.NoError(t, r.Node(0).Engine().IngestTable(table, "", keys.Users))
+		}
+		return false
+	})
+	r.flipImport()
+	r.meet()
+	r.requireMended()
+	r.requireKeptAfterPowerCut()
 }
 
 func TestDamagedImportIsMendedAfterARestart(t *testing.T) {

@@ -70,18 +70,24 @@ func (r *rotten) requireMended() {
 	require.Equal(r.t, wire.NewStoreID(1, 0), r.Node(0).Store())
 }
 
-func (r *rotten) flipIn(dir, suffix string, text []byte) {
-	r.alter(0, dir, suffix, func(content []byte) bool {
+func (r *rotten) flipIn(dir, suffix string, text []byte) { r.alter(0, dir, suffix, flipping(text)) }
+
+func flipping(text []byte) func(content []byte) bool {
+	return func(content []byte) bool {
 		at := bytes.Index(content, text)
 		if at >= 0 {
 			content[at] ^= 1
 		}
 		return at >= 0
-	})
+	}
 }
 
 func (r *rotten) alter(node int, dir, suffix string, change func(content []byte) bool) {
-	disk, changed := r.Disk(node), 0
+	require.Positive(r.t, r.alterAny(node, dir, suffix, change))
+}
+
+func (r *rotten) alterAny(node int, dir, suffix string, change func(content []byte) bool) (changed int) {
+	disk := r.Disk(node)
 	dir = servertest.Dir + "/data/" + dir + "/"
 	names, err := disk.List(dir)
 	require.NoError(r.t, err)
@@ -107,7 +113,7 @@ func (r *rotten) alter(node int, dir, suffix string, change func(content []byte)
 		}
 		require.NoError(r.t, file.Close())
 	}
-	require.Positive(r.t, changed)
+	return changed
 }
 
 func (r *rotten) lend(node int) {
@@ -126,13 +132,13 @@ func (r *rotten) requireRow(node, row int) {
 // meet reads badRow until the first node has been the one to try, which its lease alone does not ensure. No read may fail.
 func (r *rotten) meet() {
 	r.t.Helper()
-	for {
+	for reads := 0; ; reads++ {
 		_ = r.db.TransferLease(r.ctx, rowKey(badRow), 1) // It is refused once the node knows.
 		value, err := r.db.Get(r.ctx, rowKey(badRow))
-		require.NoError(r.t, err)
+		require.NoError(r.t, err, "after %d reads that met no damage", reads)
 		require.True(r.t, bytes.Equal(r.values[badRow], value))
 		nodes, err := r.db.Nodes(r.ctx)
-		require.NoError(r.t, err)
+		require.NoError(r.t, err, "after %d reads that met no damage", reads)
 		if r.Node(0).MetDamage() || nodes[0].Life > 0 {
 			return
 		}

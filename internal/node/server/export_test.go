@@ -19,3 +19,6 @@ func (n *Node) ReadAllRows() error {
 
 // ClusterVersion returns the one that the running store goes by.
 func (n *Node) ClusterVersion() uint32 { return n.current().members.ClusterVersion() }
+
+// Engine returns the running store's.
+func (n *Node) Engine() *mvcc.Engine { return n.current().storage.engine }
