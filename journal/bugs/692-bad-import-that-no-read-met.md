@@ -12,4 +12,6 @@ a sound table, and about 200 good reads in 15 s. With 12 copies on eight cores, 
 
 **Fix.** The test waits for compactions, and then damages the row in the side files and in any table that still has it whole. A failure says how many reads went before.
 
+**Limit.** With a fifth of a core for the three nodes under `-race`, about two runs in three still time out, nearly all while they import.
+
 **Test.** `TestImportThatWasStoredAgainIsMended`.

@@ -86,8 +86,8 @@ That was found by reading, and not staged. R6 has the same limit, since the orig
 | Case | Why |
 |---|---|
 | A crashes before the seal is made, or A and C are both in doubt | Nobody relies on a seal |
-| B was stopped with leases that it could not hand on, and A crashes before those ranges have elected | Only a holder offers a seal |
-| A crashes between the two steps of a change of voters | The joint configuration was not modelled |
+| B's ranges take longer to elect or to make seals than [its stop waits](../bugs/751-stop-ended-before-its-seals.md), and A crashes meanwhile | Only a holder offers a seal |
+| A crashes between the two steps of a change of voters | The joint configuration was not modelled ([693](../bugs/693-crash-in-a-change-of-voters.md)) |
 | B is silent, and under two keepers have stayed up | Nobody can be asked |
 | B was stopped while A was silent, or while an earlier promise still bound it | It makes no promise to A, since it would then need A's leave. Keepers may still do |
 | New: B is back and C is gone, while A reaches under two keepers | The seal cannot be lifted, and A works with B in no range |

@@ -201,6 +201,17 @@ func (r *Replica) release() {
 	}
 }
 
+// LastReleases is for a replica that has been closed. It returns the messages that release the last term it led, unless it knows
+// of a successor.
+func (r *Replica) LastReleases() []Envelope {
+	if r.group == nil || r.election.ledTerm == 0 || r.hint.Holder != 0 {
+		return nil
+	}
+	r.mail = nil
+	r.release()
+	return r.mail
+}
+
 func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	e := &r.election
 	// A replica that is cut off will learn nothing, and its callers had better ask the new holder.

@@ -73,12 +73,22 @@ func (r *Replica) keptApart() bool {
 	})
 }
 
-// Unsealed reports whether the replica leads, and could yet come to rely on a store's farewell. It may be called on any goroutine.
+// Unsealed reports whether the replica could yet come to rely on a store's farewell, perhaps after an election or the end of
+// a change of voters. It may be called on any goroutine.
 func (r *Replica) Unsealed(absent wire.StoreID, farewell *wire.Farewell) bool {
-	route := r.Route()
-	others := slices.DeleteFunc(trio(route.Range), func(store wire.StoreID) bool { return store == absent })
-	return route.Holder == r.env.Store && len(others) == 2 && farewell.Covers(others[0], others[1]) &&
-		r.present(others[0]) && r.present(others[1]) && r.sealing.relied.Load().GetFarewell().GetIncarnation() != farewell.Incarnation
+	d := r.Route().Range
+	votes := func(store wire.StoreID) bool {
+		m := d.ReplicaOn(store)
+		return m != nil && m.Role != wire.Replica_LEARNER
+	}
+	party := func(store wire.StoreID) bool { return slices.Contains(farewell.Promised, store) && r.present(store) }
+	switch {
+	case !votes(absent) || !votes(r.env.Store) || !lease.Majority(d, party):
+		return false
+	case !d.Joint() && (trio(d) == nil || r.sealing.relied.Load().GetFarewell().GetIncarnation() == farewell.Incarnation):
+		return false
+	}
+	return !r.env.Leftover(d)
 }
 
 // wantedSeal returns the store's seal for this range, if it has one.

@@ -20,6 +20,7 @@ func (s *Store) Stop(detach func()) {
 	s.beginStop()
 	detach()
 	s.Close()
+	s.releaseLeases()
 	if slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
 		voucher = 0
 	}
@@ -31,10 +32,20 @@ func (s *Store) Stop(detach func()) {
 	}
 }
 
+// releaseLeases lets the ranges that were held here elect at once (L10), and so have holders to offer seals while the farewell waits.
+// Even a drain leaves some: a peer that has yet to hear of it may hand a lease back.
+func (s *Store) releaseLeases() {
+	for _, r := range s.index.all() {
+		for _, release := range r.LastReleases() {
+			s.cfg.Network.Send(release.To, release.Message)
+		}
+	}
+}
+
 // sealPoll is how often a store that was told farewell looks whether its ranges have their seals.
 const sealPoll = 10 * time.Millisecond
 
-// AnswerSeals does what another store's book asks. It answers a farewell only once the ranges that are held here have sealed
+// AnswerSeals does what another store's book asks. It answers a farewell only once this store's ranges have sealed
 // that store out, so that a crash after the end of its stop finds them ready.
 func (s *Store) AnswerSeals(ctx context.Context, req *wire.SealRequest) *wire.SealAnswer {
 	answer := s.env.Seals.Answer(req)

@@ -69,6 +69,8 @@ type process struct {
 	store  *store.Store
 	inbox  chan func()
 	done   chan struct{}
+	// stopping says that it can still send, though it may no longer receive.
+	stopping atomic.Bool
 }
 
 // Run calls test with n stores, of which the first three each have a replica of every range, and the
@@ -190,6 +192,8 @@ func (c *Cluster) Crash(id wire.StoreID) {
 func (c *Cluster) Stop(id wire.StoreID) {
 	n := c.node(id)
 	p := n.running.Load()
+	p.stopping.Store(true)
+	defer p.stopping.Store(false)
 	p.store.Stop(func() {
 		n.running.Store(nil)
 		close(p.done)

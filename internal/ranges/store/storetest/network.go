@@ -39,10 +39,14 @@ type network struct {
 
 func (n network) reach(to wire.StoreID) *process {
 	other := n.cluster.node(to)
-	if n.node.running.Load() != n.process || n.cluster.parted(n.node.id, to) {
+	if n.ended() || n.cluster.parted(n.node.id, to) {
 		return nil
 	}
 	return other.running.Load()
+}
+
+func (n network) ended() bool {
+	return n.node.running.Load() != n.process && !n.process.stopping.Load()
 }
 
 func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool)) {

@@ -37,7 +37,7 @@ func (n network) AskSeals(ctx context.Context, req *wire.SealRequest) (*wire.Sea
 	f := n.cluster.sealFilter.Load()
 	passes := f == nil || *f == nil || (*f)(req)
 	to := n.cluster.node(req.To).running.Load()
-	if !passes || to == nil || n.cluster.parted(n.node.id, req.To) || n.node.running.Load() != n.process && req.Farewell == nil {
+	if !passes || to == nil || n.cluster.parted(n.node.id, req.To) || n.ended() {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "store %d cannot be reached", req.To)
 	}
 	return to.store.AnswerSeals(ctx, req.CloneVT()), nil
