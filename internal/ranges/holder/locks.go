@@ -157,8 +157,10 @@ func (h *reader) narrow(lock *txn.SpanLock, page span.Span) {
 // renew answers with the range's route, which says what it has covered. Each try counts, also one that the gate stops,
 // since a split can close that for longer than a lock lasts.
 func (h *reader) renew(c *Call) Wait {
+	mono := h.env.Mono()
+	c.Began = cmp.Or(c.Began, mono)
 	h.mu.Lock()
-	h.txns.Renew(c.Request.Get.Renews, c.deadline(), h.env.Mono())
+	h.txns.Renew(c.Request.Get.Renews, c.deadline(), mono)
 	h.mu.Unlock()
 	return h.locked(c, func(*Call, hlc.Timestamp) verdict {
 		h.noteLocks(h.env.Mono())
