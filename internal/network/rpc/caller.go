@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/peer"
 
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/account"
 )
 
@@ -14,6 +15,7 @@ import (
 type CallerConn struct {
 	net.Conn
 	account *account.Account
+	intake  *pace.Intake
 	// unread is its first bytes, which are read a second time.
 	unread  []byte
 	dropped dropped

@@ -29,7 +29,7 @@ func (onFree) Get(size int) *[]byte { return new(make([]byte, size)) }
 func (f onFree) Put(*[]byte)        { f() }
 
 func (w Watched) marshal() (mem.BufferSlice, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, leastPooled), w.Message)
+	data, err := encode(w.Message, leastPooled)
 	if err != nil {
 		w.Freed()
 		return nil, err
@@ -85,16 +85,24 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
 	case Watched:
 		return m.marshal()
-	case Message:
-		data := make([]byte, m.SizeVT())
-		_, err := m.MarshalToSizedBufferVT(data)
-		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	case proto.Message:
-		data, err := proto.Marshal(m)
+		data, err := encode(m, 0)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	default:
 		return nil, fmt.Errorf("cannot encode a %T", v)
 	}
+}
+
+// encode returns a message in a new buffer of at least some capacity.
+func encode(message proto.Message, capacity int) ([]byte, error) {
+	m, generated := message.(Message)
+	if !generated {
+		return proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, capacity), message)
+	}
+	size := m.SizeVT()
+	data := make([]byte, size, max(size, capacity))
+	_, err := m.MarshalToSizedBufferVT(data)
+	return data, err
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {

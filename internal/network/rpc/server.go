@@ -132,8 +132,9 @@ func (c sorter) Clone() credentials.TransportCredentials {
 func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	s, own := c.server, raw.(*account.Account)
 	defer context.AfterFunc(s.ctx, func() { _ = own.Close() })()
-	if c.Info().SecurityProtocol == "tls" {
-		raw = auth.NewConn(own)
+	paced := &pacedConn{Conn: own}
+	if raw = paced; c.Info().SecurityProtocol == "tls" {
+		raw = auth.NewConn(paced)
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
 	s.reporter.Handshake(err)
@@ -154,7 +155,9 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 			watched.AfterRetired(parting.goAway)
 			conn = parting
 		}
-		return newCallerConn(conn, own, preface), info, nil
+		caller := newCallerConn(conn, own, preface)
+		caller.intake = &paced.intake
+		return caller, info, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -21,11 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
-const (
-	maxBatchCalls = 1024
-	// A value over peekBytes is not peeked, since it would be in memory before there is room for it.
-	peekBytes = 2 << 10
-)
+const maxBatchCalls = 1024
 
 var (
 	errManyCalls = api.Errorf(api.Code_INVALID, "the message is over the limit of %d calls", maxBatchCalls)
@@ -80,6 +76,7 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 }
 
 func (b *batchStream) read() error {
+	conn := rpc.ConnOf(b.ctx)
 	for {
 		if err := b.out.awaitRoom(); err != nil {
 			return err
@@ -88,6 +85,7 @@ func (b *batchStream) read() error {
 		m.users.Store(1)
 		calls, err := m.receive(b.ctx)
 		if err == nil {
+			conn.CountBatched(len(calls))
 			err = b.serve(calls, m)
 		}
 		if m.done(); err != nil {
@@ -97,7 +95,7 @@ func (b *batchStream) read() error {
 }
 
 func (b *batchStream) serve(calls []*api.Call, m *message) error {
-	var plain []*api.Call
+	plain := calls[:0]
 	for _, call := range calls {
 		// A step that came twice could otherwise be taken for one of the next run.
 		if call.Id <= b.lastID {
@@ -146,46 +144,6 @@ func given(fields ...bool) (n int) {
 		}
 	}
 	return n
-}
-
-func peekable(get *api.GetRequest) bool {
-	return get != nil && get.AsOf == 0 && len(get.Keys) == 0 && len(get.Key) > 0 && len(get.Key) <= api.MaxKeyBytes
-}
-
-// peek answers what gets it can from the store's memory, and returns the others. That costs less than to refuse them, so it takes no budget.
-func (b *batchStream) peek(calls []*api.Call) (left []*api.Call) {
-	type found struct {
-		answer api.Answer
-		row    api.KeyValue
-		rows   [1]*api.KeyValue
-	}
-	began, tagged, all := time.Now(), make([][]byte, len(calls)), make([]found, len(calls))
-	for i, call := range calls {
-		tagged[i] = keys.User(call.Get.Key)
-	}
-	answers := make([]*api.Answer, 0, len(calls))
-	b.local.Peek(tagged, func(i int, v rows.Entry, at hlc.Timestamp) {
-		if len(v.Value) > peekBytes {
-			return
-		}
-		f := &all[i]
-		if f.row.Key, f.row.Absent = calls[i].Get.Key, v.Deleted; !v.Deleted {
-			f.row.Value, f.row.Timestamp = append([]byte(nil), v.Value...), v.Timestamp
-		}
-		f.rows[0] = &f.row
-		f.answer.Id, f.answer.Timestamp, f.answer.Rows = calls[i].Id, at, f.rows[:]
-		answers = append(answers, &f.answer)
-	})
-	if len(answers) > 0 {
-		b.out.add(answers...)
-		b.local.CountGets(len(answers), time.Since(began))
-	}
-	for i, call := range calls {
-		if all[i].answer.Id == 0 {
-			left = append(left, call)
-		}
-	}
-	return left
 }
 
 // start runs a call that is no step of a transaction.

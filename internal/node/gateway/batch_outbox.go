@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const (
@@ -31,29 +32,62 @@ type outbox struct {
 // parcel is the answers of one message.
 type parcel struct {
 	answers []*api.Answer
+	// encoded, unless nil, has more of them, as the fields of an api.Answers.
+	encoded *rpc.Frame
 	bytes   int
 	written chan struct{}
+}
+
+// send has the parcel written. Protobuf copies what it takes for unknown fields as they are.
+func (p *parcel) send(send func(*api.Answers) error) error {
+	message := &api.Answers{Answers: p.answers}
+	if p.encoded != nil {
+		defer p.encoded.Release()
+		message.ProtoReflect().SetUnknown(p.encoded.Payload())
+	}
+	return send(message)
 }
 
 func newOutbox(ctx context.Context) *outbox {
 	return &outbox{ctx: ctx, filled: make(chan struct{}, 1), shrunk: make(chan struct{}, 1)}
 }
 
-// add queues some answers, and returns what is closed once they have been written.
-func (o *outbox) add(answers ...*api.Answer) (written <-chan struct{}) {
-	bytes := 0
-	for _, answer := range answers {
-		bytes += answer.SizeVT()
-	}
+// add queues an answer, and returns what is closed once it has been written.
+func (o *outbox) add(answer *api.Answer) (written <-chan struct{}) {
+	bytes := answer.SizeVT()
+	defer pace.Signal(o.filled)
 	o.mu.Lock()
+	defer o.mu.Unlock()
+	p := o.parcelFor(bytes)
+	p.answers = append(p.answers, answer)
+	return p.written
+}
+
+// addEncoded takes over a frame of answers, which may be empty.
+func (o *outbox) addEncoded(answers *rpc.Frame) {
+	if answers.Size() == 0 {
+		answers.Release()
+		return
+	}
+	defer pace.Signal(o.filled)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.parcelFor(answers.Size()); p.encoded == nil {
+		p.encoded = answers
+	} else {
+		p.encoded.Bytes = append(p.encoded.Bytes, answers.Payload()...)
+		answers.Release()
+	}
+}
+
+// parcelFor returns the parcel that takes so many more bytes, and counts them. It needs mu.
+func (o *outbox) parcelFor(bytes int) *parcel {
 	if len(o.queue) == 0 || o.queue[len(o.queue)-1].bytes+bytes > unsentBytes {
 		o.queue = append(o.queue, &parcel{written: make(chan struct{})})
 	}
 	p := o.queue[len(o.queue)-1]
-	p.answers, p.bytes, o.unsent = append(p.answers, answers...), p.bytes+bytes, o.unsent+bytes
-	o.mu.Unlock()
-	pace.Signal(o.filled)
-	return p.written
+	p.bytes, o.unsent = p.bytes+bytes, o.unsent+bytes
+	return p
 }
 
 // awaitRoom returns once the caller has taken most of its answers.
@@ -89,14 +123,11 @@ func (o *outbox) write(greeting *api.Answers, send func(*api.Answers) error) err
 	defer hold.Release()
 	beat := time.NewTicker(beatEvery)
 	defer beat.Stop()
-	for message, p := greeting, (&parcel{written: make(chan struct{})}); ; message = (&api.Answers{Answers: p.answers}) {
-		if err := send(message); err != nil {
-			return err
-		}
-		hold.Release()
-		close(p.written)
-		var unsent int
-		p, unsent = o.next(p.bytes)
+	if err := send(greeting); err != nil {
+		return err
+	}
+	for sent := 0; ; {
+		p, unsent := o.next(sent)
 		pace.Signal(o.shrunk)
 		for p == nil {
 			select {
@@ -110,5 +141,11 @@ func (o *outbox) write(greeting *api.Answers, send func(*api.Answers) error) err
 			}
 		}
 		hold.Send(unsent)
+		if err := p.send(send); err != nil {
+			return err
+		}
+		hold.Release()
+		close(p.written)
+		sent = p.bytes
 	}
 }

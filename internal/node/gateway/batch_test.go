@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -117,6 +118,28 @@ func TestBatchAnswersEachCallAndHintsAtTheHolder(t *testing.T) {
 	}
 	require.Len(t, silent, 1, "only the holder gives no hint")
 	require.Equal(t, []uint32{silent[0], silent[0]}, hinted)
+}
+
+// Gets that are answered from memory share their messages and buffers, and a message with those that are not.
+func TestBatchKeepsManyGetsApart(t *testing.T) {
+	t.Parallel()
+	b := openBatch(t, servertest.Start(t, 1).Endpoints()[0])
+	want := []*api.KeyValue{{Key: []byte("absent"), Absent: true}}
+	for i, size := range []int{0, 1, 200, 2048, 2049, 5000} {
+		key, value := strings.Repeat("k", 1+50*i), bytes.Repeat([]byte{byte(i)}, size)
+		want = append(want, &api.KeyValue{Key: []byte(key), Value: value, Timestamp: b.put(key, value)})
+	}
+	for round := range 3 {
+		calls := make([]*api.Call, 1000)
+		for i := range calls {
+			calls[i] = getCall(string(want[(i+round)%len(want)].Key))
+		}
+		for i, answer := range b.all(calls...) {
+			require.Len(t, answer.Rows, 1, answer.Error)
+			require.True(t, proto.Equal(want[(i+round)%len(want)], answer.Rows[0]), answer)
+			require.GreaterOrEqual(t, answer.Timestamp, max(1, answer.Rows[0].Timestamp))
+		}
+	}
 }
 
 func TestBatchScansAPageAtATimeInOneSnapshot(t *testing.T) {
