@@ -9,10 +9,12 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 	goclient "github.com/tallowmere/waybill/internal/programs/workload/driver"
@@ -79,6 +81,27 @@ func TestNodesCost(t *testing.T) {
 	}
 	count, findings := l.Violations()
 	require.Zero(t, count, findings)
+}
+
+// TestWaitingCallers prints the rate of callers that each wait for one get before the next, whom a node's gaps would slow.
+func TestWaitingCallers(t *testing.T) {
+	measuring(t)
+	store := openStreams(t, startCluster(t, 1).Endpoints, nil)
+	for _, callers := range []int{8, 64} {
+		var all errgroup.Group
+		var gets atomic.Int64
+		end := time.Now().Add(time.Duration(*seconds) * time.Second)
+		for i := range callers {
+			all.Go(func() (err error) {
+				for key := fmt.Append(nil, "waiting/", i); err == nil && time.Now().Before(end); gets.Add(1) {
+					_, err = store.Get(t.Context(), key)
+				}
+				return err
+			})
+		}
+		require.NoError(t, all.Wait())
+		fmt.Printf("%d waiting callers: %d/s\n", callers, gets.Load()/int64(*seconds))
+	}
 }
 
 // TestClientsRates has each client's own callers read, or read and write, one of many keys at a time.
