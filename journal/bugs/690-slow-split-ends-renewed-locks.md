@@ -10,3 +10,6 @@ In twelve runs after the first two changes, Updates took six extra runs in all, 
 
 **Test.** `TestLongUpdateKeepsItsLocksThroughASlowSplit` failed 20 of 20 runs before, and passed 300 of 300 after. Another replica wins the election in only about one run of 25, so the last change is seldom tested.
 A draft with shorter runs still lost its locks twice in 3,400. No trace caught that. Its renewals ended after 6 s, by design, and its slowest traced runs took about that long.
+
+**Afterwards.** `TestUpdateGetsThroughIfItsRangeSplitsDuringEachCommit` passed 60 of 60 traced runs, with 79 to 86 runs for its 20 Updates.
+The first election is still slow at 300 ms: the candidate campaigns again before its votes can arrive, and so spends up to six terms. Its back-off then exceeds the round trip. In those runs, no new range waited more than 3.2 s for a holder.
