@@ -28,20 +28,39 @@ Only the last was built. The others were ruled out on paper.
 - **It stops at a gap.** The comparison could bridge one, but feeds and reads as of a time would then be wrong for that period, unseen.
 - **The first load has one time.** Loading a week of history would multiply it, and `backup history` has that past.
 
+## What following costs
+
+An early run on a busy machine lagged by up to 117 s, on 73% of the primary's CPU, while the primary loaded by import. Profiles showed that ordinary traffic costs a standby little, and bulk rows much.
+Each replica sorted them into a buffer (31% of the CPU time) and wrote that as a table (20%), where an import's holder makes one table for all.
+
+These are single runs of `bench standby` on a shared machine, in core-seconds of the standby's nodes.
+
+| Large blocks go as | First load of 0.4 GB | Following the loading of 500,000 shipments | Following 25,000 requests/s for a minute |
+|---|---|---|---|
+| Batches | 20.1 | | |
+| Tables, where their span is empty (`c5642d8d`) | 5.4 | 15.4 | 13.4 |
+| Tables everywhere | | 8.3 | 11.3 |
+
+The limit to empty spans came from a wrong guess, that a table among other rows costs an extra flush. A large batch brings one on too. What a table does cost is its span's entries in the caches, which a standby's readers must fill again; that was not measured.
+The last row is not in this version, which makes tables only for empty spans. The runs below had it.
+
+Each look for a link still reads all manifests of the chain, of which there are up to about 170.
+
 ## Figures
 
-One run of `bench/standby.sh`, with both clusters, the clients and the blob server on three cores of a machine at a load of 200. So they are no benchmark.
-The ledger mix ran at 5,000 requests/s on 1,000,000 shipments (7.75 million rows, about 1 GB), with links every 5 s, two imports and a purge.
+[The manual](../../docs/performance.md#standby) has the method. The two kinds of run took turns. "Before" is the greatest lag during the first load and the loading of the ledger.
+"Wait" is how long the virtual machine's cores waited for their host, in all: it disturbed the first run and the last.
 
-| | |
-|---|---|
-| Promotion, with the job's node killed as it began | 2.7 s, and then equal fingerprints |
-| Lag | Median 8.0 s. At most 117 s, in a period that includes catching up with the load by import |
-| CPU time of the nodes, in that period | Primary 143 s, standby 104 s |
+| Run | Seed | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | The primary's p99: reads, transactions, ms | Wait, s |
+|---|---|---|---|---|---|---|
+| 1.65 GB | 1012190251 | 12.2, 3.7, 11.3 | 66, 592 | 2.26 | 317, 422 | 467 |
+| 10 GB, kills | 2433426571 | 37.8, 5.4, 15.5 | 225, 607 | 3.66 | 17, 70 | 2 |
+| 1.65 GB | 4198179760 | 11.0, 3.8, 11.9 | 36, 411 | 2.10 | 9.3, 40 | 1 |
+| 10 GB, kills | 2492460589 | 54.3, 5.5, 16.8 | 214, 617 | 2.73 | 42, 101 | 6 |
+| 1.65 GB | 2408397610 | 9.5, 4.0, 14.7 | 31, 430 | 2.50 | 9.3, 35 | 2 |
+| 10 GB, kills | 2952778538 | 42.8, 5.6, 17.7 | 227, 657 | 2.86 | 688, 848 | 44 |
 
-The aims were a lag of at most 15 s and half of the primary's CPU at the main job's full rate, and a promotion in 10 s at 10 GB. None of those has been measured.
-At this low rate most of the work is imported rows, and for those the standby is the slower: each replica builds its own batch, where an import's holder makes one table for all.
-Tables would need care, since one may survive a crash that loses the state before it (R2).
+The primary served the full rate in every run, with no failed request. At 10 GB it was over the latency limits, with caches of 48 MiB; the cause was not looked for.
 
 ## What failed
 
@@ -49,3 +68,5 @@ Tables would need care, since one may survive a crash that loses the state befor
   Its pin now holds all later chains.
 - **Two planted bugs were missed at first.** A scan consults a deleted stretch only on meeting a deleted key, and slowing the network did not make `now` go by clocks.
 - **A gap in the simulator was the simulator's.** Its operator collects the outcomes under own IDs with no regard for backups. The standby stopped, as it should.
+- **Tables were checked against crashes, and not against a horizon that moves back.** They need no flush, so a compaction could meet them under the empty cluster's later horizon. A review found that (bug 821).
+- **A lag of 122 s on one starved core was the primary's,** whose links were late. The drill now reports the backup's lag beside the standby's.
