@@ -116,6 +116,9 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 	if err := h.writable(e); err != nil {
 		return nil, err
 	}
+	if ts := e.plan.Txn.ReadTimestamp; e.contested != nil && len(e.plan.Txn.Reads) > 0 && ts < e.state.Oldest {
+		return nil, notCovered(ts, e.state.Oldest, h.env.Clock.Now()) // for the reason given at unchanged
+	}
 	if e.contested != nil {
 		return nil, txn.Conflict(e.contested)
 	}

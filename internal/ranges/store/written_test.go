@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
@@ -127,5 +128,19 @@ func TestOwnIDsPartThatHasLostWaitsForNoOther(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		require.NotEmpty(t, stale)
 		require.Equal(t, api.Code_CONFLICT, (<-stale).Error.GetCode())
+	})
+}
+
+// A client takes a conflict as final, though an earlier copy of so old a commit may have passed.
+func TestCommitWhoseHistoryIsGoneHasNoConflictWithAWrittenPart(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		first := c.Must(Put("z", "first")).Timestamp
+		second := c.Must(Put("z", "second")).Timestamp
+		time.Sleep(time.Second)
+		walk(c, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: &wire.Collect{Oldest: second}})
+		writePart(c)
+		requireCode(c, api.Code_NOT_COVERED, Commit(&wire.Txn{
+			ReadTimestamp: first, Reads: []*wire.Span{{Start: Key("z")}}, Writes: []*wire.Write{{Key: Key("z")}},
+		}))
 	})
 }
