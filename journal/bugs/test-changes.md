@@ -420,3 +420,6 @@ Someone who wrote none of them read these from the diff, up to 3c357e89. Every t
 | `TestNodesCost` stops offering load to a way that has fallen behind. Nobody had listed this | It only measures, and prints the rate at which that happened |
 
 Stricter are `TestWaits`, `TestRandomHistoriesAreSafeAndEndSteady`, `TestWorkFollowsWhatChanged`, and `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun`, which is no longer expected to fail. The rest change only names and types.
+
+The thin clients' scene of a proxy's errors once saw a commit succeed whose answer it meant to lose. That run was not traced. By reading, its network had two ways past the fault: a connection that was being made as the others were diverted,
+and a slow commit's second copy on another connection. Both are closed, and the assertions are unchanged.

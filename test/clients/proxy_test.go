@@ -58,7 +58,8 @@ func startNetwork(t *testing.T, targets []string) *network {
 }
 
 func (n *network) connect(node int, client net.Conn, target string) {
-	if detour := n.detour.Load(); detour != nil {
+	detour := n.detour.Load()
+	if detour != nil {
 		target = *detour
 	}
 	server, err := net.Dial("tcp", target)
@@ -68,6 +69,9 @@ func (n *network) connect(node int, client net.Conn, target string) {
 	}
 	l := &link{node: node, client: client, server: server}
 	n.links.Store(l, nil)
+	if n.detour.Load() != detour { // Whoever changed it may have missed this link.
+		l.cut()
+	}
 	context.AfterFunc(n.ctx, func() {
 		l.kept.Store(false)
 		l.cut()

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -234,18 +235,20 @@ func sharedBuffers(s *stage) {
 
 // loseAnswer cuts the connection of the next commit, once that has been applied.
 func (s *stage) loseAnswer(name string, then func()) *atomic.Bool {
-	var sent atomic.Pointer[link]
+	var sent sync.Map // If the commit is slow, a copy goes over another connection.
 	var lost atomic.Bool
 	s.net.setFilter(func(l *link, request bool, data []byte) bool {
-		if request && isMarked(data) {
-			sent.CompareAndSwap(nil, l)
+		if request && isMarked(data) && !lost.Load() {
+			sent.Store(l, nil)
 		}
-		if request || sent.Load() != l {
+		if _, awaited := sent.Load(l); request || !awaited {
 			return true
 		}
 		if s.stored(name) != nil && !lost.Swap(true) {
 			then()
-			l.cut()
+			for l := range sent.Range {
+				l.(*link).cut()
+			}
 		}
 		return !lost.Load()
 	})
