@@ -398,7 +398,7 @@ A second reader finds both stricter. The first's planted bug was caught again, b
 
 ### From 31c83246 on
 
-Someone who wrote none of them read these from the diff, up to 3c357e89. Every test that has gone is there under a new name.
+Someone who wrote none of them read these from the diff, up to 66200c40. Every test that has gone is there under a new name.
 
 | Looser, and made strict again | What it lost | Now |
 |---|---|---|
@@ -407,6 +407,7 @@ Someone who wrote none of them read these from the diff, up to 3c357e89. Every t
 | Looser, and left so | Why it stays |
 |---|---|
 | That test's old part had an anchor that answered. An import still waits for such a part, so the old test would still fail | The known issue was about an anchor without a majority, and going ahead can fail the job. The new `TestImportWaitsBrieflyForAPartWhoseAnchorAnswers` keeps the scene, and allows 1 s. It takes about 0.7 |
+| `servertest`'s `Crash` is a stop that then loses unsynced bytes, and a stop now releases its leases. So the tests that use it no longer wait for a lease to lapse | No assertion changed. Crashes in `storetest`, the simulator and the fault suite still release nothing |
 
 | As strict | Why |
 |---|---|
@@ -416,10 +417,12 @@ Someone who wrote none of them read these from the diff, up to 3c357e89. Every t
 | `TestRandomHistoriesMatchAModel` leaves its new ballast out of the check after a power cut | Every key of the model is still compared. The ballast's own survival is not |
 | The checker models a restore in place, and the load has one more client | The new rules excuse no refused scan. Old seeds now run differently, so one that showed a bug may no longer set its scene |
 | The scenes with a far node move its first lease before the writers start. Nobody had listed this | The older tests' writers use another range, and each round still asks for the move |
+| `startWithBadImport` waits for compactions, and damages the table as well as the side file | The read must still meet the damage, within the same limits |
+| In `storetest`, a store can send while it stops | So can a real node. One that crashes still cannot |
 | The thin clients' busy key, long queue and TLS test moved | The assertions are the same, and TLS has one more |
 | `TestNodesCost` stops offering load to a way that has fallen behind. Nobody had listed this | It only measures, and prints the rate at which that happened |
 
-Stricter are `TestWaits`, `TestRandomHistoriesAreSafeAndEndSteady`, `TestWorkFollowsWhatChanged`, and `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun`, which is no longer expected to fail. The rest change only names and types.
+Stricter are `TestWaits`, `TestRandomHistoriesAreSafeAndEndSteady`, `TestWorkFollowsWhatChanged`, `TestARangeWithNoReplicaLeftComesBackEmptyForARestore`, and `TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun`, which is no longer expected to fail. The rest change only names and types.
 
 The thin clients' scene of a proxy's errors once saw a commit succeed whose answer it meant to lose. That run was not traced. By reading, its network had two ways past the fault: a connection that was being made as the others were diverted,
-and a slow commit's second copy on another connection. Both are closed, and the assertions are unchanged.
+and a slow commit's second copy on another connection. Both are closed, and the assertions are unchanged. A second reader finds it as strict.

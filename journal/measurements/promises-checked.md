@@ -381,7 +381,7 @@ New IDs are N for this release's features and G for sentences of the guarantees 
 | 2f03bcf9 | 5403, mostly crashes beside an absent node | 203,585 | 20 | 9 | Passed; 1.97 s, and 2.42 s from the start. An `abandon` took 3.79 s to serve |
 | d3c22a3c | 5404, on three nodes | 63,579 | 10 | 3 | Passed; 2.01 s, and 3.57 s from the start |
 
-A fault with several steps counts for each. The first two records each failed at first by one operation: a replay that `Update` then threw away. Nobody but their author has read these changes to the rules.
+A fault with several steps counts for each. The first two records each failed at first by one operation: a replay that `Update` then threw away. [A second reader](#the-recorders-changed-rules) has judged these changes to the rules.
 
 | Rule | Why it was wrong |
 |---|---|
@@ -422,3 +422,44 @@ it compares, and all six lay in the right half, below that half's horizon. So th
 | Broken at 795ea7c4 in other testers' aimed scenes. The fixes have tests, but these runs do not aim at them | One old disk loses no write (P9.2, G1): 590. A replica keeps its live rows (P1.1, N2): 570. No compaction uncovers an import's row (P6): 580. A promoted standby is exactly its time, to a transaction that began on the primary, and in its backups (N2): 520, 524. A revoked certificate stays refused (N4, N16): 521 |
 | In doubt | The old rate returns after a fault (P10.1): held in two runs of three, as above |
 | Not judged | Bad files (P6.6), exports among tombstones (P7.7), overload (the rest of P10.1, P10.3, P10.4), the runbook (R9, N17), upgrades (U), mixing (M1), security (S, the rest of N4), `status` (C4), size (Z), purge schedules (N9), IDs and cursors after a promotion (N11), comparing replicas (N15), returns (N18), G3, G7 to G10 |
+
+## After the changes to elections, locks and tiers
+
+Another model that wrote none of the code used the same recorder, on six nodes in three zones. All runs shared a 32-core virtual machine at load averages of about 60 to 125. The records and the fault suite had seven of its cores, but not to themselves.
+The recorder gained bad input files, reverts of up to 21,000 rows, cursors and own IDs after a promotion, a clean restart beside a dead node, a second `init`, and `range check` after the faults.
+
+### The recorder's changed rules
+
+| Rule | Verdict |
+|---|---|
+| A later run's first read is fresh as of the end of the run before | Right. That is still later than the call of `Update` |
+| A call that commits may have had a failed attempt | Right, since it must have been unanswered at the time |
+| A replay may have one early read | Right, but looser than the manual: a record does not show which key was the hottest, or whether a later run was a replay. It never excuses a run that committed or returned |
+| The crash beside a dead node comes at 3 s | Right. No record has one between 4 and 10 s after the death |
+
+### Each run
+
+| Run | Commit | Operations | Faults | Result |
+|---|---|---|---|---|
+| Record, seed 8100, four kinds of fault | 04931190 | 137,872 | 8 | Passed |
+| Record, seed 8101, all 29 kinds, with 5 s of history | 04931190 | 373,694 | 41 | No wrong answer. **Failed** on time: four probes waited up to 8.01 s, and may wait 5 |
+| Record, seed 8102, all kinds | d6bce6b1 | 511,097 | 50 | Passed, with 17 promotions. The slowest timed failover took 2.19 s, and a crash beside a stopped node 3.41 s from the start |
+| Record, seed 8103, mostly stops, after the fix of 751 | a1d66aba | 169,881 | 18 | Passed; 2.31 s after a crash beside a stopped node. An old disk beside an absent node, which has no limit, cost 9.17 s |
+| Fault suite, seed 8111, `--wide --harsh`, 5 min | d6bce6b1 | 897,182 | 116 | Passed. The slower of two failovers took 1.98 s, and the old rate was back at once in all 22 checks |
+| Simulator, 2,000 new seeds with `-tags invariants`: 1,000 from 810,001, 500 from 1,810,001, and 250 each from 2,810,001 and 3,810,001 | d6bce6b1 | | | Passed |
+
+In seed 8101 a node was killed within about 0.1 s of another's return from a crash, and ranges that the two shared waited until it was back. By the logs' times, it cannot have vouched for the returned node.
+[The guarantees](../../docs/guarantees.md) state that wait, but the recorder does not excuse it. Its rule was not changed, and the seed was not run again.
+The checker caught all 45 corruptions of that record. None of those aims at the new scenes.
+
+### Verdicts at d6bce6b1
+
+"Held" means in seeds 8102 and 8111 and the simulator. Bug [820](../bugs/820-candidate-counted-a-handoffs-vote.md), which could lose a committed write, was in 04931190, and **neither record of that commit showed it.** A review found it, and d6bce6b1 has the fix.
+
+| Verdict | Promises |
+|---|---|
+| Held, and not judged last time | Bad files (P6.6), 116 times. A clean restart beside a dead node (G3), twice. Times just after a promoted standby's are refused (N19), 17 times |
+| Held | P1.1, P1.3, P2.1 to P2.5, P3, P4, P5, P6.1 to P6.5, P7.1 to P7.5, P8, P9.1, P9.2, P9.4, R1 to R5, R8, F1 to F3, C1, N1 (now with reverts), N2, N8, N10, N12, G2, G4, G6 |
+| Held in the part that was tried | After a promotion, the primary's cursors are refused (N11) and `txn status` says from when it knows (G10); no standby had own IDs. A second `init` is refused (M1). `revert` (R9). `range check` raises no false alarm (N15). The old rate returns (P10.1), without overload. One old disk (G1). As last time: P1.2, P2.6, P2.7, P7.6, P7.8, P10.2, P10.5, R6, R7, N3, N5, N6, N13, N14, C2, C3. Repeats under a short history (G5) were recorded only at 04931190 |
+| Broken in others' aimed scenes, though not in these runs | A crash beside a stopped node goes on (P9.3): [751](../bugs/751-stop-ended-before-its-seals.md), since fixed, and [693](../bugs/693-crash-in-a-change-of-voters.md), a known issue. A repeat after a partial recovery (P4.4, R9): [870](../bugs/870-partial-recovery-acknowledged-a-lost-repeat.md), since fixed. A resent commit that is older than `history` could run again (P4.1, P4.3): [689](../bugs/689-conflict-in-place-of-lost-history.md), since fixed. The other [known issues](../../docs/known-issues.md) limit R1, P2.6 and F2, and were not run again |
+| Not judged | P7.7, P10.3, P10.4, U, S, Z, C4, N4, N7, N9, N16 to N18, G7 to G9. Nor these new ones: renewed locks outlast a failover (N20), imports pass a stranded transaction (N21), outcomes after `recover --whole` (N22), the rate of copies (N23), a swamped program's refusals (N24) |
