@@ -146,9 +146,15 @@ func TestTransactionBehindAPartWithALostAnchorKeepsNoKeysElsewhere(t *testing.T)
 		})
 		time.Sleep(time.Second)
 		// The younger one comes just after the crash, to a holder that can still prepare it but not decide it.
-		require.NoError(s.t, s.db.TransferLease(ctx, []byte(lost), slices.Min(s.rangeOf(lost).Replicas)))
-		time.Sleep(100 * time.Millisecond)
-		require.NoError(s.t, errors.Join(s.put(lost), s.put(behind)))
+		for placed := false; !placed; { // Balance may answer a move with one to a node that is about to crash.
+			require.NoError(s.t, s.db.TransferLease(ctx, []byte(lost), slices.Min(s.rangeOf(lost).Replicas)))
+			if r := s.rangeOf(behind); r.Leaseholder > 3 {
+				require.NoError(s.t, s.db.TransferLease(ctx, []byte(behind), slices.Min(r.Replicas)))
+			}
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(s.t, errors.Join(s.put(lost), s.put(behind)))
+			placed = s.rangeOf(lost).Leaseholder <= 3 && s.rangeOf(behind).Leaseholder <= 3
+		}
 		running.Go(func() {
 			time.Sleep(10 * time.Millisecond)
 			_, _ = s.db.Exec(ctx, waybill.NewTxn().Put([]byte(lost), nil).Put([]byte(behind), nil))
