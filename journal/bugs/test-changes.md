@@ -407,7 +407,7 @@ Someone who wrote none of them read these from the diff, up to 66200c40. Every t
 | Looser, and left so | Why it stays |
 |---|---|
 | That test's old part had an anchor that answered. An import still waits for such a part, so the old test would still fail | The known issue was about an anchor without a majority, and going ahead can fail the job. The new `TestImportWaitsBrieflyForAPartWhoseAnchorAnswers` keeps the scene, and allows 1 s. It takes about 0.7 |
-| `servertest`'s `Crash` is a stop that then loses unsynced bytes, and a stop now releases its leases. So the tests that use it no longer wait for a lease to lapse | No assertion changed. Crashes in `storetest`, the simulator and the fault suite still release nothing |
+| `servertest`'s `Crash` is a stop that then loses unsynced bytes, and a stop now releases its leases. So the tests that use it no longer wait for a lease to lapse | No assertion changed. Crashes in `storetest`, the simulator and the fault suite still release nothing. Since mended: only a node that has been drained releases, so these tests wait as before |
 
 | As strict | Why |
 |---|---|

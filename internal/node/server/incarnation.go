@@ -41,6 +41,7 @@ type incarnation struct {
 	identity *wire.Identity
 	log      *slog.Logger
 	server   *rpc.Server
+	drained  atomic.Bool
 
 	admission *admission.Controller
 	disk      *diskspace.Disk
@@ -188,7 +189,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.db = kv.New(router)
 	inc.onClose(func() {
 		// Each of these may be waiting for those before it, and none may outlast the store.
-		inc.store.Stop(func() {
+		inc.store.Stop(inc.drained.Load(), func() {
 			router.Close()
 			requests.Close()
 			inc.server.Stop()

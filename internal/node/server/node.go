@@ -316,6 +316,7 @@ func (n *Node) Drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, longestDrain)
 	defer cancel()
 	if inc := n.current(); inc != nil {
+		inc.drained.Store(true)
 		inc.admin.Drain(ctx)
 		pace.Sleep(ctx, lingerTime)
 	}

@@ -14,13 +14,16 @@ import (
 
 // Stop is Close for a store that may start again. It should not have to wait then for a peer that is silent now (R6), nor
 // should a peer that crashes meanwhile have to wait for it (R16). It calls detach first, once it takes no more messages.
-func (s *Store) Stop(detach func()) {
+// If its node has been drained, it also releases the leases that are left.
+func (s *Store) Stop(drained bool, detach func()) {
 	present, voucher := s.cfg.Liveness.CallRoll()
 	parting := s.env.Seals.Part(present)
 	s.beginStop()
 	detach()
 	s.Close()
-	s.releaseLeases()
+	if drained {
+		s.releaseLeases()
+	}
 	if slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
 		voucher = 0
 	}

@@ -35,7 +35,7 @@ func TestCopyThatWaitsForTheDiskDoesNotHoldUpAStop(t *testing.T) {
 		go func() { received <- c.Store(3).ReceiveSnapshot(t.Context(), 2, header, &body) }()
 		time.Sleep(time.Second)
 		waited, ended := len(received) == 0, false
-		c.Store(3).Stop(func() {
+		c.Store(3).Stop(false, func() {
 			time.Sleep(time.Second)
 			ended = len(received) > 0
 			c.Stall(3, false)

@@ -194,7 +194,7 @@ func (c *Cluster) Stop(id wire.StoreID) {
 	p := n.running.Load()
 	p.stopping.Store(true)
 	defer p.stopping.Store(false)
-	p.store.Stop(func() {
+	p.store.Stop(true, func() {
 		n.running.Store(nil)
 		close(p.done)
 	})
