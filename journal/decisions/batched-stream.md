@@ -26,23 +26,50 @@ Anchoring at the first key read would save that, but would send every commit thr
 - **Java does TLS with the JDK's engine.** Debian's Netty has no ALPN, and does not load Debian's own `tcnative`. This also lets it check the server's role.
 - **A node speaks twice a second.** Without that, a caller that timed out in a key's queue could not tell its node from a dead one, and would end the stream under the transaction that has the lock.
 
+## Gaps
+
+At first the stream kept 4.0 cores busy at 50,000 requests a second, and only 4.9 at three times that. So most of its cost went by the message, each of which wakes four goroutines in turn.
+The Go client leaves gaps between its batches. Each thin client could too, but each would then need the rule that spares callers who wait for their answers.
+
+So the node leaves the gaps, by not reading a busy socket for 2 ms (`pace.Intake`). It sleeps below gRPC and TLS, since a pause further up would still wake gRPC's reader for each packet.
+Asleep, it cannot see when calls arrive, which is how the Go client knows waiting callers. It compares the rates with and without gaps instead, and gives them up for a while if they cost 15%.
+Only that design and that length were tried.
+
+Gets from memory are also encoded at once into pooled buffers, and answers without reflection. We expected a microsecond or two from that, and could measure none.
+
+| At 100,000 requests/s | The nodes' µs for one | p99 of reads, ms | Of transactions |
+|---|---|---|---|
+| Before, at `a590046a` | 42.3; 38.5†; 41.6 | 6.6; 56†; 6.9 | 19; 1,327†; 20 |
+| The encoding alone | 39.7†; 41.4; 41.8 | 48†; 6.2; 6.5 | 1,466†; 18; 19 |
+| With gaps, at `f78b9348` | 35.1; 35.1; 35.1 | 7.8; 8.7; 8.7 | 22; 23; 24 |
+
+So gaps save 16% of the CPU, and add 2 ms to reads' p99 and 4 to transactions'. Callers that wait (`TestWaitingCallers`) lose nothing that shows:
+
+| Gets/s | 8 callers | 64 callers |
+|---|---|---|
+| Before | 19,200; 9,500†; 19,100 | 76,900; 34,000†; 74,400 |
+| With gaps | 7,800†; 18,700; 19,400 | 28,600†; 76,400; 72,900 |
+
+† The machine's host was short of CPU for these, which ran one after another. The clients' own rates in the manual were measured before gaps.
+
 ## Figures
 
-[The manual](../../docs/thin-clients.md#speed) has the method, and each client's own rate. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 38%.
-These are the nodes' µs for a request in all three runs. A star marks a run beyond the latency limits.
+[The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 42%.
+These are the nodes' µs for a request in all three runs, of which only the last had a quiet host throughout. A star marks a run beyond the latency limits.
 
 | Requests/s | Go client | Stream | Go's median over the stream's |
 |---|---|---|---|
-| 50,000 | 32.4; 30.8; 28.8 | 79.9; 79.8; 79.2 | 39% |
-| 100,000 | 19.2; 19.3; 18.7 | 44.5; 44.4; 44.1 | 43% |
-| 150,000 | 17.4; 16.2; 16.7 | 32.5\*; 33.0\*; 32.6\* | 51% |
-| 200,000 | 14.0\*; 13.4\*; 13.3\* | 31.2\*; 31.0\*; 30.8\* | 43% |
-| 250,000 | 12.6\*; 12.6\*; 11.8\* | 28.4\*; 32.1\*; 26.1\* | 44% |
+| 50,000 | 23.3; 29.4; 26.7 | 55.0; 53.5; 53.7 | 50% |
+| 100,000 | 18.9\*; 15.7; 15.2 | 35.1; 35.1; 35.1 | 45% |
+| 150,000 | 14.8; 16.3\*; 14.0 | 29.2\*; 28.2\*; 28.8\* | 51% |
+| 200,000 | 12.2\*; 11.6\*; 11.7\* | 29.4\*; 25.9\*; 26.4\* | 44% |
+| 250,000 | 11.9\*; 11.0\*; 11.0\* | 25.0\*; 23.5\*; 22.8\* | 47% |
 
-An earlier run on an overloaded machine gave 60 to 71% at equal loads, and misled us.
+Runs on an overloaded machine give 52 to 71% at equal loads, and misled us.
 
-Two things stand out, and neither has been profiled or tried:
+## What is left
 
-- The stream keeps 4.0 cores busy at 50,000 requests a second, and only 4.9 at three times that. So most of its cost goes by the message, and not by the call.
-  Nothing paces its messages, and each wakes four goroutines in turn.
-- At 150,000 its reads' p99 is 11 to 36 ms, but its transactions' is 130 to 600. That fits a hot key whose turns last a replication each, as above.
+- **The top rate.** At 150,000 the stream's reads have a p99 of 10 to 13 ms, but its transactions one of 250 to 590. That fits a hot key whose turns each last a replication and a round trip,
+  and now parts of gaps too. The cause is not confirmed.
+- **No large cost of the stream's own remains.** In a profile at 70,000 a second on a shared machine, the goroutines of transactions took 13%, writing answers 11%, the scheduler 9%,
+  reading and decoding calls 7%, and the goroutines of scans 4%. Gets that missed memory did not show.
