@@ -230,6 +230,8 @@ func TestDelayedPrepareAppliesNothing(t *testing.T) {
 		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
 		c.Must(x.prepare)
 		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
+		time.Sleep(time.Second) // That get did not wait for the resolution to be stored (X15).
+		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
 	})
 }
 
