@@ -228,9 +228,10 @@ func TestDelayedPrepareAppliesNothing(t *testing.T) {
 		x := newCrossing(c)
 		c.Must(x.commit)
 		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
+		time.Sleep(time.Second) // That get did not wait until the part was gone (X15).
 		c.Must(x.prepare)
 		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
-		time.Sleep(time.Second) // That get did not wait for the resolution to be stored (X15).
+		time.Sleep(time.Second)
 		require.Equal(t, "1", Value(c.Must(Get("m", 0))))
 	})
 }
