@@ -3,6 +3,7 @@ package rescue_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,15 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
+// startWithFirstHolding leaves two nodes of three running. The first holds the users' keys, since a follower learns only later
+// what has committed, and its whole time would be earlier for that reason alone.
+func startWithFirstHolding(t *testing.T) *cluster {
+	c := start(t, 3)
+	require.Eventually(t, func() bool { return c.db.TransferLease(c.ctx, key(0), 1) == nil }, servertest.Patience, time.Millisecond)
+	c.Stop(2)
+	return c
+}
+
 // alter cuts the first node's power, and changes its replicas of some keys.
 func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machine)) {
 	c.SetDisk(0, c.CopyDisk(0))
@@ -32,8 +42,7 @@ func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machin
 
 // X6: the lost nodes may have barred the attempt and dropped its writes. Its outcome would then acknowledge a repeat that never applies.
 func TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted(t *testing.T) {
-	c := start(t, 3)
-	c.Stop(2)
+	c := startWithFirstHolding(t)
 	paid := must(c.db.Exec(c.ctx, waybill.NewTxn().WithID("payment").Put(key(1), nil))).Timestamp
 	for range 3 {
 		c.put(key(2), "later")
@@ -51,8 +60,7 @@ func TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted(t *testing.T) {
 
 // X7: the survivor has the outcome, but its replica of the key never got the write.
 func TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost(t *testing.T) {
-	c := start(t, 3)
-	c.Stop(2)
+	c := startWithFirstHolding(t)
 	kept, lost := waybill.NewTxn().WithID("kept").Add(key(0), 1), waybill.NewTxn().WithID("lost").Add(key(1), 1)
 	whole := must(c.db.Exec(c.ctx, kept)).Timestamp
 	paid := must(c.db.Exec(c.ctx, lost)).Timestamp
@@ -82,8 +90,7 @@ func TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost(t *testing.T) {
 
 // I9: the import fails after the recovery, though it may have committed at any time since its promise.
 func TestWholeTimeIsBeforeAnImportWhoseCommitMayBeLost(t *testing.T) {
-	c := start(t, 3)
-	c.Stop(2)
+	c := startWithFirstHolding(t)
 	promised := uint64(must(c.db.Put(c.ctx, key(1), nil)))
 	for range 3 {
 		c.put(key(2), "later")
