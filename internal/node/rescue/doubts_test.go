@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -19,11 +20,16 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// startWithFirstHolding leaves two nodes of three running. The first holds the users' keys, since a follower learns only later
+// startWithFirstHolding leaves two nodes of three running. The first holds the users' keys and own IDs, since a follower learns only later
 // what has committed, and its whole time would be earlier for that reason alone.
 func startWithFirstHolding(t *testing.T) *cluster {
 	c := start(t, 3)
-	require.Eventually(t, func() bool { return c.db.TransferLease(c.ctx, key(0), 1) == nil }, servertest.Patience, time.Millisecond)
+	for _, held := range [][]byte{keys.User(key(0)), keys.Txn("kept")} {
+		require.Eventually(t, func() bool {
+			_, err := c.KV(0).Router().Do(c.ctx, &wire.Request{Key: held, TransferLease: &wire.TransferLease{Store: c.Node(0).Store()}})
+			return err == nil
+		}, servertest.Patience, time.Millisecond)
+	}
 	c.Stop(2)
 	return c
 }
