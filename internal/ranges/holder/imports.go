@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -167,8 +168,19 @@ func (h *importer) ingest(c *Call) Wait {
 	if err == nil {
 		err = h.checkUnchanged(checked, step.Import, block)
 	}
-	if err == nil {
-		block, response, err = h.applyRule(step.Import, checked.state, block, response)
+	if err != nil {
+		return h.finish(c, checked, response, err)
+	}
+	given, shared := block, response
+	// A key counts as existing only if it is still there once no earlier transaction has a write for it pending.
+	for last := []byte(nil); ; last = response.Rows[0].Key {
+		block, response, err = h.applyRule(step.Import, checked.state, given, shared)
+		if len(response.GetRows()) == 0 || bytes.Equal(response.Rows[0].Key, last) {
+			break
+		}
+		if v := h.awaitDeletion(c, response.Rows[0].Key); v.stops() {
+			return c.conclude(v)
+		}
 	}
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
@@ -192,6 +204,20 @@ func (h *importer) ingest(c *Call) Wait {
 			return v
 		}
 		return h.propose(&proposal{command: cmd, call: c, response: response})
+	})
+}
+
+// awaitDeletion waits for any part that deletes a key and came before the call, since its commit may have been acknowledged.
+func (h *importer) awaitDeletion(c *Call, key []byte) verdict {
+	deletes := func(w *command.Version) bool { return w.Deleted && bytes.Equal(w.Key, key) }
+	return h.admitted(c, func(*Call, hlc.Timestamp) verdict {
+		in := h.txns.Intents.Find(func(in *txn.Intent) bool {
+			return in.Came <= c.Began && slices.ContainsFunc(in.Part.GetWrites(), deletes)
+		})
+		if in != nil {
+			return await(in.Gone())
+		}
+		return verdict{}
 	})
 }
 
