@@ -89,7 +89,11 @@ func TestNoWriteBeneathPredecessorsRead(t *testing.T) {
 			t.Run(how+"/"+kind, func(t *testing.T) {
 				t.Parallel()
 				// The order of two messages decides whether the successor goes by ceilings or by the last holder's word.
-				for range 5 {
+				rounds := 5
+				if how == "step down" || how == "step down for another" {
+					rounds = 20 // It goes by that word in under a quarter of these.
+				}
+				for range rounds {
 					Run(t, 3, func(c *Cluster) {
 						c.Split("g")
 						time.Sleep(-setBack)
