@@ -30,6 +30,42 @@ even the one run with little waiting took 9.4 cores for what had taken 7.7. Whet
 The medians differ by 13%, but the old commit's had more waiting. The runs with almost none differ by 4 and 7%, less than [the separate gains](../decisions/datapath-cost.md) add up to.
 The first run of `99528cfd` then restored its seven moments, of 10.7 to 12.0 M rows, in 3.4 to 5.1 s each, and compared 170,110,999 rows in all.
 
+The third series came after [the flatter write path](../decisions/write-path.md). Each commit's rate was lowered once its first run had missed the limits. Nothing followed these runs.
+
+| Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| `72cf4eef` | 220,000 | 3325852315 | 212 | 33,272 | 28.8; 115 | | 29,572 | No |
+| `e4d3f3fe` | 260,000 | 2273877880 | 6 | 45,135 | 10.4; 39.9 | 3.8 | 0 | No |
+| `72cf4eef` | 200,000 | 3326561932 | 60 | 35,322 | 8.9; 49.7 | 4.2 | 0 | Yes |
+| `e4d3f3fe` | 230,000 | 2388650308 | 30 | 41,241 | 9.9; 39.7 | 3.9 | 0 | Yes |
+| `72cf4eef` | 200,000 | 661861008 | 144 | 32,412 | 9.9; 52.7 | 5.1 | 0 | No |
+| `e4d3f3fe` | 230,000 | 2600796757 | 162 | 39,294 | 13.6; 51.7 | 4.2 | 0 | No |
+| `72cf4eef` | 200,000 | 3391255505 | 84 | 34,024 | 9.2; 51.2 | 4.4 | 0 | No |
+| `e4d3f3fe` | 230,000 | 4198799467 | 37 | 41,423 | 98.3; 147 | 4.3 | 0 | No |
+
+That gives no figure either. The last run's tail arose in four seconds between the two faults, and was not traced. We had guessed that the waits come from touching fresh memory, but writing 36 GB beforehand did not end them.
+The fourth series is the headline, and the old commit did not run beside it.
+
+| Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| `65b97b44` | 200,000 | 3052232310 | 3 | 40,544 | 8.8; 32.4 | 3.0 | 0 | Yes |
+| `65b97b44` | 200,000 | 2331069730 | 3 | 40,717 | 8.6; 34.3 | 3.7 | 0 | Yes |
+| `65b97b44` | 200,000 | 1695310830 | 3 | 41,015 | 8.5; 31.4 | 4.2 | 0 | Yes |
+
+A wrong guess: we expected 10 to 25% less CPU than at `99528cfd`, and none shows. The two ran on different machines, and the cause was not looked for.
+The reads' p99 is what bounds the rate. In the third series their median was 4.0 to 4.5 ms, against the old commit's 3.2 to 3.7 at its lower rates.
+
+## Stores that merge in tiers
+
+Two runs of `63cd2eb4` checked [tiers](../decisions/tiers.md) on real nodes, with `--shipments 11000000 --ranges 1500 --processes 16`. The three nodes shared 16 cores, and kept their stores on a file system in memory.
+The one that was watched held 5.8 GB after loading and 6.7 or more after the traffic. `backup_rate` was 64MiB and `import_rate` 8MiB, and both runs were over the latency limits.
+The build was changed to log each merge into a tier, and to restore only the first and the last of the seven moments.
+
+| Offered | Seed | Merges into tiers on each node | Outcome |
+|---|---|---|---|
+| 150,000 | 1769241543 | 4 to 6, and one of all these into the second tier | No wrong answer in the traffic or in the final scan of 85.5 M rows. The next scan was refused as `overloaded`, which ended the run |
+| 100,000, and changed to scan only four spans at once in each process | 663206236 | 4, all into the first | No wrong answer in 804,684,949 rows: the final scan, scans as of all seven moments, and restores to inside the aborted import and to the end, which took 15 and 16 s |
+
 ## One hot key
 
 `bench hot --systems waybill --duration 2s --rates 6000` followed each run of the second series.
@@ -73,6 +109,8 @@ None had a failed request. Not run: a short `history`, half of the top rate, the
 | 16 | 3,475; 3,417; 3,350 | 851; 928; 803 |
 | 64 | 10,817; 10,110; 10,119 | 857; 924; 884 |
 | 512 | 14,117; 13,296; 13,599 | 854; 898; 838 |
+
+The manual's two runs of `bench bulk` are of `65b97b44`, and followed the fourth series above on its machine.
 
 At `54b4732d`, before [written parts](../decisions/written-parts.md), the medians were:
 
