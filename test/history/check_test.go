@@ -185,6 +185,25 @@ func TestBadClocksExcuseOnlyWhatNeedsThem(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 }
 
+func TestOnlyAddsThatLearnNothingMayLieInEitherOrder(t *testing.T) {
+	add := Write{Verb: Add, Key: "n", Delta: 1, Commutes: true}
+	oneShot := Write{Verb: Add, Key: "n", Delta: 1}
+	// Each is acknowledged before the next begins, but the first has the highest timestamp.
+	check := func(reads []Read, writes ...Write) []string {
+		r := &Record{}
+		for i, w := range writes {
+			call := time.Duration(10 * (i + 1))
+			r.Ops = append(r.Ops, &Op{ID: i, Kind: Txn, Call: call, Return: call + 1, Reply: at(uint64(call)), Writes: []Write{w}})
+		}
+		r.Ops[0].Timestamp, r.Ops[1].Reads = 100, reads
+		return findings(r)
+	}
+	require.Empty(t, check(nil, add, add, add))
+	require.Contains(t, check(nil, oneShot, add), "P5 write-order")
+	require.Contains(t, check(nil, add, oneShot, add), "P5 write-order")
+	require.Contains(t, check(saw(Key("n")), add, add), "P5 write-order")
+}
+
 func TestAShortHistoryIsKeptWhole(t *testing.T) {
 	const second = uint64(time.Second)
 	versions := []Row{row("a", "a3", 30*second), row("a", "a2", 20*second), row("a", "a1", 10*second)}

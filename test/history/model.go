@@ -183,11 +183,21 @@ func (c *checker) write(op *Op, key, value string, live bool) {
 	v := version{at: op.Timestamp, value: value, live: live, op: op, lastCalled: op}
 	if last := before.lastCalled; last != nil && last.Call > op.Call {
 		v.lastCalled = last
-		if last.Call > op.Return {
-			c.violate("P5", "write-order", evidence(op, last), "a write of %q went below one that was acknowledged before it began", key)
+	}
+	for i := len(t) - 1; i >= 0 && t[i].lastCalled.Call > op.Return; i-- {
+		if below := t[i].op; below.Call > op.Return && (!op.onlyAddsTo(key) || !below.onlyAddsTo(key)) {
+			c.violate("P5", "write-order", evidence(op, below), "a write of %q went below one that was acknowledged before it began", key)
+			break
 		}
 	}
 	c.model.timelines[key] = append(t, v)
+}
+
+// onlyAddsTo reports whether op adds to a counter and learns nothing of its value. Two such adds may lie in either
+// order: the upper version includes the lower add, so neither is hidden from a later read.
+func (op *Op) onlyAddsTo(key string) bool {
+	return slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Key == key && w.Commutes }) &&
+		!slices.ContainsFunc(op.Reads, func(r Read) bool { return r.Contains(key) })
 }
 
 func (c *checker) restore(op *Op) {

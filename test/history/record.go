@@ -201,6 +201,8 @@ type Write struct {
 	Key   string
 	Value string `json:",omitempty"`
 	Delta int64  `json:",omitempty"`
+	// Commutes marks an add of an interactive transaction, which returns no sum.
+	Commutes bool `json:",omitempty"`
 }
 
 // Source is what a restore copies, and the prefix that it puts before each key.

@@ -73,11 +73,12 @@ func (c *client) update(ctx context.Context, name string, body func(run) error) 
 
 // write sends the writes that the body planned.
 func (r run) write() (err error) {
-	for _, w := range r.op.Writes {
+	for i, w := range r.op.Writes {
 		switch w.Verb {
 		case history.Delete:
 			err = errors.Join(err, r.tx.Delete([]byte(w.Key)))
 		case history.Add:
+			r.op.Writes[i].Commutes = true
 			err = errors.Join(err, r.tx.Add([]byte(w.Key), w.Delta-1), r.tx.Add([]byte(w.Key), 1))
 		default:
 			err = errors.Join(err, r.tx.Put([]byte(w.Key), []byte(w.Value)))
