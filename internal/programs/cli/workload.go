@@ -236,8 +236,9 @@ func runWorkload(ctx context.Context, a *app, nodes dev.Config, config workload.
 }
 
 func printReport(ctx context.Context, a *app, report workload.Report, err error) error {
-	// Wrong answers are shown even if the run then broke off, which they may have caused.
-	if err == nil || report.Violations > 0 {
+	// Wrong answers and latencies are shown even if the run then broke off, since they may tell why. A person who
+	// interrupts it knows why.
+	if err == nil || report.Violations > 0 || report.Unchecked != nil && (ctx.Err() == nil || a.json) {
 		err = errors.Join(a.print(report, "%v", report), err)
 	}
 	switch {

@@ -85,7 +85,7 @@ func (c *chain) extend(ctx context.Context) (link waybill.Link, err error) {
 		return link, fmt.Errorf("take backup %d: %w", len(c.links), err)
 	}
 	c.links = append(c.links, link)
-	c.taken = append(c.taken, Backup{Bytes: link.Bytes, Seconds: rounded(time.Since(started).Seconds())})
+	c.taken = append(c.taken, Backup{Bytes: link.Bytes, Started: started, Seconds: rounded(time.Since(started).Seconds())})
 	return link, nil
 }
 

@@ -25,7 +25,6 @@ func (r *run) check(ctx context.Context) error {
 	}
 	if !r.Quiet {
 		err = r.chain.finish(ctx, r.report.Seed)
-		r.report.Backups, r.report.Links = len(r.chain.links), r.chain.taken
 	}
 	if err == nil {
 		err = r.checkPresent(ctx)
@@ -67,7 +66,9 @@ func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
 func (r *run) checkRestore(ctx context.Context, m moment, prefix string, span *waybill.Span) error {
 	started := time.Now()
 	restored, err := team.Once(ctx, r.team, func() (waybill.Restored, error) {
-		return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, Span: span, IntoPrefix: []byte(prefix)})
+		return driver.PatientlyGet(ctx, func(ctx context.Context) (waybill.Restored, error) {
+			return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, Span: span, IntoPrefix: []byte(prefix)})
+		})
 	})
 	if err != nil {
 		return err

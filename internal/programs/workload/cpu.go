@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
@@ -75,7 +76,7 @@ func (m *cpuMeter) sample(ctx context.Context) error {
 	if m.team.Index > 0 {
 		return nil
 	}
-	nodes, err := m.db.Nodes(ctx)
+	nodes, err := driver.PatientlyGet(ctx, m.db.Nodes)
 	if err != nil {
 		return fmt.Errorf("ask for the nodes' CPU time: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/programs/dev"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
@@ -95,14 +96,14 @@ func (r *run) backUpAndAbort(ctx context.Context, job waybill.JobID) ([]moment, 
 	abortCtx, cancel := outlast(ctx, 5*time.Second)
 	defer cancel()
 	started := time.Now()
-	if err := r.db.AbortImport(abortCtx, job); err != nil {
+	if err := driver.Patiently(abortCtx, func() error { return r.db.AbortImport(abortCtx, job) }); err != nil {
 		return nil, fmt.Errorf("abort import %v: %w", job, err)
 	}
 	if backupErr != nil {
 		return nil, backupErr
 	}
 	r.report.AbortedImport.AbortSeconds = rounded(time.Since(started).Seconds())
-	after, err := r.db.Now(ctx)
+	after, err := driver.PatientlyGet(ctx, r.db.Now)
 	return []moment{{"inside the aborted import", link.End}, {"just after the abort", after}}, err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/team"
 )
 
@@ -58,7 +59,9 @@ func (r *run) rowsOf(step string) iter.Seq2[[]byte, []byte] {
 func (r *run) runImport(ctx context.Context, step string, options waybill.ImportOptions) (waybill.ImportResult, error) {
 	if r.team.Size == 1 {
 		options.Repeatable = true
-		return r.db.ImportRows(ctx, importRows(r.rowsOf(step)), options)
+		return driver.PatientlyGet(ctx, func(ctx context.Context) (waybill.ImportResult, error) {
+			return r.db.ImportRows(ctx, importRows(r.rowsOf(step)), options)
+		})
 	}
 	return team.Once(ctx, r.team, func() (waybill.ImportResult, error) {
 		var urls []string
@@ -66,7 +69,7 @@ func (r *run) runImport(ctx context.Context, step string, options waybill.Import
 			urls = append(urls, file.String())
 			defer r.removeFile(ctx, file)
 		}
-		return r.db.ImportFiles(ctx, urls, options)
+		return driver.PatientlyGet(ctx, func(ctx context.Context) (waybill.ImportResult, error) { return r.db.ImportFiles(ctx, urls, options) })
 	})
 }
 

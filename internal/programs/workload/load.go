@@ -23,7 +23,7 @@ func (r *run) load(ctx context.Context) error {
 		if err := driver.Split(ctx, r.db, r.ledger.SplitKeys()); err != nil {
 			return 0, err
 		}
-		nodes, err := r.db.Nodes(ctx)
+		nodes, err := driver.PatientlyGet(ctx, r.db.Nodes)
 		return len(nodes), err
 	})
 	if err != nil {

@@ -17,6 +17,10 @@ type Report struct {
 	Violations int `json:"violations"`
 	// Findings describes the first violations.
 	Findings []string `json:"findings,omitempty"`
+	// BrokenOff is the error that ended the run before its checks did.
+	BrokenOff string `json:"broken_off,omitempty"`
+	// Unchecked has the last figures of a run that was broken off. If that was during the traffic, they are one client's.
+	Unchecked *Figures `json:"unchecked,omitempty"`
 	// Figures is nil for a run with a violation or an error.
 	*Figures
 	// Earlier has the figures of the rates before the last, if the run had several.
@@ -101,8 +105,9 @@ type Import struct {
 
 // Backup is one link of the run's chain.
 type Backup struct {
-	Bytes   uint64  `json:"bytes"`
-	Seconds float64 `json:"duration_s"`
+	Bytes   uint64    `json:"bytes"`
+	Started time.Time `json:"started"`
+	Seconds float64   `json:"duration_s"`
 }
 
 // Service is how some requests fared. Latencies are in milliseconds.
@@ -203,7 +208,14 @@ func (r Report) String() string {
 	if r.DisturbedSeconds > 0 {
 		line("Faults", "%d node killed and restarted, %d cut off and healed; %.0f s counted apart", r.NodesKilled, r.NodesCutOff, r.DisturbedSeconds)
 	}
-	line("Checked", "every answer, and %d rows in scans and in %d restores", r.RowsCompared, r.RestoresChecked)
+	if r.BrokenOff == "" {
+		line("Checked", "every answer, and %d rows in scans and in %d restores", r.RowsCompared, r.RestoresChecked)
+	} else {
+		line("Broken off", "%s", r.BrokenOff)
+	}
+	if r.Unchecked != nil {
+		line("Unchecked", "%.0f s of traffic: %v", r.Unchecked.Seconds, r.Unchecked.Service)
+	}
 	line("Violations", "%d", r.Violations)
 	for _, finding := range r.Findings {
 		line("", "%s", finding)

@@ -38,3 +38,18 @@ func TestOnlyAFaultlessRunHasFigures(t *testing.T) {
 	require.EqualValues(t, 1, fields(nil)["violations"])
 	require.Contains(t, r.conclude(nil).String(), "a stale read")
 }
+
+func TestARunThatIsBrokenOffKeepsItsLatencies(t *testing.T) {
+	r := &run{ledger: ledger.New(nil, ledger.Config{Prefix: "run/", Shipments: 6, Ranges: 6})}
+	r.report.Figures = &Figures{BySecond: BySecond{ReadP99: []float64{8, 900}}}
+	require.Nil(t, r.conclude(nil).Unchecked)
+
+	failure := errors.New("a backup failed")
+	report := r.conclude(failure)
+	require.Equal(t, []float64{8, 900}, report.Unchecked.BySecond.ReadP99)
+	require.Contains(t, report.String(), "a backup failed")
+	require.NotContains(t, report.String(), "every answer")
+
+	r.ledger.Violatef("a stale read")
+	require.Nil(t, r.conclude(failure).Unchecked)
+}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	coldStart = time.Second
-	trialTime = 3 * time.Second
+	coldStart     = time.Second
+	trialTime     = 3 * time.Second
+	progressEvery = 10 * time.Second
 )
 
 // serve is the part of the run with traffic. Client 0 alone moves leases.
@@ -100,6 +101,15 @@ func (r *run) send(ctx context.Context, start starter, rate float64, meanwhile f
 	return team.Fold(ctx, r.team, mine, func(sum, next ledger.Result) ledger.Result { return ledger.Merge(sum, next) })
 }
 
+// logProgress tells how this client's requests fare, so that a long run can be watched, and a killed one leaves a trace.
+func (r *run) logProgress(ctx context.Context, traffic *ledger.Traffic) {
+	for pace.Sleep(ctx, progressEvery) {
+		s := traffic.Recent()
+		r.Logf("last %v: %d answered, %d failed; p99 %.1f ms for reads, %.1f ms for transactions",
+			progressEvery, s.Requests, s.Misses, ms(s.Reads.Percentile(99)), ms(s.Txns.Percentile(99)))
+	}
+}
+
 // measure runs the timed traffic and its events.
 func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict, err error) {
 	r.Logf("sending %.0f requests/s for %v", rate, r.Duration)
@@ -123,6 +133,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 			bounds := r.ledger.SplitKeys()
 			defer background(ctx, func(ctx context.Context) { probes = probe(ctx, r.db, bounds[:len(bounds)-1], r.Probes) })()
 		}
+		defer background(ctx, func(ctx context.Context) { r.logProgress(ctx, traffic) })()
 		if r.Reopen > 0 {
 			defer time.AfterFunc(r.Reopen, func() { r.handles.Reopen(ctx) }).Stop()
 		}
@@ -138,6 +149,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	if err != nil {
 		if result.Duration > 0 {
 			r.report.measured(rate, started, result, cpuSeconds{})
+			r.report.Probes = probes
 			ended(*r.report.Figures)
 		}
 		return 0, err

@@ -76,7 +76,8 @@ func (r *run) execute(ctx context.Context, steps func(context.Context) error) (_
 	}
 	defer func() { r.team.Leave(err) }()
 	if err := r.watched(ctx, steps); err != nil {
-		return r.conclude(err), cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(ctx), err)
+		return r.conclude(err), err
 	}
 	report, err := team.Fold(ctx, r.team, r.conclude(nil), func(sum, next Report) Report { return merged([]Report{sum, next}) })
 	if err != nil {
@@ -90,6 +91,15 @@ func (r *run) conclude(err error) Report {
 	report := r.report
 	if r.ledger != nil {
 		report.Violations, report.Findings = r.ledger.Violations()
+	}
+	if r.chain != nil {
+		report.Backups, report.Links = len(r.chain.links), r.chain.taken
+	}
+	if err != nil {
+		report.BrokenOff = err.Error()
+	}
+	if err != nil && report.Violations == 0 {
+		report.Unchecked = report.Figures
 	}
 	if report.Violations > 0 || err != nil {
 		report.Figures, report.Earlier = nil, nil
@@ -177,10 +187,10 @@ func background(ctx context.Context, work func(context.Context)) (stop func()) {
 	}
 }
 
-// persist repeats a step that a failing node can interrupt, a few times. Other errors are final.
+// persist repeats a step that a failing node can interrupt, a few times, and waits out an overload. Other errors are final.
 func persist(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
-		err := step()
+		err := driver.Patiently(ctx, step)
 		if !errors.Is(err, waybill.ErrUnavailable) || attempt == 5 || pace.Wait(ctx, time.Second) != nil {
 			return err
 		}

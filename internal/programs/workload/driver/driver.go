@@ -3,14 +3,11 @@ package driver
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"iter"
-	"time"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
@@ -19,8 +16,6 @@ func New(db *waybill.DB) ledger.Store {
 	return driver{db, func() (*waybill.DB, error) { return db, nil }}
 }
 
-var afterOverload = retry.Policy{First: 100 * time.Millisecond, Max: 2 * time.Second}
-
 // driver asks for its handle at each call, since that may be replaced. The first handle goes on starting the
 // goroutines, or the schedule would stop while the next one is opened.
 type driver struct {
@@ -28,14 +23,8 @@ type driver struct {
 	handle func() (*waybill.DB, error)
 }
 
-// Load waits out an overload, which many loading clients bring about.
-func (d driver) Load(ctx context.Context, rows []ledger.Row) (err error) {
-	for range afterOverload.Attempts(ctx) {
-		if err = d.put(ctx, rows); !errors.Is(err, waybill.ErrOverloaded) {
-			return err
-		}
-	}
-	return cmp.Or(err, ctx.Err())
+func (d driver) Load(ctx context.Context, rows []ledger.Row) error {
+	return Patiently(ctx, func() error { return d.put(ctx, rows) })
 }
 
 func (d driver) put(ctx context.Context, rows []ledger.Row) error {
@@ -102,7 +91,7 @@ func (d driver) settler(id string) func(context.Context) (bool, uint64, error) {
 		if err != nil {
 			return false, 0, err
 		}
-		outcome, err := db.TxnStatus(ctx, id)
+		outcome, err := PatientlyGet(ctx, func(ctx context.Context) (waybill.Outcome, error) { return db.TxnStatus(ctx, id) })
 		return outcome.Timestamp != 0, uint64(outcome.Timestamp), err
 	}
 }
@@ -120,17 +109,22 @@ type Scannable interface {
 	Scan(context.Context, waybill.Span, ...waybill.ScanOption) iter.Seq2[waybill.Row, error]
 }
 
-// Scanner reads the rows that have prefix before their keys, as if they had not.
+// Scanner reads the rows that have prefix before their keys, as if they had not. After an overload it goes on
+// behind the last row, so the rows must not change meanwhile.
 func Scanner(source Scannable, prefix string) ledger.Scanner {
 	return func(ctx context.Context, from, to []byte, visit func(ledger.Row)) error {
-		for row, err := range source.Scan(ctx, waybill.Between(prefix+string(from), prefix+string(to))) {
-			if err != nil {
-				return err
+		next := append([]byte(prefix), from...)
+		return Patiently(ctx, func() error {
+			for row, err := range source.Scan(ctx, waybill.Between(string(next), prefix+string(to))) {
+				if err != nil {
+					return err
+				}
+				next = append(append(next[:0], row.Key...), 0)
+				row.Key = bytes.TrimPrefix(row.Key, []byte(prefix))
+				visit(ledgerRow(row))
 			}
-			row.Key = bytes.TrimPrefix(row.Key, []byte(prefix))
-			visit(ledgerRow(row))
-		}
-		return nil
+			return nil
+		})
 	}
 }
 

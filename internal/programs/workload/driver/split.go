@@ -20,14 +20,14 @@ const (
 
 // Split cuts ranges at bounds, which are in order, and deals their leases out among the nodes.
 func Split(ctx context.Context, db *waybill.DB, bounds [][]byte) error {
-	if err := db.Split(ctx, bounds...); err != nil {
+	if err := Patiently(ctx, func() error { return db.Split(ctx, bounds...) }); err != nil {
 		return fmt.Errorf("split the ranges: %w", err)
 	}
-	nodes, err := db.Nodes(ctx)
+	nodes, err := PatientlyGet(ctx, db.Nodes)
 	if err != nil || len(nodes) > replicas && len(bounds) >= dealtFrom*len(nodes) {
 		return err
 	}
-	if err := spreadLeases(ctx, db, waybill.Between(bounds[0], bounds[len(bounds)-1])); err != nil {
+	if err := Patiently(ctx, func() error { return spreadLeases(ctx, db, waybill.Between(bounds[0], bounds[len(bounds)-1])) }); err != nil {
 		return fmt.Errorf("spread the leases: %w", err)
 	}
 	return nil

@@ -58,6 +58,10 @@ type lane struct {
 	// Requests leave their outcomes here, and the lane's own goroutine tallies them, with the histograms in its cache.
 	mu       sync.Mutex
 	outcomes []outcome
+
+	// recent has what was tallied since the last call of [Traffic.Recent].
+	recentMu sync.Mutex
+	recent   Second
 }
 
 // outcome is how a request ended.
@@ -99,6 +103,17 @@ func (l *Ledger) start(ctx context.Context, rate float64, perLane int) *Traffic 
 func (t *Traffic) Disturb() (calm func()) {
 	t.calmSince.Store(never)
 	return func() { t.calmSince.Store(int64(time.Since(t.started))) }
+}
+
+// Recent returns how the requests fared that have ended since its last call.
+func (t *Traffic) Recent() (sum Second) {
+	for _, ln := range t.lanes {
+		ln.recentMu.Lock()
+		sum.merge(&ln.recent)
+		ln.recent = Second{}
+		ln.recentMu.Unlock()
+	}
+	return sum
 }
 
 // Stop ends the schedule, waits for the answers and returns the tallies.
@@ -209,4 +224,7 @@ func (ln *lane) count(o outcome) {
 		ln.result.Late++
 	}
 	ln.result.Seconds.at(int(o.due/time.Second)).add(o.kind, o.latency, o.err)
+	ln.recentMu.Lock()
+	defer ln.recentMu.Unlock()
+	ln.recent.add(o.kind, o.latency, o.err)
 }

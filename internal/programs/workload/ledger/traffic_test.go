@@ -234,3 +234,15 @@ func BenchmarkGenerator(b *testing.B) {
 	violations, _ := l.Violations()
 	require.Zero(b, violations)
 }
+
+func TestRecentCountsEachRequestOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		traffic := newBench(t, Mixes()[0]).Start(t.Context(), 2000)
+		time.Sleep(time.Second / 2)
+		first := traffic.Recent()
+		time.Sleep(time.Second / 2)
+		all := traffic.Stop().Calm.Requests
+		require.InEpsilon(t, all/2, first.Requests, 0.25)
+		require.Equal(t, all, first.Requests+traffic.Recent().Requests)
+	})
+}
