@@ -32,7 +32,7 @@ without gaps, tries them, and keeps them if the rate stays within a fifth.
 
 **What it costs.** Under open load the median transaction takes about 12 ms instead of 8. The first threshold was far too
 low: at 15,000 requests/s the p99 went from 6 to 18 ms, to gather three entries a turn. A gap must now gather eight.
-A closed loop is slowed for 200 ms now and then, at most every 4 s and in the end once a minute.
+A closed loop is slowed for [30 ms](../bugs/910-gaps-halved-waiting-callers.md) now and then, at most every 4 s and in the end once a minute.
 
 ## Urgent work
 

@@ -9,7 +9,9 @@ const (
 	worthItems = 12
 	// Gaps are given up if the rate falls below this share of what it is without them.
 	keptShare = 0.8
-	// A verdict stands for verdictTime. One against gaps stands twice as long each time that it is repeated.
+	// Unless they have passed their last trial, that ends after glanceTime if the rate is below plainShare.
+	glanceTime, plainShare = 30 * time.Millisecond, 0.65
+	// A verdict for gaps stands for verdictTime at most. One against them stands twice as long each time that it is repeated.
 	verdictTime    = 4 * time.Second
 	longestVerdict = 64 * time.Second
 )
@@ -19,42 +21,49 @@ const (
 // before they ask again lose throughput instead, and gain nothing. The two look alike, so the governor tries
 // both ways in turn, and keeps the gaps only if as much work arrives with them as without.
 //
+// Such callers wait for the queues of several nodes, and hardly gain if just one goes without gaps. So samples and verdicts
+// end at their multiples on the wall clock, which has all nodes go without together.
+//
 // It is not safe for concurrent use.
 type Governor struct {
-	waiting bool
+	// onTrial is set in the first sample with gaps, and passed if the last such sample spoke for them.
+	waiting, onTrial, passed bool
 	// items have arrived since the time began.
 	items int64
 	began time.Duration
 	// free is the latest rate without gaps.
 	free float64
-	// The present verdict ends at until. patience is how long the last one against gaps stood.
+	// The last verdict against gaps ends at until, after patience.
 	until, patience time.Duration
 }
 
-// Waits is told of each batch, at the monotonic time now, and reports whether the gap should follow it.
+// Waits is told of each batch, and of the wall clock's time. It reports whether the gap should follow the batch.
 func (g *Governor) Waits(now time.Duration, items int64, gap time.Duration) bool {
 	g.items += items
-	elapsed := now - g.began
-	if elapsed < sampleTime {
+	began, elapsed := g.began, now-g.began
+	rate := float64(g.items) / elapsed.Seconds()
+	failed := g.onTrial && !g.passed && elapsed >= glanceTime && rate < plainShare*g.free
+	if now/sampleTime == began/sampleTime && !failed {
 		return g.waiting
 	}
-	rate := float64(g.items) / elapsed.Seconds()
-	g.items, g.began = 0, now
+	tried := g.onTrial
+	g.items, g.began, g.onTrial = 0, now, false
 	switch {
-	case rate*gap.Seconds() < worthItems && (!g.waiting || elapsed > 2*sampleTime):
+	case elapsed < 0, rate*gap.Seconds() < worthItems && (!g.waiting || elapsed > 2*sampleTime):
 		*g = Governor{began: now}
 	case !g.waiting:
-		if g.free = rate; now >= g.until {
-			g.waiting, g.until = true, now+verdictTime
-		}
+		// A sample in which the load rose understates it, so gaps that halve the rate could seem harmless.
+		steady := keptShare*rate <= g.free
+		g.free, g.onTrial = rate, steady && now >= g.until
+		g.waiting = g.onTrial
 	case rate >= keptShare*g.free:
-		g.waiting, g.patience = now < g.until, 0
-	case now <= g.until-verdictTime+2*sampleTime:
+		g.waiting, g.passed, g.patience = now/verdictTime == began/verdictTime, true, 0
+	case tried:
 		g.patience = min(max(2*g.patience, verdictTime), longestVerdict)
-		g.waiting, g.until = false, now+g.patience
+		g.waiting, g.passed, g.until = false, false, now+g.patience
 	default:
 		// The load itself has fallen, since the gaps did no harm at first.
-		g.waiting, g.until = false, now
+		g.waiting = false
 	}
 	return g.waiting
 }

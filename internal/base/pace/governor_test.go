@@ -1,6 +1,7 @@
 package pace_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,14 +28,66 @@ func TestIndependentArrivalsGetGaps(t *testing.T) {
 }
 
 func TestCallersThatWaitGetNoGaps(t *testing.T) {
-	require.Less(t, shareWaited(func(_ time.Duration, waiting bool) int64 {
-		if waiting {
-			return 10
-		}
-		return 20
-	}), 0.02)
+	require.Less(t, shareWaited(func(_ time.Duration, waiting bool) int64 { return halved(waiting) }), 0.02)
 }
 
 func TestQuietQueueGetsNoGaps(t *testing.T) {
 	require.Zero(t, shareWaited(func(time.Duration, bool) int64 { return 3 }))
+}
+
+// halved is the load of callers that wait for their answers.
+func halved(waiting bool) int64 {
+	if waiting {
+		return 10
+	}
+	return 20
+}
+
+func TestCallersThatWaitLoseLittleWheneverTheyBegin(t *testing.T) {
+	for begin := time.Second; begin < 1400*time.Millisecond; begin += 10 * time.Millisecond {
+		var slowed time.Duration
+		shareWaited(func(now time.Duration, waiting bool) int64 {
+			if now < begin {
+				return 1
+			}
+			if waiting && now < begin+3*time.Second {
+				slowed += time.Millisecond
+			}
+			return halved(waiting)
+		})
+		require.Less(t, slowed, 50*time.Millisecond, "from %v on", begin)
+	}
+}
+
+// Callers that wait take over from independent ones, at the same rate. The gaps of any one node slow them as much as those of all.
+func TestNodesGiveUpTheirGapsTogether(t *testing.T) {
+	const change = 10 * time.Second
+	var nodes [3]pace.Governor
+	var waiting [3]bool
+	var slowed time.Duration
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		held := now >= change && slices.Contains(waiting[:], true)
+		for i := range nodes {
+			if now > time.Duration(i)*1100*time.Millisecond {
+				waiting[i] = nodes[i].Waits(now, halved(held || now < change), 2*time.Millisecond)
+			}
+		}
+		if held {
+			slowed += time.Millisecond
+		}
+	}
+	require.Less(t, slowed, 5*time.Second)
+}
+
+func TestClockThatGoesBackProlongsNoVerdict(t *testing.T) {
+	var g pace.Governor
+	waiting := false
+	for now := time.Hour; now < time.Hour+time.Second; now += time.Millisecond {
+		waiting = g.Waits(now, halved(waiting), 2*time.Millisecond)
+	}
+	require.False(t, waiting)
+	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
+		waiting = g.Waits(now, 20, 2*time.Millisecond)
+	}
+	require.True(t, waiting)
 }

@@ -166,7 +166,7 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	gap := min(time.Duration(s.index.peers.Load())*gapPerPeer/time.Duration(cores.Available()), longestGap)
 	// Mail waits a little longer than its gap, so that it goes with the acknowledgements if those are as frequent.
 	b.syncGap, b.mailGap = max(gap, shortestSyncGap), max(gap, shortestMailGap)*5/4
-	if !b.governor.Waits(now, int64(b.entries), min(b.syncGap, b.mailGap)) {
+	if !b.governor.Waits(time.Duration(s.env.Clock.Wall()), int64(b.entries), min(b.syncGap, b.mailGap)) {
 		b.syncGap, b.mailGap = 0, 0
 	}
 	number, acks := s.env.Syncs.Begin(), b.acks
