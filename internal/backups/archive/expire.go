@@ -39,18 +39,19 @@ type Expiry struct {
 	// if the place is no longer one for a base.
 	Rebase func(c *chain.Chain, link uint32, check func(base *chainpb.Manifest) error) error
 
-	// checked holds the jobs that wrote the first links of the chains that have passed.
-	checked map[uint64]bool
+	// checked holds the hashes of the first manifests of the chains that have passed. One job may write several bases.
+	checked map[string]bool
 }
 
 func (x Expiry) check(c chain.Chain) error {
-	if !x.Apply || x.checked[c.Links[0].Job] {
+	first := string(chain.Hash(chain.Encode(c.Links[0].Manifest)))
+	if !x.Apply || x.checked[first] {
 		return nil
 	}
 	if err := x.Check(c); err != nil {
 		return fmt.Errorf("older times are kept, because chain %d could not be read back: %w", c.Number, err)
 	}
-	x.checked[c.Links[0].Job] = true
+	x.checked[first] = true
 	return nil
 }
 
@@ -74,7 +75,7 @@ func (e *Expired) spare(number uint32) {
 // Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
 func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
 	result := &Expired{}
-	x.checked = map[uint64]bool{}
+	x.checked = map[string]bool{}
 	err := x.run(ctx, store, result)
 	for tries := 1; tries < attempts && api.HasCode(err, api.Code_ALREADY_EXISTS); tries++ {
 		err = x.run(ctx, store, result)
