@@ -36,6 +36,11 @@ var standbyBugs = []bug{
 		"./test/sim", standbyReads,
 	},
 	{
+		"S2", "a standby leaves half of a wide link for a narrow one",
+		[]edit{{"internal/backups/chain/follow.go", "chain.holding(f.touched())", "chain.holding(f.Scope)"}},
+		"./test/sim", "TestStandbyLeavesNoHalfOfAWiderLinkForANarrowOne",
+	},
+	{
 		"S3", "a late block changes a standby's past",
 		[]edit{{standbyHolder, "case v.Timestamp <= complete:", "case false:"}},
 		"./test/sim", "TestStandbyGoesByIntroductions",

@@ -19,9 +19,12 @@ type Follower struct {
 	// Cluster and Key are those of its first link.
 	Cluster string
 	Key     []byte
-	// Reached is the latest link that it may have versions of.
+	// Reached is the latest link that it may have versions of, with all keys that those may have.
 	Reached *chainpb.Tip
 }
+
+// touched returns the keys that the follower may have versions of. A link that lacks some would show half of another (S2).
+func (f Follower) touched() span.Set { return Union(f.Scope, chainpb.Set(f.Reached.Scope)) }
 
 // Stretch is what takes a standby from one time to a later one.
 type Stretch struct {
@@ -34,9 +37,9 @@ type Stretch struct {
 	Link Link
 }
 
-// FirstStretch returns the state at a time, which may be [Latest], of all keys that the backup has.
-func (c Catalog) FirstStretch(asOf hlc.Timestamp) (*Stretch, error) {
-	plan, err := c.Plan(asOf, nil)
+// FirstStretch returns the state at a time, which may be [Latest], from a link that has some keys. Nil wants all chains' keys.
+func (c Catalog) FirstStretch(asOf hlc.Timestamp, want span.Set) (*Stretch, error) {
+	plan, err := c.Plan(asOf, want)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +92,7 @@ func (c Catalog) NextStretch(f Follower, maxLinks int) (*Stretch, error) {
 func (c Catalog) after(f Follower) (found Chain, links []Link) {
 	for _, chains := range []Catalog{c.sound(), c} {
 		for _, chain := range chains {
-			held := chain.holding(f.Scope)
+			held := chain.holding(f.touched())
 			i := slices.IndexFunc(held, func(l Link) bool { return l.Start <= f.At && f.At < l.End })
 			if i >= 0 && (links == nil || chainpb.Weight(held[i].Root) <= chainpb.Weight(links[0].Root)) {
 				found, links = chain, held[i:]
@@ -127,14 +130,14 @@ func (c Catalog) whyNothingAfter(f Follower) error {
 		}
 		return nil
 	}
-	problem := "the backup does not go on from " + describeTime(f.At) + " with " + Describe(f.Scope)
+	problem := "the backup does not go on from " + describeTime(f.At) + " with " + Describe(f.touched())
 	for _, l := range c.Links() {
 		if l.Reason != "" && l.End > f.At {
 			problem += ", because " + l.Reason
 			break
 		}
 	}
-	return c.refusal(api.Code_NOT_COVERED, f.Scope, problem)
+	return c.refusal(api.Code_NOT_COVERED, f.touched(), problem)
 }
 
 func errLinkGone(f Follower) error {

@@ -103,7 +103,7 @@ func (s *standby) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := catalog.FirstStretch(chain.Latest); err != nil {
+	if _, err := catalog.FirstStretch(chain.Latest, nil); err != nil {
 		return err
 	}
 	if err := s.claim(ctx); err != nil {

@@ -118,11 +118,12 @@ func (s *standby) stretchIn(catalog chain.Catalog) (*chain.Stretch, error) {
 	case at.Complete != 0:
 		return catalog.NextStretch(s.follower(), linksAtOnce)
 	case at.Reached == nil:
-		return catalog.FirstStretch(chain.Latest)
+		return catalog.FirstStretch(chain.Latest, nil)
 	case !catalog.Holds(at.Reached.Hash):
 		return nil, api.Errorf(api.Code_DAMAGED, "the backup no longer has the link that the standby was loading")
 	default:
-		return catalog.FirstStretch(at.Reached.End) // The state of another time would lack the deletions in between.
+		// The state of another time would lack the deletions in between.
+		return catalog.FirstStretch(at.Reached.End, chainpb.Set(at.Reached.Scope))
 	}
 }
 
@@ -230,6 +231,7 @@ func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
 	if next.Plan.AsOf >= at.Reached.GetEnd() || link.Chain > at.Reached.Chain {
 		at.Reached = &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: next.Plan.AsOf}
 	}
+	at.Reached.Scope = next.Plan.Spans // Each stretch has the keys of all before it.
 	return s.checkpoint(ctx)
 }
 
