@@ -26,8 +26,16 @@ func (s *stage) keepBusy(name string) {
 }
 
 // rewrite requires the commit of a transaction that makes a read, works for a time, and writes the key a.
-func (s *stage) rewrite(work time.Duration, read ...any) {
+// First, so many short runs are made to lose, after which its locks last longer.
+func (s *stage) rewrite(lost int, work time.Duration, read ...any) {
 	at, err := s.transact("update", func(r *run) error {
+		if lost--; lost >= 0 {
+			if _, err := r.read("get", s.key("a")); err != nil {
+				return err
+			}
+			s.store("a", nil)
+			return r.Put(s.key("a"), nil)
+		}
 		if _, err := r.ask(read...); err != nil {
 			return err
 		}
@@ -41,27 +49,33 @@ func (s *stage) rewrite(work time.Duration, read ...any) {
 // Bug 188: a transaction that takes far longer than its key stays unwritten.
 func busyKey(s *stage) {
 	s.keepBusy("a")
-	s.rewrite(30*time.Millisecond, "get", s.key("a"))
-	s.rewrite(30*time.Millisecond, "lock", s.key("a"))
+	s.rewrite(0, 30*time.Millisecond, "get", s.key("a"))
+	s.rewrite(0, 30*time.Millisecond, "lock", s.key("a"))
 }
 
 // Bug 218: a run outlasts the call that took its lock, and the 3.2 s that a lock can last unless it is renewed.
 func longRun(s *stage) {
-	s.client = s.driver.open(s.T, s.net.endpoints, 3*patient, time.Second, "") // It takes four runs.
+	s.client = s.driver.open(s.T, s.distant(2*time.Second), 3*patient, time.Second, "") // It takes four runs.
 	s.keepBusy("a")
-	s.rewrite(3500*time.Millisecond, "lock", s.key("a"))
+	s.rewrite(0, 3500*time.Millisecond, "lock", s.key("a"))
 }
 
-// Bug 243: more keys than one call locks, with a busy one in each range.
+// Bug 243: so many keys that a busy one's lock would end while the later ones are being locked, unless it is renewed meanwhile.
 func manyLocks(s *stage) {
-	s.client = s.driver.open(s.T, s.net.endpoints, 3*patient, patient, "")
-	read := []any{"get", s.key("a")}
-	for i := range 1000 {
-		read = append(read, s.key("b"+strconv.Itoa(i)))
+	s.client = s.driver.open(s.T, s.distant(patient), 3*patient, patient, "")
+	read := []any{"get", s.key("a"), s.key("z")}
+	for _, name := range []string{"b", "far"} {
+		for i := range 1000 {
+			read = append(read, s.key(name+strconv.Itoa(i)))
+		}
 	}
 	s.keepBusy("a")
 	s.keepBusy("z")
-	s.rewrite(time.Second, append(read, s.key("z"))...)
+	lost := 0
+	if s.driver.http {
+		lost = 5 // Its whole runs take 8 s each.
+	}
+	s.rewrite(lost, time.Second, read...)
 }
 
 // Bugs 231 and 245: a key's queue is longer than the first node is given.

@@ -41,15 +41,23 @@ type stage struct {
 }
 
 func TestScenes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	scenes := map[string]func(*stage){
+	playScenes(t, map[string]func(*stage){
 		"reads": reads, "own IDs": ownIDs, "transactions": transactions, "own error": ownError, "busy key": busyKey,
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
 		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
 		"cut scan": cutScan, "cut feed": cutFeed, "follower's outage": followerOutage, "feed out of time": feedOutOfTime,
-		"shared buffers": sharedBuffers, "held import": heldImport, "long run": longRun, "many locks": manyLocks,
-	}
+		"shared buffers": sharedBuffers,
+	})
+}
+
+// TestLongScenes has those that mostly wait, so that they do that beside the others.
+func TestLongScenes(t *testing.T) {
+	playScenes(t, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
+}
+
+func playScenes(t *testing.T, scenes map[string]func(*stage)) {
+	t.Parallel()
+	c := startCluster(t, 3)
 	eachLanguage(t, func(t *testing.T, d *driver) {
 		for name, scene := range scenes {
 			t.Run(name, func(t *testing.T) {
@@ -439,24 +447,31 @@ func cutFeed(s *stage) {
 	}
 }
 
-// Bug 103: between two rows lie more hidden ones than a page looks at.
+// Bug 103: between two rows lie more hidden ones than a page looks at. Over HTTP, their pages take longer than the client waits for a sign of life.
 func heldImport(s *stage) {
 	cursor := s.ok("cursor", s.key(""))[0]
 	s.store("a", marked)
-	s.store("c", marked)
+	s.store("g", marked)
 	held, err := s.cluster.db.ImportRows(s.Context(), func(yield func(waybill.Row, error) bool) {
 		for i := range 120_000 {
-			if !yield(waybill.Row{Key: s.key(fmt.Sprintf("b%06d", i))}, nil) {
+			if !yield(waybill.Row{Key: s.key(fmt.Sprintf("far%06d", i))}, nil) {
 				return
 			}
 		}
 	}, waybill.ImportOptions{Hold: true})
 	require.NoError(s, err)
-	for _, call := range []*talk{s.start("scan", s.key(""), s.key("~"), 0, "forward"), s.start("changes", s.key(""), cursor, 0)} {
+	reader := s.client
+	if s.driver.http {
+		for i := range 32 { // Each range ends a page.
+			require.NoError(s, s.cluster.db.Split(s.Context(), s.key(fmt.Sprintf("far%03d", i))))
+		}
+		reader = s.driver.open(s.T, s.distant(patient), 6*time.Second, 6*time.Second, "")
+	}
+	for _, call := range []*talk{reader.start("scan", s.key(""), s.key("~"), 0, "forward"), reader.start("changes", s.key(""), cursor, 0)} {
 		var got []string
 		_, err := call.end(func(item []string) { got = append(got, string(unhex(item[0]))) })
 		require.NoError(s, err)
-		require.Equal(s, []string{s.prefix + "a", s.prefix + "c"}, got)
+		require.Equal(s, []string{s.prefix + "a", s.prefix + "g"}, got)
 	}
 	require.Equal(s, []string{"2"}, s.ok("count", s.key("")))
 	require.NoError(s, s.cluster.db.AbortImport(s.Context(), held.Job))
