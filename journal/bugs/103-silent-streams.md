@@ -7,6 +7,6 @@
 **Fix.** After a second without a message, an empty page is sent: over HTTP as a space before the next line, which released clients accept. A timer was rejected, since a node
 that is cut off would then seem alive.
 
-**Test.** `TestStreamsShowThatTheyAreGettingOnPastHiddenVersions`.
+**Test.** `TestStreamsShowThatTheyAreGettingOnPastHiddenVersions`. The scene "held import" in `test/clients` also fails without the fix: its gateway takes 7 s for 32 ranges of hidden rows.
 
 **Cost.** A line of a slow HTTP stream may start with spaces, and a gRPC stream may have empty messages.

@@ -6,4 +6,4 @@
 
 **Fix.** A renewal puts the deadline off to its own, and never brings it forward. A lock that is not renewed still ends at the first.
 
-**Test.** `TestRenewedLockOutlastsTheCallThatTookIt`, for a key and a page.
+**Test.** `TestRenewedLockOutlastsTheCallThatTookIt`, for a key and a page. The scene "long run" in `test/clients` also fails without the fix: its gateway gives a call for locks 2 s.

@@ -25,3 +25,4 @@ That is [bug 450](450-split-during-a-long-commit.md).
 **Cost.** Since the locks now hold, a writer of one of the keys waits for a whole run: 12 s there. After a handoff, writers of keys inside a joined span wait too. A split or a handoff goes through all its range's locks, and a range that is merged away drops its own. TypeScript still sends every key's name with each renewal.
 
 **Tests.** `TestLongUpdateOfManyKeysIsNotStarved`, `TestLongUpdateGetsThroughWhileItsRangesSplit`, `TestSplitLeavesEachLockWithItsKeys`, `TestLongUpdateGetsThroughWhileItsLeaseMoves`, `TestHandoffCarriesOnlyRenewedLocks`, `TestHandoffCarriesLittleOfManyLocks`, and "many keys are locked in several calls".
+The scene "many locks" in `test/clients` fails if TypeScript locks all keys in one call, since a thousand of them take its gateway 3.7 s.

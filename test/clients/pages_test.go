@@ -17,13 +17,17 @@ import (
 func TestPages(t *testing.T) {
 	t.Parallel()
 	c, want := startCluster(t, 1), "shipment/1 packed"
-	for _, page := range [][2]string{{"python", "example.py"}, {"java", "Example.java"}} {
-		text, err := os.ReadFile("../../docs/" + page[0] + ".md")
+	for _, page := range []struct{ name, fence, file string }{
+		{"python", "python", "example.py"}, {"java", "java", "Example.java"}, {"typescript", "ts", "example.mjs"},
+	} {
+		text, err := os.ReadFile("../../docs/" + page.name + ".md")
 		require.NoError(t, err)
-		example := regexp.MustCompile("(?s)```" + page[0] + "\n(.*?)```").FindSubmatch(text)[1]
-		cmd := exec.Command("sh", "-c", os.Getenv(strings.ToUpper(page[0]))+" "+page[1])
+		example := regexp.MustCompile("(?s)```" + page.fence + "\n(.*?)```").FindSubmatch(text)[1]
+		example = regexp.MustCompile(`127\.0\.0\.1:743\d`).ReplaceAll(example, []byte(c.Nodes[0].HTTP))
+		cmd := exec.Command("sh", "-c", os.Getenv(strings.ToUpper(page.name))+" "+page.file)
 		cmd.Dir, cmd.Env, cmd.Stderr = t.TempDir(), append(os.Environ(), "WAYBILL_ENDPOINTS="+c.Endpoints[0]), os.Stderr
-		require.NoError(t, os.WriteFile(filepath.Join(cmd.Dir, page[1]), example, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(cmd.Dir, page.file), example, 0o600))
+		require.NoError(t, os.Symlink(os.Getenv("NODE_MODULES"), filepath.Join(cmd.Dir, "node_modules")))
 		out, err := cmd.Output()
 		require.NoError(t, err)
 		require.Equal(t, want+"\n", string(out))
