@@ -3436,7 +3436,10 @@ func (x *Collect) GetUnread() bool {
 type OwnIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero, the range first records that it may lack outcomes up to this time.
-	UnknownUntil  uint64 `protobuf:"fixed64,1,opt,name=unknown_until,json=unknownUntil,proto3" json:"unknown_until,omitempty"`
+	UnknownUntil uint64 `protobuf:"fixed64,1,opt,name=unknown_until,json=unknownUntil,proto3" json:"unknown_until,omitempty"`
+	// If not zero, the span is of users' keys, and the response's rows are the anchors and timestamps of its receipts after this
+	// time. If the response has a timestamp, it lacks those after that.
+	ReceiptsAfter uint64 `protobuf:"fixed64,2,opt,name=receipts_after,json=receiptsAfter,proto3" json:"receipts_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3474,6 +3477,13 @@ func (*OwnIDs) Descriptor() ([]byte, []int) {
 func (x *OwnIDs) GetUnknownUntil() uint64 {
 	if x != nil {
 		return x.UnknownUntil
+	}
+	return 0
+}
+
+func (x *OwnIDs) GetReceiptsAfter() uint64 {
+	if x != nil {
+		return x.ReceiptsAfter
 	}
 	return 0
 }
@@ -3811,9 +3821,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vwithin_keys\x18\x02 \x01(\bR\n" +
 	"withinKeys\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\x06R\x05below\x12\x16\n" +
-	"\x06unread\x18\x04 \x01(\bR\x06unread\"-\n" +
+	"\x06unread\x18\x04 \x01(\bR\x06unread\"T\n" +
 	"\x06OwnIDs\x12#\n" +
-	"\runknown_until\x18\x01 \x01(\x06R\funknownUntilB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\runknown_until\x18\x01 \x01(\x06R\funknownUntil\x12%\n" +
+	"\x0ereceipts_after\x18\x02 \x01(\x06R\rreceiptsAfterB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_request_proto_rawDescOnce sync.Once

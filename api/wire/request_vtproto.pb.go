@@ -895,6 +895,7 @@ func (m *OwnIDs) CloneVT() *OwnIDs {
 	}
 	r := new(OwnIDs)
 	r.UnknownUntil = m.UnknownUntil
+	r.ReceiptsAfter = m.ReceiptsAfter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3767,6 +3768,12 @@ func (m *OwnIDs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiptsAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceiptsAfter))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.UnknownUntil != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnknownUntil))
@@ -4832,6 +4839,9 @@ func (m *OwnIDs) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.UnknownUntil != 0 {
+		n += 9
+	}
+	if m.ReceiptsAfter != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -11192,6 +11202,16 @@ func (m *OwnIDs) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnknownUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptsAfter", wireType)
+			}
+			m.ReceiptsAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptsAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17508,6 +17528,16 @@ func (m *OwnIDs) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnknownUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptsAfter", wireType)
+			}
+			m.ReceiptsAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptsAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -20,8 +20,23 @@ var outcomeBugs = []bug{
 	},
 	{
 		"X7", "a partial recovery keeps an outcome whose writes may be lost",
-		[]edit{{"internal/node/rescue/whole.go", "order.Doubt = p.Whole", ""}},
+		[]edit{{"internal/node/rescue/whole.go", "order.Doubt = p.Whole;", ""}},
 		"./internal/node/rescue", "TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost",
+	},
+	{
+		"X7", "a commit under an own ID leaves no receipt",
+		[]edit{{"internal/ranges/holder/part.go", "isOwn(in.Part.Id) && len(in.Writes) > 0", "false"}},
+		"./internal/node/rescue", "TestRepeatOfACommitWhoseOutcomeIsLostIsRefused",
+	},
+	{
+		"X7", "a restore as of a time in a recovery lacks its refusals",
+		[]edit{{"internal/jobs/restore/doubted.go", "command.IsDoubted(e.Value, plan.AsOf)", "command.IsDoubted(e.Value, 0)"}},
+		"./internal/node/rescue", "TestGoingBackIntoARecoveryKeepsItsRefusals",
+	},
+	{
+		"X7", "a second recovery reverts the refusals of the first",
+		[]edit{{"internal/node/rewind/revert.go", "command.IsDoubted(is[i].Value, r.record.To)", "command.IsDoubted(is[i].Value, 0)"}},
+		"./internal/node/rescue", "TestGoingBackIntoARecoveryKeepsItsRefusals",
 	},
 	{
 		"R20", "a recovered node serves clients while it reverts",

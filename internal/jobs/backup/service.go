@@ -98,6 +98,8 @@ type Config struct {
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
+	// AwaitRecovery returns nil once no recovery is unfinished.
+	AwaitRecovery func(context.Context) error
 	// Runs returns what gossip has told of a store's runs, the present one last.
 	Runs func(wire.StoreID) []*wire.LogPosition
 	// ReadPolicy returns the cluster's settings.

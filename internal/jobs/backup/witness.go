@@ -35,6 +35,10 @@ func errUnwitnessed() error {
 // chooseTimes gives a draft an end that all its ranges have witnessed, and raises a full link's start to the
 // oldest time that every range has.
 func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest) error {
+	// A link that ended during a recovery would lack the rest of its revert, and its refusals of repeats (R20, X7).
+	if err := r.AwaitRecovery(ctx); err != nil {
+		return err
+	}
 	scope := chainpb.Set(draft.Scope)
 	parentEnd, parentScope := draft.Start, chain.Minus(scope, chainpb.Set(draft.Introduced))
 	if draft.Link == 0 {

@@ -46,15 +46,12 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value, author []byte) error) (*wire.RestoreSum, error) {
 	var sum, original fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
-	prefixEnd, replaced := len(key), lastReplacement(req.Plan)
-	for e, err := range archive.State(ctx, src, req.Plan) {
+	prefixEnd := len(key)
+	for e, err := range restoredRows(ctx, src, req.Plan) {
 		if err != nil {
 			return nil, err
 		}
 		if keys.Txns.Contains(e.Key) {
-			if e.Timestamp < replaced {
-				continue
-			}
 			if err := add(e.Key, e.Value, e.Author); err != nil {
 				return nil, err
 			}

@@ -13,7 +13,7 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	if slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.Span.Overlaps(keys.Txns) }) {
-		say("outcomes under callers' own IDs may be lost, so a repeat can apply twice: where 'waybill txn status' says unknown, check the keys' history first")
+		say("outcomes under callers' own IDs may be lost, so the repeat of a transaction that is kept can fail with too_old")
 	}
 	empty := p.leavesEmpty()
 	if p.Whole == 0 {

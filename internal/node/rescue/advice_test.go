@@ -58,7 +58,7 @@ func TestPlanAdvisesNoRestoreOfASystemRange(t *testing.T) {
 			require.Len(t, plan.Changes, 1)
 			advice := plan.Advice(hlc.Format)
 			if hit.Equal(keys.Txns) {
-				require.Contains(t, advice[0], "a repeat can apply twice")
+				require.Contains(t, advice[0], "can fail with too_old")
 				advice = advice[1:]
 			}
 			require.Empty(t, advice)

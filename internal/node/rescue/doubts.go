@@ -50,7 +50,7 @@ func (p *Plan) findDoubts(pieces []Change) {
 }
 
 // doubtChanges puts the whole time before all that the changed ranges may have wrong. The floor of a range of own IDs does not
-// count: it is old wherever those are seldom used, and the range admits that it may lack outcomes (X7).
+// count: it is old wherever those are seldom used, and receipts make up for the outcomes that it lacks (X7).
 func (p *Plan) doubtChanges() {
 	tablesChange := slices.ContainsFunc(p.Changes, func(c Change) bool { return c.Span.Overlaps(keys.Systems) })
 	for _, c := range p.Changes {

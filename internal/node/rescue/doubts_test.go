@@ -46,6 +46,20 @@ func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machin
 	require.NoError(c.t, store.Close())
 }
 
+// lag cuts the first node's power, and makes it seem that a key's replica there got nothing after a time, nor that key.
+func (c *cluster) lag(missed []byte, floor waybill.Timestamp) {
+	c.sum() // It waits until the parts are resolved.
+	c.alter(span.Key(missed), func(store *server.Stopped, m command.Machine) {
+		d := m.State.Range
+		log := store.Log.Group(raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).Serial})
+		require.NoError(c.t, replica.Replay(store.Engine, log, &m, func(cmd *command.Command) error {
+			return replica.WriteStopped(c.ctx, store.Engine, m, cmd)
+		}))
+		m.Progress.Floor = uint64(floor)
+		require.NoError(c.t, store.Engine.Remove(span.Key(missed), replica.Locals(m)...))
+	})
+}
+
 // X6: the lost nodes may have barred the attempt and dropped its writes. Its outcome would then acknowledge a repeat that never applies.
 func TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted(t *testing.T) {
 	c := startWithFirstHolding(t)
@@ -70,16 +84,7 @@ func TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost(t *testing.T) {
 	kept, lost := waybill.NewTxn().WithID("kept").Add(key(0), 1), waybill.NewTxn().WithID("lost").Add(key(1), 1)
 	whole := must(c.db.Exec(c.ctx, kept)).Timestamp
 	paid := must(c.db.Exec(c.ctx, lost)).Timestamp
-	c.sum() // It waits until the parts are resolved.
-	c.alter(span.Key(keys.User(key(1))), func(store *server.Stopped, m command.Machine) {
-		d := m.State.Range
-		log := store.Log.Group(raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).Serial})
-		require.NoError(t, replica.Replay(store.Engine, log, &m, func(cmd *command.Command) error {
-			return replica.WriteStopped(c.ctx, store.Engine, m, cmd)
-		}))
-		m.Progress.Floor = uint64(whole)
-		require.NoError(t, store.Engine.Remove(span.Key(keys.User(key(1))), replica.Locals(m)...))
-	})
+	c.lag(keys.User(key(1)), whole)
 	require.EqualValues(t, whole, c.rescue(2, 3).Whole)
 
 	_, err := c.db.Exec(c.ctx, lost)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -31,11 +32,11 @@ type cluster struct {
 	whole bool
 }
 
-func start(t *testing.T, nodes int) *cluster {
+func start(t *testing.T, nodes int, options ...func(*server.Config)) *cluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*servertest.Patience)
 	t.Cleanup(cancel)
-	c := &cluster{Cluster: servertest.Start(t, nodes), t: t, ctx: ctx}
+	c := &cluster{Cluster: servertest.Start(t, nodes, options...), t: t, ctx: ctx}
 	var err error
 	c.db, err = waybill.Open(ctx, c.Endpoints())
 	require.NoError(t, err)

@@ -27,13 +27,27 @@ func (p *Plan) leavesEmpty() bool {
 
 // order returns what is left for the survivors to do once they run.
 func (p *Plan) order() (order rewind.Order) {
-	switch {
-	case p.reverts:
+	if order.Doubt = p.Whole; p.reverts {
 		order.To = p.Whole
-	case slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.From == nil && c.Span.Overlaps(keys.Users) }):
-		order.Doubt = 1 // Those keys have lost the writes of all times.
-	default:
-		order.Doubt = p.Whole
+	}
+	for _, c := range p.Admitted() {
+		switch outcomes := c.Span.Overlaps(keys.Txns); {
+		case outcomes && c.From != nil:
+			order.Lost = earliest(order.Lost, max(c.From.Floor, 1))
+		case outcomes:
+			order.Lost = 1
+		case c.From == nil && c.Span.Overlaps(keys.Users):
+			order.Doubt = 1 // Those keys have lost the writes of all times.
+		}
+	}
+	// The refusals of an earlier recovery may be unwritten still, or among the outcomes that are lost now.
+	if last := p.lastOrder(); last.Done == 0 || order.Lost != 0 && order.Lost < last.Done {
+		if last.Doubt != 0 {
+			order.Doubt = earliest(order.Doubt, last.Doubt)
+		}
+		if last.Lost != 0 {
+			order.Lost = earliest(order.Lost, last.Lost)
+		}
 	}
 	for _, s := range p.surveys {
 		for _, r := range s.Replicas {
@@ -48,14 +62,18 @@ func (p *Plan) order() (order rewind.Order) {
 // avoidEarlierRevert moves the whole time out of the period that an earlier recovery has reverted, or has begun to.
 // Transactions show in part there, and no client has written since its start but for what was to be given up.
 func (p *Plan) avoidEarlierRevert() {
-	var last rewind.Order
+	if last := p.lastOrder(); last.To != 0 && (last.Done == 0 || p.Whole != 0 && p.Whole < last.Done) {
+		p.lowerWhole(last.To)
+	}
+}
+
+// lastOrder returns that of the latest earlier recovery, or the zero value.
+func (p *Plan) lastOrder() (last rewind.Order) {
 	for _, store := range p.stores() {
 		// A node that knows an order to be done knows more than one that does not.
 		if o := p.surveys[store].Order; o != nil && (o.Stopped > last.Stopped || o.Stopped == last.Stopped && o.Done >= last.Done) {
 			last = *o
 		}
 	}
-	if last.To != 0 && (last.Done == 0 || p.Whole != 0 && p.Whole < last.Done) {
-		p.lowerWhole(last.To)
-	}
+	return last
 }

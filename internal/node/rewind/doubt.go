@@ -3,21 +3,21 @@ package rewind
 import (
 	"bytes"
 	"context"
+	"slices"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/internal/jobs/restore"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// doubtOutcomes turns each commit under an own ID whose writes may be lost into a refusal. Kept, it would acknowledge a repeat
+// doubtKept turns each commit under an own ID whose writes may be lost into a refusal. Kept, it would acknowledge a repeat
 // that never applies. Deleted, it would let the writes that did survive apply twice (X7).
-func (r *reverter) doubtOutcomes(ctx context.Context) error {
-	if restore.Following(r.Members.Policy()) {
-		return nil // A standby takes neither these writes nor repeats.
+func (r *reverter) doubtKept(ctx context.Context) error {
+	if r.record.Doubt == 0 {
+		return nil
 	}
 	for row, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
 		if err == nil && row.Timestamp > r.record.Doubt {
@@ -27,10 +27,7 @@ func (r *reverter) doubtOutcomes(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.flush(ctx); err != nil {
-		return err
-	}
-	return r.awaitOutcomes(ctx)
+	return r.flush(ctx)
 }
 
 func (r *reverter) doubt(ctx context.Context, row *wire.Row) error {
@@ -38,9 +35,51 @@ func (r *reverter) doubt(ctx context.Context, row *wire.Row) error {
 	if err := was.UnmarshalVT(row.Value); err != nil || was.Refusal != nil {
 		return err
 	}
-	refusal := api.Errorf(api.Code_TOO_OLD, "a recovery may have lost some or all that this ID wrote at %s: "+
-		"check the keys' history, and write what is missing under a new ID", hlc.Format(was.Timestamp))
-	refusal.Windows = []*api.Window{{Start: r.record.written}}
-	outcome := &command.Outcome{Timestamp: was.Timestamp, Digest: was.Digest, Refusal: refusal}
-	return r.add(ctx, &wire.Row{Key: bytes.Clone(row.Key), Value: command.Encode(outcome)})
+	return r.add(ctx, &wire.Row{Key: bytes.Clone(row.Key), Value: command.Doubted(row.Timestamp, r.record.written, was.Digest)})
+}
+
+// doubtLost gives a refusal to each own ID that has a receipt and has lost its outcome. Its repeat would apply twice (X7).
+func (r *reverter) doubtLost(ctx context.Context) error {
+	if r.record.Lost == 0 {
+		return nil
+	}
+	type search struct {
+		span  span.Span
+		after hlc.Timestamp
+	}
+	for left := []search{{keys.Users, r.record.Lost}}; len(left) > 0; left = left[1:] {
+		next := left[0]
+		err := r.DB.Router().Each(ctx, next.span, rangesAtOnce, func(span.Span) *wire.Request {
+			return &wire.Request{OwnIds: &wire.OwnIDs{ReceiptsAfter: next.after}}
+		}, func(covered span.Span, page *wire.Response) error {
+			if page.Timestamp != 0 {
+				left = append(left, search{covered, page.Timestamp})
+			}
+			return r.doubtUnmatched(ctx, page.Rows)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.flush(ctx)
+}
+
+// doubtUnmatched passes over the receipts whose IDs have an outcome of their time or a later one.
+func (r *reverter) doubtUnmatched(ctx context.Context, receipts []*wire.Row) error {
+	for some := range slices.Chunk(receipts, readsAtOnce) {
+		var anchors [][]byte
+		for _, receipt := range some {
+			anchors = append(anchors, receipt.Key)
+		}
+		outcomes, err := r.DB.GetMany(ctx, anchors, 0)
+		for i := 0; i < len(some) && err == nil; i++ {
+			if outcomes[i].Timestamp < some[i].Timestamp {
+				err = r.add(ctx, &wire.Row{Key: anchors[i], Value: command.Doubted(some[i].Timestamp, r.record.written, nil)})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -30,6 +30,7 @@ var (
 type record struct {
 	To    hlc.Timestamp `json:",string"`
 	Doubt hlc.Timestamp `json:",string"`
+	Lost  hlc.Timestamp `json:",string"`
 	Owner wire.StoreID
 	Done  bool
 
@@ -83,6 +84,16 @@ func (g *Gate) Check() error {
 	return nil
 }
 
+// Await returns nil once the gate is open.
+func (g *Gate) Await(ctx context.Context) error {
+	for range tries.Attempts(ctx) {
+		if g.Check() == nil {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
 // Node is what a gate needs of its running node.
 type Node struct {
 	DB      *kv.DB
@@ -132,7 +143,7 @@ func (g *Gate) finish(ctx context.Context, n Node) error {
 			"first", wire.NodeOf(r.Owner), "reverted", r.To != 0)
 	}
 	// The record may be lost in its turn, and a node that has served must never revert again.
-	return g.file.Save(Order{To: r.To, Stopped: g.order.Stopped, Done: r.written})
+	return g.file.Save(Order{To: r.To, Doubt: r.Doubt, Lost: r.Lost, Stopped: g.order.Stopped, Done: r.written})
 }
 
 // agree returns this recovery's record. The first node to come makes it, so that none serves what another will revert.
@@ -146,7 +157,8 @@ func (g *Gate) agree(ctx context.Context, n Node) (r record, err error) {
 				return err
 			}
 			if earlier {
-				r = record{To: g.order.To, Doubt: g.order.Doubt, Done: g.order.To == 0 && g.order.Doubt == 0}
+				r = record{To: g.order.To, Doubt: g.order.Doubt, Lost: g.order.Lost}
+				r.Done = r == record{}
 			}
 			r.Owner = n.Members.Self()
 			return r.write(tx)

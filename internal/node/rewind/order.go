@@ -22,8 +22,10 @@ const orderVersion = 1
 type Order struct {
 	// To is the time to revert to, or zero to keep all that has survived.
 	To hlc.Timestamp `json:",string"`
-	// Doubt, unless zero, is the time after which a transaction that is kept may lack writes.
+	// Doubt, unless zero, is the time after which a transaction may lack writes.
 	Doubt hlc.Timestamp `json:",string"`
+	// Lost, unless zero, is the time after which a commit under an own ID may lack its outcome.
+	Lost hlc.Timestamp `json:",string"`
 	// Stopped is at or above the last write that any survivor had of the cluster's own tables.
 	Stopped hlc.Timestamp `json:",string"`
 	// Done is when the cluster had carried the order out, or zero until this store's node knows that.

@@ -14,6 +14,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/restore"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 const (
@@ -36,11 +38,19 @@ type reverter struct {
 
 // run returns the time at which it has marked the record as done.
 func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
-	steps := []func(context.Context) error{r.endImports, r.revertRows, r.flush, r.awaitOutcomes}
-	if r.record.To == 0 {
-		steps = []func(context.Context) error{r.doubtOutcomes}
+	type steps = []func(context.Context) error
+	var work steps
+	if !restore.Following(r.Members.Policy()) { // A standby takes neither these writes nor repeats.
+		work = steps{r.doubtKept, r.doubtLost}
 	}
-	for _, step := range steps {
+	// A revert removes the refusals after its time again. They are for a restore as of a time in between.
+	if r.record.To != 0 {
+		work = slices.Concat(steps{r.endImports}, work, steps{r.revertRows, r.flush})
+	}
+	if work != nil {
+		work = append(work, r.awaitOutcomes)
+	}
+	for _, step := range work {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}
@@ -99,6 +109,9 @@ func (r *reverter) revertKeys(ctx context.Context, changed [][]byte, now hlc.Tim
 	}
 	is, err := r.DB.GetMany(ctx, changed, now)
 	for i := 0; i < len(changed) && err == nil; i++ {
+		if keys.Txns.Contains(changed[i]) && command.IsDoubted(is[i].Value, r.record.To) {
+			continue // The commit is in doubt as of that time too (X7).
+		}
 		if was[i].Deleted != is[i].Deleted || !bytes.Equal(was[i].Value, is[i].Value) {
 			err = r.putBack(ctx, was[i], now)
 		}

@@ -45,6 +45,8 @@ func (inc *incarnation) startServices(n *Node) {
 	archives, spool := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys), inc.newSpool()
 	readPolicy := func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) }
 	backups := backup.New(backup.Config{
+		AwaitRecovery: inc.recovery.Await,
+
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },

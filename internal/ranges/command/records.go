@@ -27,7 +27,7 @@ const (
 	AttemptKind
 	// FirstDatedKind and those above it hold the Outcome of each transaction with a generated ID, one kind
 	// for the IDs born in each DatePeriod. A store drops a whole kind at once, with no work for each record.
-	// It must not exceed mvcc.StrictKinds.
+	// They also hold each [Receipt]. It must not exceed mvcc.StrictKinds.
 	FirstDatedKind uint32 = 16
 )
 

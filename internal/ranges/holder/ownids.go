@@ -77,6 +77,9 @@ func (h *collector) ownIDs(c *Call) Wait {
 	}); v.stops() {
 		return c.conclude(v)
 	}
+	if after := req.OwnIds.ReceiptsAfter; after != 0 {
+		return h.receipts(c, r, after)
+	}
 	from := ownIDsKnownFrom(r.state)
 	err := h.env.Engine.Records(command.NamedKind, r.span, func(_, _, _ []byte) error { return errPageFull })
 	if errors.Is(err, errPageFull) {

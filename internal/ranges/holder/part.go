@@ -246,6 +246,9 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 			return verdict{}
 		}
 		cmd.Timestamp, cmd.Writes, cmd.Author = req.Timestamp, in.Writes, in.Part.Author
+		if isOwn(in.Part.Id) && len(in.Writes) > 0 {
+			cmd.Records = append(cmd.Records, command.Receipt(in.Part, req.Timestamp))
+		}
 		h.txns.EndTurn(in.Came, h.env.Mono())
 		h.txns.ReleaseLasting(in, h.env.Mono())
 	} else if req.Timestamp != 0 {
