@@ -1,13 +1,13 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"github.com/tallowmere/waybill/test/overlay"
 )
 
 // bug is a breach of one rule, and the test that must catch it.
@@ -29,45 +29,23 @@ func moduleRoot() (string, error) {
 }
 
 // sources returns the edited files' contents, by path.
-func (b bug) sources(root string) (map[string]string, error) {
-	sources := map[string]string{}
+func (b bug) sources(root string) (overlay.Files, error) {
+	files := overlay.Files{}
 	for _, e := range b.edits {
-		path := filepath.Join(root, e.file)
-		if _, read := sources[path]; !read {
-			data, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			sources[path] = string(data)
+		if err := files.Replace(filepath.Join(root, e.file), e.old, e.new); err != nil {
+			return nil, err
 		}
-		if n := strings.Count(sources[path], e.old); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, not once", e.file, e.old, n)
-		}
-		sources[path] = strings.Replace(sources[path], e.old, e.new, 1)
 	}
-	return sources, nil
+	return files, nil
 }
 
 // writeOverlay puts the edited files in dir, and returns the file that tells go about them.
 func (b bug) writeOverlay(root, dir string) (string, error) {
-	sources, err := b.sources(root)
+	files, err := b.sources(root)
 	if err != nil {
 		return "", err
 	}
-	replace := map[string]string{}
-	for path, source := range sources {
-		edited := filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		replace[path] = edited
-		if err := os.WriteFile(edited, []byte(source), 0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(dir, "overlay.json")
-	return path, os.WriteFile(path, overlay, 0o600)
+	return files.Write(dir)
 }
 
 // try runs the bug's test with the bug in place. It succeeds if a test fails, and returns what it printed.
@@ -81,11 +59,11 @@ func (b bug) try() (output string, err error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := b.writeOverlay(root, dir)
+	list, err := b.writeOverlay(root, dir)
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-run", b.test, b.pkg)
+	cmd := exec.Command("go", "test", "-overlay", list, "-vet=off", "-count=1", "-failfast", "-run", b.test, b.pkg)
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
 	printed, err := cmd.CombinedOutput()
 	switch output = string(printed); {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -72,7 +74,11 @@ func runHere(t *testing.T, seed uint64) {
 	if *debug {
 		level = slog.LevelDebug
 	}
-	bubble.Test(t, func(t *testing.T) { Run(seed, printer{t}, level) })
+	cryptotest.SetGlobalRandom(t, seed)
+	bubble.Test(t, func(t *testing.T) {
+		go collectGarbage(t.Context())
+		Run(seed, printer{t}, level)
+	})
 	for name, hits := range probe.Counts() {
 		fmt.Printf("probe %s %d\n", name, hits)
 	}
@@ -98,16 +104,19 @@ func runApart(t *testing.T, seed uint64, run int, total *tally) error {
 	defer cancel()
 	worker := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$",
 		fmt.Sprint("-test.timeout=", hangTime), fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
-	worker.Env = append(os.Environ(), "GOGC=800", "GORACE=atexit_sleep_ms=0")
+	worker.Env = append(os.Environ(), workerEnv...)
 	output, err := worker.CombinedOutput()
 	if worker.ProcessState == nil {
 		return err
 	}
 	total.add(output, worker.ProcessState, err != nil)
+	output = probeLine.ReplaceAll(output, nil)
+	if exact && !total.sameAsBefore(seed, output) {
+		t.Errorf("seed %d: two runs differ", seed)
+	}
 	if err == nil {
 		return nil
 	}
-	output = probeLine.ReplaceAll(output, nil)
 	if *keep == "" {
 		t.Errorf("seed %d: %v\n%s", seed, err, output)
 		return nil
@@ -123,6 +132,15 @@ type tally struct {
 	cpu          time.Duration
 	hits         map[string]uint64
 	runsWith     map[string]int
+	// logs has a digest of each seed's first log.
+	logs sync.Map
+}
+
+func (s *tally) sameAsBefore(seed uint64, output []byte) bool {
+	log, _, _ := bytes.Cut(output, []byte("--- FAIL")) // What follows has real times.
+	digest := sha256.Sum256(log)
+	first, _ := s.logs.LoadOrStore(seed, digest)
+	return first == digest
 }
 
 func (s *tally) add(output []byte, worker *os.ProcessState, failed bool) {

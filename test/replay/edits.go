@@ -1,0 +1,43 @@
+package main
+
+import _ "embed"
+
+//go:embed additions.txt
+var additions string
+
+// edits change Go's runtime. Most take effect only in a process that has GOREPLAY in its environment.
+var edits = []struct{ file, old, with string }{
+	// Hash functions and the heap's address are the same in every process.
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/alg.go", "func alginit() {", "func alginit() { for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; return"},
+
+	// Goroutines on simulated time draw from a stream of their own, whatever thread they are on. The others only
+	// seed hashes, and get a constant.
+	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool\n" + additions},
+	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 { if replaying { if getg().bubble == nil { return 0x9e3779b97f4a7c15 }; return replayRand() }"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
+	{"runtime/time.go", "t.rand = cheaprand()", "if t.rand = cheaprand(); replaying { t.rand = uint32(replayRand()) }"},
+
+	// Maps and select order pointers by their names, since addresses differ from run to run.
+	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return replayName(uintptr(unsafe.Pointer(c)))"},
+	{"runtime/hash64.go", "a := r8(p)\n", "a := replayName(r8(p))\n"},
+	{"runtime/hash64.go", "var a, b uintptr\n", "var a, b uintptr; if s == 16 || s == 24 || s == 32 { return replayHashWords(p, seed, s) }\n"},
+	{"runtime/mgc.go", "setGCPhase(_GCoff)", "replayForget(); setGCPhase(_GCoff)"},
+
+	// One goroutine runs at a time, and real time never interrupts it.
+	{"runtime/proc.go", "\tgoenvs()\n", "\tgoenvs(); replaying = gogetenv(\"GOREPLAY\") != \"\"\n"},
+	{"runtime/proc.go", "if procresize(procs) != nil {", "if replaying { procs = 1 }; if procresize(procs) != nil {"},
+	{"runtime/proc.go", "if haveSysmon {", "if !replaying {"},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 { if replaying { return 1 }"},
+
+	// The stream takes the place of preemption in mixing their order. The count of ticks includes the collector's.
+	{"runtime/proc.go", "if !haveSysmon && next {", "if replaying && next && (gp.bubble == nil || replayRand()%2 == 0) {"},
+	{"runtime/proc.go", "if pp.schedtick%61 == 0 &&", "if !replaying && pp.schedtick%61 == 0 &&"},
+
+	// A collection takes no numbers from the stream, however often its caller is woken.
+	{"runtime/mgc.go", "func GC() {", "func GC() { defer func(was uint64) { replayState = was }(replayState)"},
+
+	// The program sees the same machine everywhere, and as many threads as it asks for.
+	{"runtime/debug.go", "func NumCPU() int {", "func NumCPU() int { if replaying { return 8 }"},
+	{"runtime/debug.go", "func GOMAXPROCS(n int) int {", "func GOMAXPROCS(n int) int { if was := replayProcs; replaying { if n > 0 { replayProcs = n }; return was }"},
+}
