@@ -107,6 +107,7 @@ func rootCommand() *cobra.Command {
 		b.paymentsCommand(),
 		b.standbyCommand(),
 		terabyteCommand(),
+		b.fullNodeCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
 		b.chainCommand("heavychain", "Backup, restore, verification and expiry of a chain on storage as slow as S3, with their requests", chains.Heavy, chains.Options{Links: 170, Times: 1, Repeats: 3}),
 		b.chainCommand("weekchain", "Restores of a week of continuous backup, against those of 170 links", chains.Week, chains.Options{Links: 60_480, Times: 50, Repeats: 7}),

@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/waybill/bench/fullnode"
 	"github.com/tallowmere/waybill/bench/terabyte"
+	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
 func terabyteCommand() *cobra.Command {
@@ -33,6 +36,24 @@ func terabyteCommand() *cobra.Command {
 				n+1, d.StoredGB, d.Space, d.Written, d.CollectionGB, d.SamplesGB, get, timeline)
 		}
 		return m.Close()
+	}
+	return cmd
+}
+
+func (b *bench) fullNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "fullnode", Short: "The ledger on nodes with little memory, through an absence, a bad block and a lost disk", Args: cobra.NoArgs}
+	var o fullnode.Options
+	cmd.Flags().StringSliceVar(&o.Dirs, "dirs", []string{"", "", ""}, "the three `directories` to make the stores in; an empty name means the temporary one")
+	cmd.Flags().Float64Var(&o.LeaseMoves, "lease-moves", 500, "lease moves a second")
+	memory := cmd.Flags().Int64("memory-mib", 1<<10, "each node's limit on its data segment")
+	ranges := cmd.Flags().Int("ranges", 120, "how many ranges to load")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if len(o.Dirs) != 3 || o.LeaseMoves <= 0 || *ranges < 12 {
+			return errors.New("--dirs must name three directories, --lease-moves be positive, and --ranges at least 12")
+		}
+		o.Config, o.Duration, o.Rate, o.MemoryBytes = b.Config, b.duration, b.rate(), *memory<<20
+		o.Ledger = ledger.Config{Prefix: ledgerPrefix, Seed: b.seed, Shipments: uint32(b.rows), Mix: mix("ledger"), Ranges: *ranges}
+		return fullnode.Run(cmd.Context(), o)
 	}
 	return cmd
 }
