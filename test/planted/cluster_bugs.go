@@ -51,4 +51,9 @@ var clusterBugs = []bug{
 		[]edit{{"internal/node/admin/replace.go", "len(unserved) > 0", "false"}},
 		"./internal/node/server", "TestEmptyDirectoryEndsNoLifeThatARangeWaitsFor",
 	},
+	{
+		"R10", "a large node is awaited though another replica of its ranges is failing",
+		[]edit{{"internal/placement/maintenance/patience.go", "s.ID != absent.ID", "false"}},
+		"./internal/placement/maintenance", "TestTheWaitForALargeNodeEndsOnceItIsUnsafeOrUseless",
+	},
 }

@@ -162,3 +162,38 @@ func TestUndrainEndsTheWaitForAnAbsentNode(t *testing.T) {
 		require.Zero(s.t, s.rangesOnNode3())
 	})
 }
+
+func (s stage) bytesSentTo(node int) int {
+	s.network.mu.Lock()
+	defer s.network.mu.Unlock()
+	return s.network.sentTo[s.node(node).address]
+}
+
+func TestALargeNodesUnannouncedAbsenceCostsWhatItMissed(t *testing.T) {
+	onPreparedStage(t, 3, shortLogs, func(s stage) {
+		s.fillTables()
+		s.set("dead_after", "5s")
+		s.set("dead_after_size", "8KiB")
+		time.Sleep(5 * time.Second) // Its size is gossiped.
+		s.missMuchMore()
+		had := s.rangesOnNode3()
+		s.addMachine().start(0)
+		time.Sleep(time.Minute)
+		require.Equal(s.t, had, s.rangesOnNode3())
+		require.Regexp(s.t, "Node 3 is large", s.status().Notes)
+
+		s.node(4).crash() // Balance would copy ranges to it.
+		time.Sleep(10 * time.Second)
+		sent := -s.bytesSentTo(3)
+		copies, _ := s.returnUntil(func() error {
+			time.Sleep(10 * time.Second)
+			sent += s.bytesSentTo(3)
+			return nil
+		})
+		missed := 4 * blockRanges * (blockRows + 1) * len(blockValue(0, 0))
+		s.t.Logf("%d bytes were sent for %d of values", sent, missed)
+		require.Zero(s.t, copies)
+		require.Greater(s.t, sent, missed/2)
+		require.Less(s.t, sent, missed*3/2)
+	})
+}

@@ -35,13 +35,15 @@ type network struct {
 	delays map[path]time.Duration
 	// distances are delays that do not vary.
 	distances map[path]time.Duration
+	// sentTo counts bytes.
+	sentTo map[address]int
 }
 
 func newNetwork(d dice) *network {
 	return &network{
 		dice: d, latency: between(d, 50*time.Microsecond, 5*time.Millisecond),
 		listeners: map[address]*rpc.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
-		distances: map[path]time.Duration{},
+		distances: map[path]time.Duration{}, sentTo: map[address]int{},
 	}
 }
 

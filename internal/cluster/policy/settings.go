@@ -20,6 +20,7 @@ type Values struct {
 	RepairRate             uint64
 	SplitLoad              uint64
 	MergeAfter, DeadAfter  time.Duration
+	DeadAfterSize          uint64
 	CheckEvery             time.Duration
 }
 
@@ -27,7 +28,7 @@ type Values struct {
 func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
-		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 256 << 20, CheckEvery: 7 * 24 * time.Hour,
+		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 256 << 20, CheckEvery: 7 * 24 * time.Hour, DeadAfterSize: 16 << 30,
 	}
 }
 
@@ -46,6 +47,7 @@ func (v *Values) settings() []setting {
 		{"split_load", "The reads a second, or other requests of that cost, above which a range may split", number{&v.SplitLoad, 10}},
 		{"merge_after", "How long two small neighbours must be quiet before they merge", duration{&v.MergeAfter, time.Second}},
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
+		{"dead_after_size", "A node that holds more gets dead_after for each so many bytes, up to five hours", size{&v.DeadAfterSize, 1 << 10}},
 		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},

@@ -114,6 +114,7 @@ func (f findings) judgeSilence(r report) {
 	for _, n := range silent[:min(len(silent), maxExamples)] {
 		r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
 			"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
+		f.notePatience(r, n)
 	}
 	if len(silent) > maxExamples {
 		r.problem("In all, %d of %d nodes do not answer: see 'waybill node list'. So many point to the network or to overload.", len(silent), len(f.nodes))

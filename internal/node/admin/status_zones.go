@@ -3,6 +3,7 @@ package admin
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/placement/balance"
@@ -17,13 +18,22 @@ func storeOf(n *api.Node) *balance.Store {
 	}
 }
 
+// notePatience tells of a silent node whose replicas may not be rebuilt at dead_after.
+func (f findings) notePatience(r report, n *api.Node) {
+	if n.Decommissioning || n.Bytes <= f.settings.DeadAfterSize {
+		return
+	}
+	r.note("Node %d is large, so it is awaited for up to %v before its replicas are rebuilt. If it will not return, decommission it now.",
+		n.Id, maintenance.Patience(f.settings, n.Bytes, n.Draining).Round(time.Second))
+}
+
 func (f findings) judgeZones(r report) {
 	var stores []balance.Store
 	for _, n := range f.nodes {
 		stores = append(stores, *storeOf(n))
 	}
 	for _, zone := range slices.Sorted(maps.Keys(balance.LostZones(stores))) {
-		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v only if those have ample room. "+
+		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v or more, and only if those have ample room. "+
 			"Until then its ranges have two replicas, so stop no other node. If it will not return, add nodes and decommission all of its own.",
 			zone, f.settings.DeadAfter)
 	}

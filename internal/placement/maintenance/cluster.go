@@ -13,10 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
-// An operator who has drained a node expects it back, so it may be silent for drainedPatience times dead_after: five hours, by
-// default. Its peers' shelves reach about that far.
-const drainedPatience = 60
-
 // silence has the time at which each silent store was first seen to be so.
 type silence struct {
 	mu    sync.Mutex
@@ -48,7 +44,9 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	policy, settings, unheard := k.Members.Policy(), k.settings(), k.Store.Unheard()
 	k.silence.mu.Lock()
 	defer k.silence.mu.Unlock()
-	var stores []balance.Store
+	var stores, shaky []balance.Store
+	// awaited has the places of the stores that would be gone but for their size.
+	var awaited []int
 	silent := map[wire.StoreID]time.Time{}
 	for _, m := range k.Members.Everyone() {
 		order := policy.OrderFor(wire.NodeOf(m.Store))
@@ -72,17 +70,31 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		case k.Store.Heard(s.ID):
 			// Gossip is the first thing to fail when nodes are short of CPU.
 		case known && order.GetKind() == wire.Order_DRAIN:
-			silent[s.ID], s.Gone = since, time.Since(since)/drainedPatience >= settings.DeadAfter
+			silent[s.ID], s.Gone = since, time.Since(since) >= Patience(settings, m.Bytes, true)
 		case known:
-			silent[s.ID], s.Gone = since, s.Leaving || time.Since(since) >= settings.DeadAfter
+			silent[s.ID], s.Gone = since, s.Leaving || time.Since(since) >= Patience(settings, m.Bytes, false)
+			if !s.Gone && time.Since(since) >= settings.DeadAfter {
+				awaited = append(awaited, len(stores))
+			}
 		default:
 			silent[s.ID] = time.Now()
 		}
 		stores = append(stores, s)
+		since, isSilent := silent[s.ID]
+		if order.GetKind() != wire.Order_REMOVED && (order != nil || m.DiskFault != "" || m.DiskFull || isSilent && time.Since(since) >= settings.DeadAfter) {
+			shaky = append(shaky, s)
+		}
 	}
 	// A node that hears nobody is the one that is cut off, and learns nothing of who is dead.
 	if k.silence.since = silent; live <= 1 {
 		k.silence.since = nil
 	}
-	return balance.NewCluster(stores, balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize)}), live
+	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize)}
+	if len(awaited) > 0 {
+		cells := balance.NewCluster(stores, limits).Cells()
+		for _, i := range awaited {
+			stores[i].Gone = k.Store.ShelfGaveWay() || endangered(stores[i], stores, shaky, cells)
+		}
+	}
+	return balance.NewCluster(stores, limits), live
 }

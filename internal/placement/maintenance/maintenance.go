@@ -49,6 +49,8 @@ type Store interface {
 	Heard(wire.StoreID) bool
 	// Unheard returns the stores that share ranges with this one, and are not in touch with it.
 	Unheard() []wire.StoreID
+	// ShelfGaveWay reports whether an absent store would need copies if it came back now.
+	ShelfGaveWay() bool
 	// Copying returns for how long a copy of a range has been on its way, or zero.
 	Copying(rangeID uint64) time.Duration
 	Lookup(key []byte, reverse bool) *wire.Route

@@ -36,6 +36,8 @@ type world struct {
 	// The store loses all its time for stall, from stalled on.
 	stalled time.Time
 	stall   time.Duration
+	// shelfGaveWay says that entries for absent stores were dropped.
+	shelfGaveWay bool
 	// stuck is a store whose snapshot never ends.
 	stuck wire.StoreID
 	// gossiped is what the node has heard of the stored policy.

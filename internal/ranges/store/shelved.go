@@ -70,6 +70,9 @@ func (s *Store) wantsOfAbsent() (wants []raftlog.Want) {
 	return wants
 }
 
+// ShelfGaveWay reports whether the shelf has had no room for entries that an absent store lacks.
+func (s *Store) ShelfGaveWay() bool { return !s.has(protocol.Shelves) || s.cfg.Log.ShelfGaveWay() }
+
 // SendCopy sends a stranded follower the entries that it lacks, if the shelf has them, and otherwise the range's rows.
 func (h host) SendCopy(ctx context.Context, from raftlog.GroupID, to *wire.Replica, leaderTerm uint64, lack replica.Lack) (uint64, error) {
 	r := h.index.get(from.Range)

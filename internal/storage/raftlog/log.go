@@ -90,7 +90,9 @@ type Log struct {
 	shelf  *shelf.Shelf
 	synced atomic.Uint64
 	read   atomic.Uint64
-	damage atomic.Pointer[Damage]
+	// shelfGaveWay lasts until no entry that the log has dropped is wanted.
+	shelfGaveWay atomic.Bool
+	damage       atomic.Pointer[Damage]
 
 	wake        chan struct{}
 	cutting     chan struct{} // held by the one Cut that may run

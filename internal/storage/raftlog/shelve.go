@@ -33,6 +33,17 @@ func (l *Log) Shelved(id GroupID, after uint64) iter.Seq[shelf.Block] {
 // ShelvedBytes returns the shelf's size.
 func (l *Log) ShelvedBytes() uint64 { return l.shelf.Bytes() }
 
+// ShelfGaveWay reports whether entries were dropped that are still wanted.
+func (l *Log) ShelfGaveWay() bool { return l.shelfGaveWay.Load() }
+
+// fitShelf drops the oldest entries for which there is no room.
+func (l *Log) fitShelf() {
+	if room := l.shelfRoom(); l.shelf.Bytes() > room {
+		l.shelfGaveWay.Store(true)
+		l.shelf.Trim(room)
+	}
+}
+
 func (l *Log) shelfRoom() uint64 {
 	most := uint64(l.opts.ShelfBytes)
 	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
@@ -45,7 +56,7 @@ func (l *Log) shelfRoom() uint64 {
 
 // trimShelf empties the shelf once no entry that the log has dropped is wanted.
 func (l *Log) trimShelf() {
-	if l.shelf.Bytes() == 0 {
+	if l.shelf.Bytes() == 0 && !l.ShelfGaveWay() {
 		return
 	}
 	l.mu.Lock()
@@ -55,8 +66,9 @@ func (l *Log) trimShelf() {
 	})
 	l.mu.Unlock()
 	if wanted {
-		l.shelf.Trim(l.shelfRoom())
+		l.fitShelf()
 	} else {
+		l.shelfGaveWay.Store(false)
 		l.shelf.Trim(0)
 	}
 }
@@ -73,7 +85,11 @@ func (l *Log) shelve(below uint64, flushed, carried map[GroupID]uint64) {
 		}
 	}
 	l.mu.Unlock()
-	if len(wanted) == 0 || l.shelfRoom() < uint64(l.opts.KeepBytes) {
+	if len(wanted) == 0 {
+		return
+	}
+	if l.shelfRoom() < uint64(l.opts.KeepBytes) {
+		l.shelfGaveWay.Store(true)
 		return
 	}
 	groups := slices.SortedFunc(maps.Keys(wanted), func(a, b *Group) int {
@@ -94,8 +110,9 @@ func (l *Log) shelve(below uint64, flushed, carried map[GroupID]uint64) {
 		}
 	}); err != nil {
 		l.opts.Logger.Warn("entries could not be kept for an absent node, which will need copies", "error", err)
+		l.shelfGaveWay.Store(true)
 	}
-	l.shelf.Trim(l.shelfRoom())
+	l.fitShelf()
 }
 
 // appendAfter returns a block's worth of the entries in (after, last], or nil if there are none or they cannot be read.
