@@ -28,6 +28,18 @@ Beside a spare node, repair began after five minutes, and at `repair_rate` a ter
 | Raise `dead_after` to hours | A dead disk would leave its ranges with two replicas for hours |
 | Wait for any node that stopped on SIGTERM | A machine that is terminated for good gets that signal too |
 | Rebuild, and let the node take its old replicas back | Saves the second terabyte but not the first, and needs a way to compare versions, which lost above |
-| Wait for a node that an operator has drained | Chosen. Somebody has said that it will return, and is there to say otherwise. No fault waits any longer than before |
+| Wait for a node that an operator has drained | Chosen first. Somebody has said that it will return, and is there to say otherwise. It does nothing for a crash |
+| Give its ranges a third voter that keeps only the log | Would keep a majority through a second loss, at the cost of what is written. Not built: a voter without rows needs new cases in elections, vouching, seals and `recover` |
+| Wait in proportion to what the node holds | Chosen too. See below |
 
-An absence that nobody announced therefore still costs the ranges that repair has replaced by then. The node keeps the others, and catches them up from the shelf.
+**Nothing tells a dead node from one that will return.** So four hours' absence can cost 1.5 times what was missed only if a dead node of that size also goes unrepaired for four hours. The choice is how to bound that risk.
+Nodes of up to 16 GiB, which are rebuilt in a minute, wait no longer than before. The wait ends at any sign of trouble among the node's peers, and when the shelf gives way. `status` says that the node is awaited, and what ends that.
+
+**What it costs,** by arithmetic from assumed rates, for 120 nodes of 1 TB with eight peers each, if no operator ever acts. Take each machine to be lost for good once in 25 years, and to crash twice a year, all independently.
+
+| Two replicas for | A peer crashes meanwhile, and their ranges wait for it | A peer is lost meanwhile, and they need `recover` |
+|---|---|---|
+| 1 hour, as before under load | Once in 110 years | Once in 5,700 |
+| 6 hours | Once in 19 | Once in 950 |
+
+Failures that go together make both rows worse. In the simulator, an unannounced absence beside a spare node, with splits, imports and lease moves, cost no copy, and 1.14 times the values missed in all bytes sent to the node.
