@@ -17,7 +17,7 @@ const (
 	// patience is how long a call that is not a job's starts new attempts, enough to ride out a server's restart.
 	patience   = 5 * time.Second
 	firstPause = 20 * time.Millisecond
-	lastPause  = 2 * time.Second
+	lastPause  = time.Second
 	// All calls to one server may retry so often at once, and then so often a second.
 	retryBurst, retriesPerSecond = 256, 64
 )

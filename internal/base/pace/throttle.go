@@ -18,6 +18,8 @@ const calmAfter = 25 * time.Millisecond
 type Throttle struct {
 	idle func() time.Duration
 	rate func() uint64
+	// passed, unless nil, has the work that this one's goes ahead of.
+	passed *Throttle
 
 	mu sync.Mutex
 	// free is when the work that was done so far is paid for.
@@ -28,6 +30,10 @@ type Throttle struct {
 func NewThrottle(idle func() time.Duration, rate func() uint64) *Throttle {
 	return &Throttle{idle: idle, rate: rate}
 }
+
+// Urgent returns a Throttle of the same rate whose work never waits behind t's. Instead t's waits for three quarters
+// of it, so t keeps a quarter of its rate at worst, and the two together exceed one rate by no more.
+func (t *Throttle) Urgent() *Throttle { return &Throttle{idle: t.idle, rate: t.rate, passed: t} }
 
 // Pay waits until work that was as dear as some bytes of rows is paid for.
 func (t *Throttle) Pay(ctx context.Context, bytes int) {
@@ -55,6 +61,9 @@ func (t *Throttle) charge(bytes int, now time.Time) time.Duration {
 
 // book returns how long it will be until some more bytes are paid for.
 func (t *Throttle) book(bytes int, now time.Time) time.Duration {
+	if t.passed != nil {
+		t.passed.book(bytes-bytes/4, now)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free.Before(now) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
 func TestThrottleHoldsWorkToItsRateOnlyWhileClientsAreServed(t *testing.T) {
@@ -20,4 +22,12 @@ func TestThrottleHoldsWorkToItsRateOnlyWhileClientsAreServed(t *testing.T) {
 	require.Equal(t, time.Second, p.charge(second, now.Add(time.Hour)), "a pause earns no burst")
 	idle = 2 * calmAfter
 	require.Zero(t, p.charge(second, now.Add(time.Hour)))
+}
+
+func TestUrgentWorkPassesOtherWorkAndSlowsIt(t *testing.T) {
+	other := NewThrottle(func() time.Duration { return 0 }, func() uint64 { return 1 << 20 })
+	urgent, second, now := other.Urgent(), cores.Available()<<20, time.Now()
+	require.Equal(t, 10*time.Second, other.charge(10*second, now))
+	require.Equal(t, 4*time.Second, urgent.charge(4*second, now))
+	require.Equal(t, 14*time.Second, other.charge(second, now))
 }

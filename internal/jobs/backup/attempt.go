@@ -87,9 +87,7 @@ func (a *attempt) export(ctx context.Context) error {
 	if a.link.Link == 0 {
 		calls *= fullCallsPerExport
 	}
-	if a.link.Link == 0 && a.link.Chain > 1 && a.scheduled() {
-		perNode = max(perNode-1, 1) // The chain before goes on meanwhile, and must not queue behind this one.
-	} else if a.link.Link == 0 && total <= uint64(calls*len(byHolder)) {
+	if a.link.Link == 0 && total <= uint64(calls*len(byHolder)) {
 		// Calls this short spend much of their time on their last uploads, so others stand ready to use the memory meanwhile.
 		// Long ones would only make other backups queue for longer.
 		perNode *= 2

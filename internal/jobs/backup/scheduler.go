@@ -55,7 +55,9 @@ func (s *Service) startDue(ctx context.Context) (due time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	rows, now, err := s.schedules(ctx)
-	due = wakeWithin
+	if due = wakeWithin; err == nil {
+		s.exports.scheduled.Store(len(rows) > 0)
+	}
 	for _, row := range rows {
 		if next := row.Schedule.Next; next > now {
 			due = min(due, time.Duration(next-now))

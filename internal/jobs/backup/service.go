@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,11 +112,11 @@ type Service struct {
 	api.UnimplementedBackupsServer
 	wire.UnimplementedBackupWorkerServer
 
-	cfg Config
-	// slots bounds the node's exports, and merges its compactions.
-	slots, merges *semaphore.Weighted
-	// Exports are paced apart from merges, whose large reads they would otherwise wait behind.
-	exportPace, mergePace *pace.Throttle
+	cfg     Config
+	exports *exportRoom
+	// merges bounds the node's compactions. They are paced apart from exports, which would otherwise wait behind their large reads.
+	merges    *semaphore.Weighted
+	mergePace *pace.Throttle
 	// watches has an archive.Watch for each URL that Health has looked at.
 	watches sync.Map
 }
@@ -123,8 +124,8 @@ type Service struct {
 // New returns the service, and registers its runners with cfg.Jobs.
 func New(cfg Config) *Service {
 	cfg.Limits.Pack.Spool = cfg.Spool
-	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.exports())), merges: semaphore.NewWeighted(mergesPerNode)}
-	s.exportPace, s.mergePace = pace.NewThrottle(cfg.Idle, cfg.Rate), pace.NewThrottle(cfg.Idle, cfg.Rate)
+	s := &Service{cfg: cfg, merges: semaphore.NewWeighted(mergesPerNode)}
+	s.exports, s.mergePace = newExportRoom(cfg.Limits.exports(), pace.NewThrottle(cfg.Idle, cfg.Rate)), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Protocol.AskBackups = cfg.testify
 	cfg.Protocol.TellBackups = func(id uint64, at hlc.Timestamp) {
 		cfg.Jobs.Go(func(ctx context.Context) { cfg.markAborted(ctx, id, at) })
@@ -168,14 +169,14 @@ func (c Config) submit(ctx context.Context, kind, preposition string, req reques
 // ExportSpans implements wire.BackupWorkerServer.
 func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest) (_ *wire.ExportSpansResponse, err error) {
 	defer func() { s.cfg.logRefusal(err) }()
-	if err := s.slots.Acquire(ctx, 1); err != nil {
+	throttle, release, err := s.exports.enter(ctx, slices.ContainsFunc(req.Spans, (*wire.ExportSpan).GetIntroduce))
+	if err != nil {
 		return nil, err
 	}
-	release := sync.OnceFunc(func() { s.slots.Release(1) })
 	defer release()
 	store, err := s.cfg.Blobs(ctx, req.Url)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), s.exportPace}, store, s.cfg.Limits, req, release)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), throttle}, store, s.cfg.Limits, req, release)
 }
