@@ -30,7 +30,7 @@ the range replicate a resolution by itself, so they stay.
 - A transaction is then committed once all its parts are durable, so its outcome can no longer be had from the anchor alone (X2). `Status`, a commit that is sent again and a backup of outcomes
   would each have to ask every part's range, and to bar the attempt there. A lost range would then keep the anchor's keys too.
 
-So it would have to be a second protocol, for transactions on cold keys in a quiet cluster. No model of its recovery exists.
+So it would have to be a second protocol, for transactions on cold keys in a quiet cluster. [A model](one-round.md) has since shown what its recovery needs.
 
 ## What nearly went wrong
 
