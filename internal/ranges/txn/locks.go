@@ -206,12 +206,23 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 			k.turns.Begin(now)
 			k.grant(next.Owner, next.Until(now, LockTime))
 			k.rerank(l.heats.of(k.key, now))
+			k.wakeOlder(now)
 			return true
 		}
 	}
 	k.kept.fire()
 	l.locks.remove(hashOf(k.key), k)
 	return false
+}
+
+// wakeOlder follows a lock that may have gone out of turn. Its owner could come to wait for an older waiter's other locks (X12).
+func (k *lock) wakeOlder(now time.Duration) {
+	older, _ := k.search(k.owner)
+	for _, w := range k.waiters[:older] {
+		if w.commits || w.takesFrom(k.owner) && k.timely(w, now) {
+			w.granted.fire()
+		}
+	}
 }
 
 // Acquire takes the lock on key at the monotonic time now, and returns nil. Otherwise it queues the owner,
