@@ -13,8 +13,8 @@ Found by review, and in the run of two terabytes. We tried each on real processe
 ## Open
 
 **Beside imports.** The gaps lie around an import's commit: its keys wait for that, and then every transaction that read one runs again, all at once.
-Each then makes some tens of attempts, which a starved cluster pays for in seconds. No call failed. [Bug 203](203-lost-attempt-kept-its-parts.md) made each slower, and is fixed; the run beside imports was not repeated since. Fewer attempts would need older transactions to abort younger ones, which was not tried, or parts to be prepared in order.
-`TestWideTransactionsOfASlowClusterNeedFewAttempts` is expected to fail. Rough drafts of the second idea, which changed only the coordinator, did worse in that test and were dropped. Each ran twice:
+Each then made some tens of attempts, which a starved cluster paid for in seconds. No call failed. [Bug 203](203-lost-attempt-kept-its-parts.md) made each slower, and is fixed; the run beside imports was not repeated since. We thought that fewer attempts would need older transactions to abort younger ones, which was not tried, or parts to be prepared in order.
+[Bookings](911-many-attempts.md) have since ended those attempts. Rough drafts of the second idea, which changed only the coordinator, did worse in that test and were dropped. Each ran twice:
 
 | Parts are prepared | Commits in 10 s | Attempts made again |
 |---|---|---|

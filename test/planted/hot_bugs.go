@@ -126,6 +126,16 @@ var hotBugs = []bug{
 		simTests, "TestLocksOfAFinishedUpdateDoNotComeBackWithAFailover",
 	},
 	{
+		"X12", "a transaction with bookings waits for a lock",
+		[]edit{{"internal/ranges/txn/bookings.go", "yields, _ := s.GivesWay(a, p, false, now)\n\treturn !yields, nil", "yields, turn := s.GivesWay(a, p, true, now)\n\treturn !yields, turn"}},
+		"./test/sim/rules", "TestWaits",
+	},
+	{
+		"X10", "a booking ends with its call",
+		[]edit{{"internal/ranges/txn/bookings.go", "now + BookingTime", "now"}},
+		storeTests, "TestBookingKeepsOnlyYoungerPartsAway",
+	},
+	{
 		"X12", "an attempt waits for an older one's part",
 		[]edit{{"internal/ranges/txn/turns.go", "compareAttempts(a, to.Part.Attempt) > 0", "false"}},
 		"./test/sim/rules", "TestWaits",

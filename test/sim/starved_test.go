@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // slowDown makes every message late, as a lack of CPU does.
@@ -77,9 +76,6 @@ func TestWideTransactionsOfASlowClusterKeepCommitting(t *testing.T) {
 
 // Here the cores are free, so only the count shows what the attempts would cost a starved cluster.
 func TestWideTransactionsOfASlowClusterNeedFewAttempts(t *testing.T) {
-	if known.Issue(t, "A starved cluster can keep contended transactions waiting for minutes") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		done := s.wideCommits()
 		require.Less(s.t, float64(probe.Counts()["attempt_made_again"]), 3*float64(done), "for %d commits", done)

@@ -43,6 +43,9 @@ const Weights Feature = V5
 // SharedCounters lets the parts of any number of transactions add to one key at once.
 const SharedCounters Feature = V5
 
+// Bookings lets a transaction wait for its turn in many ranges at once. An earlier holder would take a booking for a part.
+const Bookings Feature = V5
+
 // Seals lets a range go on after a crash beside an absent node. An earlier node would not keep the absent one out.
 const Seals Feature = V5
 

@@ -62,11 +62,12 @@ type Store interface {
 
 // Coordinator runs a node's transactions across ranges. It is safe for concurrent use.
 type Coordinator struct {
-	self    wire.StoreID
-	router  Router
-	store   Store
-	tasks   *route.Tasks
-	callers callers
+	self       wire.StoreID
+	router     Router
+	store      Store
+	tasks      *route.Tasks
+	callers    callers
+	contention contention
 }
 
 // New returns a coordinator.

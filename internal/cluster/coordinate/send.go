@@ -78,20 +78,24 @@ func (t *transaction) tried(x *exchange, served *wire.Response, doubt bool) {
 // heard is told of each exchange as it ends. An attempt that is lost gives up its parts at once (X12). If it kept them
 // while its other prepares wait, the oldest transaction would stand behind a chain of attempts that are all lost.
 func (t *transaction) heard(x *exchange) {
-	if x.req.Prepare == nil {
+	if x.req.Prepare == nil || x.req.Prepare.Books {
 		return
 	}
 	if !x.losesAttempt() {
 		t.voting.Add(-1)
 	} else if t.voting.Swap(0) > 1 {
 		probeRecalled.Hit()
-		aborts := t.recall(x)
-		t.tasks.Go(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-			defer cancel()
-			t.sendAll(ctx, aborts)
-		})
+		t.sendAside(t.recall(x), resolveTimeout)
 	}
+}
+
+// sendAside sends requests whose answers do not matter.
+func (t *transaction) sendAside(all []*exchange, timeout time.Duration) {
+	t.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		t.sendAll(ctx, all)
+	})
 }
 
 // persist has the router end exchanges, on a goroutine.

@@ -48,6 +48,9 @@ type transaction struct {
 	came, turn time.Time
 	stranded   atomic.Bool
 	failures   int
+	// booked has the requests of its last bookings, unless it has cancelled those. waited says that it has waited with some.
+	booked []*wire.Request
+	waited bool
 
 	// open counts the exchanges that must end before then is called. resolving says that the attempt has its result.
 	open      atomic.Int32
@@ -75,7 +78,7 @@ func (t *transaction) mayShare() bool {
 // start makes the first attempt.
 func (t *transaction) start() {
 	if t.small {
-		if parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.mayShare(), t.knownRoute); err == nil {
+		if parts, err := cut(t.commit.Id.Anchor, t.commit.Txn, t.mayShare(), t.knownRoute); err == nil && !t.books(parts) {
 			t.begin(parts)
 			return
 		}
@@ -102,7 +105,9 @@ func (t *transaction) startAside() {
 			t.answer(wire.Failure(err))
 			return
 		}
-		t.begin(parts)
+		if !t.books(parts) || t.book(ctx, parts) {
+			t.begin(parts)
+		}
 	})
 	if !started {
 		t.answer(wire.Failure(errStopping))
@@ -128,6 +133,7 @@ func (t *transaction) awaitTurn(ctx context.Context) bool {
 	if t.gaveWay == nil || t.gaveWay != t.anchor {
 		return true
 	}
+	t.cancelBookings() // It may come to wait for a younger owner of a lock (X12).
 	lined := make(chan *wire.Response, 1)
 	until, _ := ctx.Deadline()
 	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(until)}
@@ -205,6 +211,11 @@ func (t *transaction) finish(f *wire.Finish) {
 func (t *transaction) answer(resp *wire.Response) {
 	if resp.TooLate && !t.wanted.Before(t.deadline) { // It is the coordinator's time that is up, and not the caller's.
 		resp = wire.Failure(errContended)
+	}
+	if resp.Error != nil {
+		t.cancelBookings()
+	} else if t.wide() && !t.waited {
+		t.contention.add(-1)
 	}
 	done := t.done
 	t.done, resp.HotKey, resp.QueuedUs = nil, t.hot, uint32(max(t.turn.Sub(t.came), 0).Microseconds())

@@ -122,13 +122,8 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 	if e.contested != nil {
 		return nil, txn.Conflict(e.contested)
 	}
-	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.MayLack(t.ReadTimestamp) {
-		for _, read := range t.Reads {
-			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
-				e.contested = read.Start
-				return nil, err
-			}
-		}
+	if err := h.validate(e); err != nil {
+		return nil, err
 	}
 	return e.plan.Run(func(key []byte) (*wire.Row, error) {
 		if row := cmp.Or(e.expected[string(key)], e.unapplied[string(key)]); row != nil {
@@ -141,6 +136,18 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 		}
 		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
 	})
+}
+
+func (h *committer) validate(e *evaluation) error {
+	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.MayLack(t.ReadTimestamp) {
+		for _, read := range t.Reads {
+			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
+				e.contested = read.Start
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (h *committer) writable(e *evaluation) error {

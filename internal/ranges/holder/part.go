@@ -113,6 +113,9 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	if req.Shares && !c.unshared {
 		plan.Share()
 	}
+	if req.Books {
+		return h.book(c, plan)
+	}
 	stale := h.staleRead(c, plan)
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
@@ -183,6 +186,7 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, contested []byte, now hlc.
 	if h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, underWay.Priority); req.Alone {
 		underWay = nil
 	}
+	h.txns.EndBookings(c.party.ID)
 	if gone := h.txns.Departed.Has(req.Attempt.Nonce, mono); gone || req.Alone && h.passesOver(c, plan, nil, now) {
 		h.txns.Release(&c.party, plan, mono) // A lock may have come to it while it waited.
 		if gone {

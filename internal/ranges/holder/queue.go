@@ -37,6 +37,9 @@ func (h *committer) identifyCommit(c *Call, id *wire.TxnID, attempt *wire.Attemp
 func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evaluation, v verdict) {
 	req, bounds, mono := c.Request.Commit, h.bounds, h.env.Mono()
 	h.identifyCommit(c, req.Id, req.Attempt, whole.Txn, cmp.Or(req.Since, req.Id.Born, req.Began))
+	if req.Attempt != nil {
+		h.txns.EndBookings(c.party.ID)
+	}
 	queued := h.txns.Queue.Find(req.Id)
 	// Only a part can add beside other parts, so this one needs a coordinator too (X13).
 	crosses := !whole.Within(bounds) || req.Attempt == nil && queued == nil && h.txns.Intents.Shared(whole)

@@ -25,7 +25,8 @@ type Scheduler struct {
 	Spans    SpanLocks
 	Room     Room
 	Departed Departed
-	// wants and cuts have the transactions and splits that wait for parts. Each is Due when its call is sent back.
+	// wants and cuts have the transactions and splits that wait for parts. Each is Due when its call is sent back,
+	// or its booking lapses.
 	wants, cuts Table
 	// turns are those of commits across ranges: from when one is prepared until it has left the range's keys.
 	turns    admission.Turns

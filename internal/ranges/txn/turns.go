@@ -94,9 +94,13 @@ func (s *Scheduler) AwaitPart(a *Party, p *Plan, part *Intent, now time.Duration
 
 func (s *Scheduler) want(a *Party, p *Plan) {
 	if a.want == nil || a.want.slot == 0 {
-		a.want = &Intent{Writes: p.Writes, Due: a.Leaves, Part: &command.Part{Id: &wire.TxnID{Anchor: p.Anchor}, Attempt: a.rank(), Reads: p.Guarded(), Adds: p.Adds}}
+		a.want = a.wantOf(p)
 		s.wants.Add(a.want)
 	}
+}
+
+func (a *Party) wantOf(p *Plan) *Intent {
+	return &Intent{Writes: p.Writes, Due: a.Leaves, Part: &command.Part{Id: &wire.TxnID{Anchor: p.Anchor}, Attempt: a.rank(), Reads: p.Guarded(), Adds: p.Adds}}
 }
 
 // AwaitCut is AwaitPart for a split at key, which wants no part on both its sides.
@@ -142,7 +146,7 @@ func (s *Scheduler) PassesOver(a *Party, p *Plan, place *Queued, age, now time.D
 	}
 	waits := func(c *Queued) bool { return c != place && !c.Preparing && c.Expires > now && !c.absent(now) }
 	passed := slices.ContainsFunc(p.Writes, func(w *command.Version) bool { return slices.ContainsFunc(s.Queue.byKey.findKey(w.Key), waits) }) ||
-		s.wants.near(p, func(w *Intent) bool { return w != a.want && w.Due > now && w.blocks(p) }) != nil
+		s.wants.near(p, func(w *Intent) bool { return w.Part.Attempt.Owner != a.ID && w.Due > now && w.blocks(p) }) != nil
 	if passed {
 		passedOver.Hit()
 	}

@@ -13,10 +13,11 @@ import (
 )
 
 // X10, X12, X14: transactions lock keys by age, by rank or without waiting, and then prepare parts, also on keys that they
-// have not locked. The holders' clocks stand still, so no lock ends by itself, and a call goes on only if it is woken.
+// have not locked. One that gives way waits alone, or books all its keys.
+// The holders' clocks stand still, so no lock ends by itself, and a call goes on only if it is woken.
 // A circle of waits would thus last for good. Still every transaction ends.
 func TestWaits(t *testing.T) {
-	simulate(t, waits, "waited for a lock", "refused", "waited for a part", "yielded", "fell back on its age", "passed one that climbs")
+	simulate(t, waits, "waited for a lock", "refused", "waited for a part", "yielded", "fell back on its age", "passed one that climbs", "waited with a booking")
 }
 
 // still is the holders' time.
@@ -40,6 +41,7 @@ type maze struct {
 type walker struct {
 	*maze
 	manner manner
+	books  bool
 	owner  txn.Owner
 	// It locks some keys in order, and writes those and others.
 	locks, writes []int
@@ -53,7 +55,7 @@ func waits(r *run) {
 	const count = 30
 	m := &maze{run: r}
 	for _, age := range r.Perm(count) {
-		w := &walker{maze: m, manner: manner(r.IntN(3)), writes: r.Perm(len(m.ranges))[:1+r.IntN(4)]}
+		w := &walker{maze: m, manner: manner(r.IntN(3)), books: r.oneIn(3), writes: r.Perm(len(m.ranges))[:1+r.IntN(4)]}
 		w.locks = slices.Clone(w.writes[:max(len(w.writes)-r.IntN(3), 0)])
 		w.owner = txn.Owner{Claim: &wire.Claim{Since: hlc.Timestamp(1 + age)}, Leaves: time.Hour}
 		r.after(r.upTo(100*time.Millisecond), w.begin)
@@ -151,21 +153,61 @@ func (w *walker) attempt(alone bool) {
 	w.prepare(0, &wire.Attempt{Nonce: w.Uint64(), Priority: w.owner.Claim.Since, Owner: w.owner.ID}, alone)
 }
 
+func (w *walker) plan(n int) *txn.Plan {
+	t := &wire.Txn{Writes: []*wire.Write{{Key: keyOf(n)}}}
+	if len(w.locks) > 0 {
+		t.LockOwner, t.Claim = w.owner.ID, w.owner.Claim
+	}
+	plan, _ := txn.NewPlan(t)
+	plan.Anchor = []byte{byte(w.owner.Claim.Since)}
+	return plan
+}
+
+// book waits in all ranges at once, and then makes an attempt.
+func (w *walker) book() {
+	left, refused := len(w.writes), -1
+	for i, n := range w.writes {
+		party, plan := &txn.Party{Owner: w.owner}, w.plan(n)
+		w.call(n, func(s *txn.Scheduler) *txn.Signal {
+			s.Book(party, plan, keyOf(n), still)
+			come, turn := s.AwaitBooked(party, plan, still)
+			if turn != nil {
+				w.note("waited with a booking")
+				return turn
+			} else if !come {
+				refused = i
+			}
+			if left--; left == 0 && refused < 0 {
+				w.attempt(false)
+			} else if left == 0 {
+				w.waitAlone(refused)
+			}
+			return nil
+		})
+	}
+}
+
+// waitAlone has the i-th write go ahead.
+func (w *walker) waitAlone(i int) {
+	for _, n := range w.writes {
+		w.at(n, func(s *txn.Scheduler) { s.EndBookings(w.owner.ID) })
+	}
+	w.writes[0], w.writes[i] = w.writes[i], w.writes[0]
+	w.attempt(true)
+}
+
 func (w *walker) prepare(i int, attempt *wire.Attempt, alone bool) {
 	if i == len(w.writes) {
 		w.resolve()
 		w.ended++
 		return
 	}
-	n, t := w.writes[i], &wire.Txn{Writes: []*wire.Write{{Key: keyOf(w.writes[i])}}}
-	if len(w.locks) > 0 {
-		t.LockOwner, t.Claim = w.owner.ID, w.owner.Claim
-	}
-	plan, _ := txn.NewPlan(t)
-	id := &wire.TxnID{Anchor: []byte{byte(attempt.Priority)}}
-	plan.Anchor = id.Anchor
+	n := w.writes[i]
+	plan := w.plan(n)
+	id := &wire.TxnID{Anchor: plan.Anchor}
 	party := &txn.Party{Owner: w.owner}
 	w.call(n, func(s *txn.Scheduler) *txn.Signal {
+		s.EndBookings(party.ID)
 		yields, turn := s.GivesWay(party, plan, alone, still)
 		if in := s.Intents.Blocker(plan); !yields && in != nil {
 			if yields = !alone && txn.Yields(attempt, in); !yields {
@@ -179,8 +221,11 @@ func (w *walker) prepare(i int, attempt *wire.Attempt, alone bool) {
 		if s.Withdraw(party); yields {
 			w.note("yielded")
 			w.resolve()
-			w.writes[0], w.writes[i] = n, w.writes[0]
-			w.attempt(true)
+			if w.books {
+				w.book()
+			} else {
+				w.waitAlone(i)
+			}
 			return nil
 		}
 		s.Release(party, plan, still)
