@@ -776,6 +776,8 @@ type Response struct {
 	// as of timestamp, if none of them was written after agrees_until.
 	Chain       uint64 `protobuf:"fixed64,63,opt,name=chain,proto3" json:"chain,omitempty"`
 	AgreesUntil uint64 `protobuf:"fixed64,64,opt,name=agrees_until,json=agreesUntil,proto3" json:"agrees_until,omitempty"`
+	// For a Prepare that books: the keys are booked, but others come first.
+	Behind bool `protobuf:"varint,65,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Commit and Prepare: a key for which others contend. It would be the best anchor for the next transaction.
 	HotKey []byte `protobuf:"bytes,36,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	// Get with a lock: how many microseconds the holder kept the request before it read.
@@ -1060,6 +1062,13 @@ func (x *Response) GetAgreesUntil() uint64 {
 		return x.AgreesUntil
 	}
 	return 0
+}
+
+func (x *Response) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 func (x *Response) GetHotKey() []byte {
@@ -2356,7 +2365,10 @@ type Prepare struct {
 	// The transaction has no other part and no place at its anchor, so it may wait for an older one.
 	Alone bool `protobuf:"varint,6,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The commit will be slotted, so the part's adds that commute may share their keys with others.
-	Shares        bool `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	Shares bool `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
+	// Prepares nothing, but keeps younger transactions' parts from the keys for a while, or ends that if there are none.
+	// If it is alone, it also waits for the transaction's turn. Not before protocol 5.
+	Books         bool `protobuf:"varint,8,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2436,6 +2448,13 @@ func (x *Prepare) GetAlone() bool {
 func (x *Prepare) GetShares() bool {
 	if x != nil {
 		return x.Shares
+	}
+	return false
+}
+
+func (x *Prepare) GetBooks() bool {
+	if x != nil {
+		return x.Books
 	}
 	return false
 }
@@ -3529,7 +3548,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xb4\t\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xcc\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3568,7 +3587,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03met\x18= \x01(\bR\x03met\x12\x1a\n" +
 	"\bunlocked\x18> \x01(\bR\bunlocked\x12\x14\n" +
 	"\x05chain\x18? \x01(\x06R\x05chain\x12!\n" +
-	"\fagrees_until\x18@ \x01(\x06R\vagreesUntil\x12\x17\n" +
+	"\fagrees_until\x18@ \x01(\x06R\vagreesUntil\x12\x16\n" +
+	"\x06behind\x18A \x01(\bR\x06behind\x12\x17\n" +
 	"\ahot_key\x18$ \x01(\fR\x06hotKey\x12\x1b\n" +
 	"\tqueued_us\x18% \x01(\rR\bqueuedUs\x12\x1d\n" +
 	"\n" +
@@ -3683,7 +3703,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
 	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x18\n" +
-	"\aslotted\x18\f \x01(\bR\aslotted\"\xee\x01\n" +
+	"\aslotted\x18\f \x01(\bR\aslotted\"\x84\x02\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +
@@ -3691,7 +3711,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0emay_vote_early\x18\x04 \x01(\bR\fmayVoteEarly\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05alone\x18\x06 \x01(\bR\x05alone\x12\x16\n" +
-	"\x06shares\x18\a \x01(\bR\x06shares\"A\n" +
+	"\x06shares\x18\a \x01(\bR\x06shares\x12\x14\n" +
+	"\x05books\x18\b \x01(\bR\x05books\"A\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +
