@@ -118,6 +118,9 @@ func (c *cluster) addMember(o options, self string, i int) error {
 		m.zone = "zone" + strconv.Itoa(i%o.zones)
 		command = append(command, "--zone", m.zone)
 	}
+	if o.drill != "" {
+		command = append([]string{"env", "AWS_ACCESS_KEY_ID=" + m.accessKey(), "AWS_SECRET_ACCESS_KEY=unchecked"}, command...)
+	}
 	m.Process = &dev.Process{
 		Command: append(command, "--store", m.store, "--listen", free[0], "--http", m.http, "--advertise", m.address),
 		Log:     m.store + ".log",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/programs/workload"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/test/faults/node"
 	"github.com/tallowmere/waybill/test/faults/proxy"
 )
 
@@ -30,9 +32,9 @@ const (
 
 var drills = map[string]spell{
 	"slow-link": (*cluster).slowLink, "slow-cpu": (*cluster).slowCPU, "slow-writes": (*cluster).slowWrites, "flapping": (*cluster).flap,
-	"disk-small": (*cluster).smallDisk, "zone-lost": (*cluster).loseZone,
+	"disk-small": (*cluster).smallDisk, "zone-lost": (*cluster).loseZone, "zone-lost-crowded": (*cluster).loseZoneOfCrowdedDisks,
 	"crash-beside-stopped": (*cluster).crashBesideStopped, "crash-beside-dead": (*cluster).crashBesideDead, "crash-beside-zone": (*cluster).crashBesideZone,
-	"rolling-restart": (*cluster).restartInTurn, "decommission": (*cluster).decommissionThree,
+	"rolling-restart": (*cluster).restartInTurn, "decommission": (*cluster).decommissionThree, "backup-refused": (*cluster).backUpWithout,
 }
 
 // restartInTurn waits for a healthy status after each node, as the manual says.
@@ -56,6 +58,41 @@ func (c *cluster) decommissionThree(ctx context.Context, _ *member) error {
 	}
 	c.members = c.members[:len(c.members)-3]
 	return c.operator.DecommissionAll(ctx, ids, func(int, string) {})
+}
+
+// loseZoneOfCrowdedDisks keeps a zone away for longer than dead_after, from disks that are two thirds full.
+// Its replicas would fill the others.
+func (c *cluster) loseZoneOfCrowdedDisks(ctx context.Context, lost *member) error {
+	_, err := c.operator.SetSetting(ctx, "dead_after", "5s")
+	for _, m := range c.members {
+		err = errors.Join(err, m.change(func(c *node.Conditions) { c.Capacity = node.TableBytes(m.store) * 3 / 2 }))
+	}
+	return errors.Join(err, c.loseZone(ctx, lost))
+}
+
+// backUpWithout makes full backups while the blob server refuses a node's key. Each must succeed, and name that node.
+func (c *cluster) backUpWithout(ctx context.Context, m *member) error {
+	defer c.blobProxy.Misbehave(func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+		if !strings.Contains(r.Header.Get("Authorization"), "Credential="+m.accessKey()+"/") {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		http.Error(w, "<Error><Code>InvalidAccessKeyId</Code><Message>unknown key</Message></Error>", http.StatusForbidden)
+	})()
+	backUp := func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		link, err := c.operator.Backup(ctx, c.backupURL, waybill.BackupOptions{Full: true})
+		if err == nil && (len(link.Without) != 1 || !strings.Contains(strings.ToLower(link.Without[0]), m.String())) {
+			return fmt.Errorf("a backup without %v names %q", m, link.Without)
+		}
+		return err
+	}
+	for {
+		if err := backUp(); err != nil || !pace.Sleep(ctx, rowSeconds*time.Second) {
+			return err
+		}
+	}
 }
 
 func (s *suite) runDrill(ctx context.Context, c *cluster) error {
@@ -97,7 +134,7 @@ func (s *suite) runLedger(ctx context.Context, endpoints []string, schedule func
 		return waybill.Open(ctx, endpoints, waybill.WithDialer(proxy.Dialer(proxy.Client)))
 	}
 	report, err := workload.Run(ctx, open, workload.Config{
-		Mix: ledger.Mixes()[0], Seed: s.seed, Shipments: max(4*s.ranges, 30_000), Ranges: s.ranges, Quiet: true,
+		Mix: ledger.Mixes()[0], Seed: s.seed, Shipments: max(4*s.ranges, s.shipments), Ranges: s.ranges, Quiet: true,
 		Duration: beforeSpell + s.duration + afterSpell, Rate: s.rate, Probes: s.probes,
 		Logf: func(format string, _ ...any) {
 			if strings.HasPrefix(format, "sending") {

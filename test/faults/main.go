@@ -44,9 +44,9 @@ type options struct {
 	// zones, unless zero, is how many the nodes are dealt out to.
 	zones int
 	// drill names one to run in place of the rounds. The rest describes its traffic.
-	drill        string
-	ranges       int
-	rate, probes float64
+	drill             string
+	ranges, shipments int
+	rate, probes      float64
 }
 
 func main() {
@@ -78,6 +78,7 @@ func main() {
 	flag.IntVar(&o.zones, "zones", 0, "deal the nodes out to this many zones, with a round trip of 1.5 ms between them")
 	flag.StringVar(&o.drill, "drill", "", "cause only this harm, for --duration and under the ledger's traffic, and report latencies")
 	flag.IntVar(&o.ranges, "ranges", 900, "with --drill, how many ranges the ledger has")
+	flag.IntVar(&o.shipments, "shipments", 30_000, "with --drill, how many shipments the ledger has, if that is over four a range")
 	flag.Float64Var(&o.rate, "rate", 1000, "with --drill, the ledger's requests a second")
 	flag.Float64Var(&o.probes, "probes", 20, "with --drill, how many writes a second go to random ranges, from 1 up")
 	flag.Parse()

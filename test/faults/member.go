@@ -30,6 +30,9 @@ type member struct {
 
 func (m *member) String() string { return "node " + strconv.Itoa(m.id) }
 
+// accessKey tells the member's requests to the blob server from others', in a drill.
+func (m *member) accessKey() string { return "party" + strconv.Itoa(int(m.party)) }
+
 // change alters the conditions of the member's machine.
 func (m *member) change(alter func(*node.Conditions)) error {
 	m.mu.Lock()
