@@ -68,7 +68,7 @@ The model has one range, no leases and no changes of replicas.
 | Left out | Built | Not chosen |
 |---|---|---|
 | Leases | The holder drops B's backing, and a party relies only once it has granted the holder as high a ceiling as B had. The reports of a pair that was elected under a seal are then decisive (L9) | Waiting for B's support to lapse, which leaves 1.8 s after a stop uncovered |
-| Changes of voters | They end reliance. A replica also endorses nobody while it has committed entries to apply: A can go on with a new voter only after the second step, and whoever has that knows that the first is committed | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
+| Changes of voters | They end reliance. A replica also endorses nobody while its log has one to apply, and the next seal needs an entry after the second step. The first rule [lost a write](../bugs/960-new-voter-led-around-a-seal.md), so these have a model of their own | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
 | Splits | The new range gets a seal of its own, milliseconds later | Inheriting the parent's, which was not modelled |
 | Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
 | The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |
@@ -87,7 +87,7 @@ That was found by reading, and not staged. R6 has the same limit, since the orig
 |---|---|
 | A crashes before the seal is made, or A and C are both in doubt | Nobody relies on a seal |
 | B's ranges take longer to elect or to make seals than [its stop waits](../bugs/751-stop-ended-before-its-seals.md), and A crashes meanwhile | Only a holder offers a seal |
-| A crashes between the two steps of a change of voters | The joint configuration was not modelled ([693](../bugs/693-crash-in-a-change-of-voters.md)) |
+| A crashes during a change of voters | A seal does not bind the fourth replica ([693](../bugs/693-crash-in-a-change-of-voters.md)) |
 | B is silent, and under two keepers have stayed up | Nobody can be asked |
 | B was stopped while A was silent, or while an earlier promise still bound it | It makes no promise to A, since it would then need A's leave. Keepers may still do |
 | New: B is back and C is gone, while A reaches under two keepers | The seal cannot be lifted, and A works with B in no range |

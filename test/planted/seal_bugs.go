@@ -17,10 +17,20 @@ var sealBugs = []bug{
 	{
 		"R14", "a seal outlasts a change of voters",
 		[]edit{
-			{"internal/ranges/replica/apply.go", "if !slices.Equal(trio(old), trio(d)) {", "if slices.Equal(trio(old), nil) && false {"},
+			{"internal/ranges/replica/seal.go", "if !slices.Equal(trio(old), trio(d)) {", "if slices.Equal(trio(old), nil) && false {"},
 			{"internal/ranges/replica/seal.go", " || !r.fits(s):", ":"},
 		},
 		storeTests, "TestOldDiskAfterAChangeOfVotersLosesNothing",
+	},
+	{
+		"R14", "a seal counts until a change of voters is known to have committed",
+		[]edit{{"internal/ranges/replica/seal.go", " || r.votersMayChange()", ""}},
+		storeTests, "TestIncomingVoterLeadsNoWayAroundASeal",
+	},
+	{
+		"R14", "a seal is offered while the voter that left can still be elected",
+		[]edit{{"internal/ranges/replica/seal.go", "r.group.LastIndex() <= r.sealing.changed", "r.group.LastIndex() < r.sealing.changed"}},
+		storeTests, "TestNoSealIsOfferedWhileTheOutgoingVoterCanBeElected",
 	},
 	{
 		"R14", "a follower relies on a seal before it has the log",

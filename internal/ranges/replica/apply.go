@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -219,9 +218,7 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	d := r.desc()
 	r.group.Reconfigure(old, d)
 	r.strangers = nil
-	if !slices.Equal(trio(old), trio(d)) {
-		r.sealing.relied.Store(nil)
-	}
+	r.reconsiderSeal(old, d)
 	if !d.Span().Equal(old.Span()) {
 		if err := r.loadRecords(); err != nil {
 			r.env.Host.Fatal(err)

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -12,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
+	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // While a voter is absent, the holder offers the other one a seal (package seal). Each relies on it once both have all that the
@@ -27,6 +31,8 @@ type sealing struct {
 	relied atomic.Pointer[wire.Seal]
 	// endorsedBy has said that it endorses this run, so a campaign may succeed.
 	endorsedBy wire.StoreID
+	// changed is where the log ended when a voter became a learner. Until the log is longer, that one may not know, and can be elected.
+	changed uint64
 }
 
 // offer is the seal that a leader wants its follower to rely on.
@@ -51,6 +57,16 @@ func trio(d *wire.Descriptor) (voters []wire.StoreID) {
 	}
 	slices.Sort(voters)
 	return voters
+}
+
+// reconsiderSeal acts on a new descriptor.
+func (r *Replica) reconsiderSeal(old, d *wire.Descriptor) {
+	if !slices.Equal(trio(old), trio(d)) {
+		r.sealing.relied.Store(nil)
+	}
+	if slices.ContainsFunc(old.Replicas, func(was *wire.Replica) bool { return was.Role == wire.Replica_OUTGOING }) {
+		r.sealing.changed = r.group.LastIndex()
+	}
 }
 
 // fits reports whether a seal is for the range's present voters.
@@ -94,6 +110,9 @@ func (r *Replica) Unsealed(absent wire.StoreID, farewell *wire.Farewell) bool {
 // wantedSeal returns the store's seal for this range, if it has one.
 func (r *Replica) wantedSeal() *wire.Seal {
 	if r.env.Seals.Quiet() && !slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return !r.inTouch(other.Store) }) {
+		return nil
+	}
+	if r.group.LastIndex() <= r.sealing.changed {
 		return nil
 	}
 	others := slices.DeleteFunc(trio(r.desc()), func(store wire.StoreID) bool { return store == r.env.Store })
@@ -175,11 +194,28 @@ func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, endorsed uin
 	case !stands:
 		r.sealing.relied.Store(nil)
 		return nil, 0
-	case r.machine.Progress.Index < r.group.Status().Commit || !r.fits(s):
-		// A change of voters may have let the partner go on with a new one. This replica then knows that its first step has committed.
+	case r.machine.Progress.Index < r.group.Status().Commit || r.votersMayChange() || !r.fits(s):
+		// A seal does not bind a new voter, which can lead the partner and the absent store once the first step has committed.
 		return s, 0
 	}
 	return s, endorsed
+}
+
+// votersMayChange reports whether the log has a change of voters that is yet to apply, or cannot say.
+func (r *Replica) votersMayChange() bool {
+	log := r.env.Log.Group(r.id)
+	next, end := r.machine.Progress.Index+1, log.LastIndex()+1
+	if next >= end {
+		return false
+	}
+	entries, err := log.Entries(next, end, math.MaxUint64)
+	return err != nil || uint64(len(entries)) < end-next || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
+		if e.GetType() == raftpb.EntryNormal {
+			return false
+		}
+		c, err := consensus.Decode(raftlog.Entry{Type: e.GetType(), Data: e.Data})
+		return err != nil || !slices.Equal(trio(c.State.Range), trio(r.desc()))
+	})
 }
 
 // carrySeal adds the seal to any message that could help to end its receiver's doubt, so that a restarted party has the duty first.
