@@ -2464,7 +2464,9 @@ type Resolve struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The commit timestamp, or zero to abort.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// For a piece of a part, a time at or after it was divided off. A holder whose lease ends before then may not know of it.
+	Divided       uint64 `protobuf:"fixed64,10,opt,name=divided,proto3" json:"divided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2509,6 +2511,13 @@ func (x *Resolve) GetAttempt() uint64 {
 func (x *Resolve) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Resolve) GetDivided() uint64 {
+	if x != nil {
+		return x.Divided
 	}
 	return 0
 }
@@ -3712,10 +3721,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05since\x18\x05 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05alone\x18\x06 \x01(\bR\x05alone\x12\x16\n" +
 	"\x06shares\x18\a \x01(\bR\x06shares\x12\x14\n" +
-	"\x05books\x18\b \x01(\bR\x05books\"A\n" +
+	"\x05books\x18\b \x01(\bR\x05books\"[\n" +
 	"\aResolve\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"`\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
+	"\adivided\x18\n" +
+	" \x01(\x06R\adivided\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
 	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xa5\x01\n" +

@@ -1,4 +1,4 @@
-# 264. An import waits for any undecided part in its range (partly open)
+# 264. An import waits for any undecided part in its range
 
 **How it showed.** Found by an independent tester. Two of five nodes were killed under transactions across two ranges, and served ranges kept parts whose anchors had no majority.
 In those, `import run`, `import commit` and `restore` of other keys waited out a timeout of 20 s, and said "no node answered". No answer was wrong, and all jobs ended once the nodes were back.
@@ -11,7 +11,7 @@ In those, `import run`, `import commit` and `restore` of other keys waited out a
 
 **Test.** `TestCallsThatWaitForAStrandedPartBlameNoSilence`.
 
-## The wait (fixed, but for splits)
+## The wait (fixed)
 
 **Cause.** `drained` waited for every earlier intent of the range, whatever its keys, at INGEST, RECONCILE and PROMISE.
 
@@ -29,5 +29,18 @@ Going ahead at once would expose every import to that failure, to save milliseco
 
 **Tests.** `TestImportDoesNotWaitForAPartOfOtherKeys`, `TestImportThatWentAheadKeepsOffThePartsKeys`, `TestImportWaitsForAStrandedPartOfItsKeys`, and with whole nodes `TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart`.
 
-**Still open.** A part is one record, so a split between its keys waits for it, and a large import waits for its splits. Without them one range would take all its rows. `TestSplitDoesNotWaitForAStrandedPart` is expected to fail.
-A part within an import's span holds it up too, whether or not the import has that key.
+## The split (fixed)
+
+**Cause.** A part was one record, so a split between its keys waited for it, and a large import waits for its splits.
+
+**Fix (X16).** Once the part is out of reach, one command stores its two halves, and the split goes on. They are what the coordinator would have prepared had the split come first.
+
+| Not taken | Why |
+|---|---|
+| The import does without those splits | One range would take all its rows |
+| Each half asks the anchor by itself | The anchor forgets a commit once the parts that it lists are resolved. The other half would then be told that the attempt is barred, and drop committed writes |
+| Dividing at once | Nearly every part is gone in milliseconds, and a divided one needs both ranges to be written |
+
+**Limit.** A part within an import's span holds that import up, whether or not the import has that key. Its rows could share a timestamp with the part's (I14).
+
+**Tests.** `TestSplitDoesNotWaitForAStrandedPart`, `TestDividedPartKeepsItsLocksAndIsWrittenWhole`, `TestDividedPartIsNotResolvedBeforeItsPieces`, and with whole nodes `TestSplitGoesOnBetweenTheKeysOfAStrandedPart`.

@@ -93,6 +93,11 @@ var importBugs = []bug{
 		storeTests, "TestSkipGoesByWhatIsLiveAtTheCommit",
 	},
 	{
+		"X16", "a divided part is resolved before its pieces",
+		[]edit{{"internal/ranges/holder/divide.go", " || in.PiecesWritten {", " || !in.Resolving {"}},
+		storeTests, "TestDividedPartIsNotResolvedBeforeItsPieces",
+	},
+	{
 		"I14", "an import goes ahead of a part that has its keys",
 		[]edit{{"internal/ranges/holder/stranded.go", "touches(in.Part, covered)", "touches(in.Part, covered[:0])"}},
 		storeTests, "TestImportWaitsForAStrandedPartOfItsKeys",

@@ -91,3 +91,22 @@ func TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart(t *testing.T) {
 		require.Error(s.t, err, "the part is still there")
 	})
 }
+
+// X16: once the anchor is back, both halves have one outcome.
+func TestSplitGoesOnBetweenTheKeysOfAStrandedPart(t *testing.T) {
+	onStillStage(t, 5, func(s stage) {
+		key := s.strandPart("b")
+		require.NoError(t, s.db.Split(s.within(10*time.Second), []byte("d"), []byte("f")))
+		_, err := s.db.Get(s.within(2*time.Second), []byte(key))
+		require.Error(t, err, "the part is still there")
+		s.node(4).start(0)
+		s.node(5).start(0)
+		value, err := s.db.Get(s.within(patience), []byte(key))
+		require.NoError(t, err)
+		if _, err = s.db.Get(s.within(patience), []byte("b")); len(value) == 0 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, waybill.ErrNotFound)
+		}
+	})
+}

@@ -52,6 +52,9 @@ const Seals Feature = V5
 // ImportsAhead lets an import go ahead of undecided transactions of other keys. An earlier holder could move its position away from its rows.
 const ImportsAhead Feature = V5
 
+// DividedParts lets a split divide an undecided part. An earlier holder would resolve one half, and let the anchor forget the other.
+const DividedParts Feature = V5
+
 // Sieves has compactions drop old versions. An earlier follower takes its holder's word for what lies beneath a deletion.
 const Sieves Feature = V5
 

@@ -1622,8 +1622,12 @@ type Part struct {
 	Results []*wire.Row `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
 	// The writes that add to a shared counter, in key order, each with its delta in decimal digits. Their sums are worked out
 	// when the part is resolved.
-	Adds          []*Version `protobuf:"bytes,8,rep,name=adds,proto3" json:"adds,omitempty"`
-	Author        []byte     `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
+	Adds []*Version `protobuf:"bytes,8,rep,name=adds,proto3" json:"adds,omitempty"`
+	// The keys of the parts that splits have divided from this one, and the time of the last such split. If the attempt commits,
+	// they are resolved first.
+	Pieces        [][]byte `protobuf:"bytes,20,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Divided       uint64   `protobuf:"fixed64,21,opt,name=divided,proto3" json:"divided,omitempty"`
+	Author        []byte   `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1716,20 @@ func (x *Part) GetAdds() []*Version {
 		return x.Adds
 	}
 	return nil
+}
+
+func (x *Part) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Part) GetDivided() uint64 {
+	if x != nil {
+		return x.Divided
+	}
+	return 0
 }
 
 func (x *Part) GetAuthor() []byte {
@@ -1865,7 +1883,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\fR\x05parts\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12+\n" +
-	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\xd1\x02\n" +
+	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\"\x83\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x02id\x18\x02 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -1875,6 +1893,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x18.waybill.command.VersionR\x06writes\x12+\n" +
 	"\aresults\x18\a \x03(\v2\x11.waybill.wire.RowR\aresults\x12,\n" +
 	"\x04adds\x18\b \x03(\v2\x18.waybill.command.VersionR\x04adds\x12\x16\n" +
+	"\x06pieces\x18\x14 \x03(\fR\x06pieces\x12\x18\n" +
+	"\adivided\x18\x15 \x01(\x06R\adivided\x12\x16\n" +
 	"\x06author\x18\x0e \x01(\fR\x06authorB7Z5github.com/tallowmere/waybill/internal/ranges/commandb\x06proto3"
 
 var (

@@ -99,6 +99,11 @@ func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) 
 			c.stop()
 		}
 	}
+	if len(cmd.Records) > 0 && !c.stopped {
+		if err = h.committer.replaceDivided(cmd); err != nil {
+			c.stop()
+		}
+	}
 	if !bounds.Equal(old) {
 		if moved := c.txns.Reshape(bounds, c.env.Mono()); cmd.Right != nil {
 			h.moved = moved

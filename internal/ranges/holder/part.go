@@ -61,21 +61,31 @@ func (h *committer) loadParts(keys span.Span) error {
 		if err != nil {
 			return err
 		}
-		part := &command.Part{}
-		if err := part.UnmarshalVT(value); err != nil {
+		partInherited.Hit()
+		if err := h.addStoredPart(value); err != nil {
 			return err
 		}
-		partInherited.Hit()
-		in := h.addPart(part)
-		// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
-		in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
-		in.Came = in.Due - leastPatience
 	}
+	return nil
+}
+
+func (h *committer) addStoredPart(value []byte) error {
+	part := &command.Part{}
+	if err := part.UnmarshalVT(value); err != nil {
+		return err
+	}
+	in := h.addPart(part)
+	// The time under earlier holders counts. If the clocks mislead, an attempt is only made again.
+	in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
+	in.Came = in.Due - leastPatience
 	return nil
 }
 
 func (h *committer) abandonedParts(mono time.Duration) (tasks []Task) {
 	h.txns.Intents.Find(func(in *txn.Intent) bool {
+		if in.Commit != 0 && !in.PiecesAsked && len(in.Part.GetPieces()) > 0 {
+			tasks = append(tasks, h.resolvePieces(in))
+		}
 		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
 			partAbandoned.Hit()
 			// A task keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
@@ -225,7 +235,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 			h.txns.Depart(req.Attempt, h.env.Mono())
 		}
 		// Above the ceiling, a successor that this holder does not know of may have the part (L4).
-		if v := h.adopt(req.Timestamp); v.stops() {
+		if v := h.adopt(max(req.Timestamp, req.Divided)); v.stops() {
 			return v
 		}
 		return respond(&wire.Response{})
@@ -242,6 +252,9 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 			return h.makeWay(imp)
 		}
 		h.txns.Intents.Decide(in, req.Timestamp)
+		if v := h.awaitPieces(in); v.stops() {
+			return v
+		}
 		if earlier := h.txns.Intents.Before(in); earlier != nil {
 			partsOrdered.Hit()
 			return await(earlier.Changed())

@@ -7,13 +7,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
-	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
-
-var splitMetPart = probe.New("split_waited_for_part")
 
 // mergeTime is how long a merge may keep the right range frozen before it is given up.
 const mergeTime = 2 * time.Second
@@ -88,12 +84,10 @@ func (h *reshaper) carryOut(c *Call, m move) verdict {
 // readyFor makes a change wait for the last one, a split for the parts that it would cut in two, and a merge for
 // the other range's reads to be covered.
 func (h *reshaper) readyFor(c *Call, cmd *command.Command) verdict {
-	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
-		return cmd.Right != nil && in.Part != nil && !in.Within(cmd.State.Range.Span()) && !in.Within(cmd.Right.Range.Span())
-	}); in != nil {
-		splitMetPart.Hit()
-		h.identify(c, cmd.Right.Range.Id, &wire.Claim{Since: h.env.Clock.Now()})
-		return await(h.txns.AwaitCut(&c.party, cmd.Right.Range.Start, in, h.env.Mono()))
+	if cmd.Right != nil {
+		if v := h.clearCut(c, cmd.State.Range, cmd.Right.Range); v.stops() {
+			return v
+		}
 	}
 	if cmd.State.GetFrozenFor() != 0 && h.noteDue != 0 { // The merge would drop them (X10).
 		return refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge while a long transaction has locks in it", h.state.Range.Id))

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // strand prepares a part whose anchor's range has no majority, until heal is called.
@@ -100,9 +101,6 @@ func TestImportWaitsForAStrandedPartOfItsKeys(t *testing.T) {
 }
 
 func TestSplitDoesNotWaitForAStrandedPart(t *testing.T) {
-	if known.Issue(t, "An undecided transaction holds up a split between its keys") {
-		return
-	}
 	Run(t, 3, func(c *Cluster) {
 		part := preparePut("b", "mine")
 		part.Prepare.Txn.Writes = append(part.Prepare.Txn.Writes, Put("x", "mine").Commit.Txn.Writes...)
@@ -110,5 +108,59 @@ func TestSplitDoesNotWaitForAStrandedPart(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		<-c.Start(c.Route("m").Holder, &wire.Request{Key: Key("m"), Split: &wire.Split{Range: 1 << 40, Generation: c.Route("m").Range.Generation}})
 		require.Equal(t, Key("m"), c.Route("m").Range.Start)
+	})
+}
+
+// X16: the part writes "b", "p" and "x", and has read from "c" to "o". Its anchor would resolve it under "p" alone.
+func TestDividedPartKeepsItsLocksAndIsWrittenWhole(t *testing.T) {
+	for name, meanwhile := range map[string]func(*Cluster){
+		"as it is":          func(*Cluster) {},
+		"after lease moves": func(c *Cluster) { c.Transfer("p", 2); c.Transfer("x", 3) },
+		"after a crash":     func(c *Cluster) { c.Crash(c.Route("p").Holder) },
+		"merged again":      func(c *Cluster) { c.Must(c.Merge("a")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				part := preparePut("p", "mine")
+				txn := part.Prepare.Txn
+				txn.Writes = slices.Concat(Put("b", "mine").Commit.Txn.Writes, txn.Writes, Put("x", "mine").Commit.Txn.Writes)
+				txn.Reads, txn.ReadTimestamp = []*wire.Span{{Start: Key("c"), End: Key("o")}}, c.Must(Put("a", "")).Timestamp
+				defer strand(c, part)()
+				for _, key := range []string{"m", "w", "d"} {
+					c.Split(key)
+				}
+				meanwhile(c)
+				commit := c.Must(Put("y", "free")).Timestamp
+				for _, locked := range []*wire.Request{Get("b", 0), Get("p", 0), Get("x", 0), Put("c", ""), Put("e", ""), Put("n", "")} {
+					c.Must(&wire.Request{Key: locked.Key, Describe: &wire.Describe{}})
+					held := c.Start(c.Route(string(keys.Bare(locked.Key))).Holder, locked)
+					time.Sleep(50 * time.Millisecond)
+					require.Empty(c.T, held, "%v", locked)
+				}
+				require.Less(c.T, c.Must(part).Timestamp, commit, "a repeated prepare gets the same vote")
+				resolveAt(c, part, commit)
+				requireValues(c, commit, map[string]string{"b": "mine", "p": "mine", "x": "mine"})
+				require.Empty(c.T, c.Must(&wire.Request{Key: Key("w"), End: Key("y"), Scan: &wire.Scan{Timestamp: commit - 1}}).Rows)
+				require.Greater(c.T, c.Must(Put("e", "")).Timestamp, commit)
+			})
+		})
+	}
+}
+
+// X16: an answer would let the anchor forget the commit, and the piece would then be dropped.
+func TestDividedPartIsNotResolvedBeforeItsPieces(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		part := preparePut("b", "mine")
+		part.Prepare.Txn.Writes = append(part.Prepare.Txn.Writes, Put("x", "mine").Commit.Txn.Writes...)
+		heal := strand(c, part)
+		c.Split("m")
+		anchor, piece, commit := c.Store(1).Lookup(Key("zz"), false).Range.Id, c.Route("x").Range.Id, c.Must(Put("a", "")).Timestamp
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Range != anchor && m.Range != piece })
+		defer heal()
+		_, err := c.Do(&wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Prepare.Attempt.Nonce, Timestamp: commit}})
+		require.Error(t, err)
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Range != anchor })
+		resolveAt(c, part, commit)
+		requireValues(c, commit, map[string]string{"b": "mine", "x": "mine"})
 	})
 }

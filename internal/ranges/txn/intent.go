@@ -25,6 +25,8 @@ type Intent struct {
 	Part *command.Part
 	// Durable says that its command has applied, and Resolving that a part's removal is proposed.
 	Durable, Resolving bool
+	// PiecesAsked says that a committed part's pieces are being resolved or have been, and PiecesWritten that they have.
+	PiecesAsked, PiecesWritten bool
 	// Came is the monotonic time at which the part was prepared, and Due when to ask its anchor about it, if it is
 	// in anybody's way.
 	Came, Due time.Duration
@@ -62,8 +64,11 @@ func (in *Intent) Within(bounds span.Span) bool {
 	return bounds.Contains(in.Part.Key) && within(bounds, in.Part.Reads, in.Writes)
 }
 
-// Holds reports whether a part locks the very keys that p reads and writes.
+// Holds reports whether a part locks the very keys that p reads and writes. One that was divided does so with its pieces.
 func (in *Intent) Holds(p *Plan) bool {
+	if len(in.Part.Pieces) > 0 {
+		return true
+	}
 	return slices.EqualFunc(in.Writes, p.Writes, func(a, b *command.Version) bool { return bytes.Equal(a.Key, b.Key) }) &&
 		len(p.Reads) >= len(in.Part.Adds) &&
 		slices.EqualFunc(in.Part.Reads, p.Reads[:len(p.Reads)-len(in.Part.Adds)], func(a, b *wire.Span) bool { return a.Span().Equal(b.Span()) })
