@@ -88,13 +88,14 @@ func (d disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (v
 func (d disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const percent = 1 << 30
 	used := uint64(10 * percent)
-	if c := d.Load(); c.Full {
+	switch c := d.Load(); {
+	case c.Full:
 		used = 100 * percent
-	} else if c.NearlyFull {
+	case c.NearlyFull:
 		used = 97 * percent
-	} else if c.Capacity > 0 {
+	case c.Capacity > 0:
 		used = min(95*percent-c.Capacity+TableBytes(d.store), 100*percent)
-	} else if c.Small {
+	case c.Small:
 		return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: 95*percent - 2<<20, AvailBytes: 5*percent + 2<<20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: used, AvailBytes: 100*percent - used}, nil
