@@ -42,7 +42,7 @@ These are single runs of `bench standby` on a shared machine, in core-seconds of
 | Tables everywhere | | 8.3 | 11.3 |
 
 The limit to empty spans came from a wrong guess, that a table among other rows costs an extra flush. A large batch brings one on too. What a table does cost is its span's entries in the caches, which a standby's readers must fill again; that was not measured.
-The last row is not in this version, which makes tables only for empty spans. The runs below had it.
+So the last row was chosen.
 
 Each look for a link still reads all manifests of the chain, of which there are up to about 170.
 

@@ -39,7 +39,6 @@ func TestMirrorTableStoresWhatMirrorDoes(t *testing.T) {
 	for range 2 { // as after a crash
 		require.NoError(t, tabled.IngestTable(file, "", all))
 	}
-	require.Nil(t, tableOf(block), "among other rows")
 
 	for _, versions := range []int{2, 1} {
 		for i := range count {
