@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,4 +56,72 @@ func TestMirrorTableStoresWhatMirrorDoes(t *testing.T) {
 			require.NoError(t, e.Rewind(all, names))
 		}
 	}
+}
+
+// S2, S3, S5. A stretch's blocks come in any order and more than once, as tables or batches, while reads fill the caches.
+func TestMirroredTablesAmongRowsLeaveNoReadStale(t *testing.T) {
+	e, err := Open(Options{FS: vfs.NewMem(), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 16, BulkBytes: 1})
+	require.NoError(t, err)
+	defer e.Close()
+	const count, stretches = 100, 20
+	random, all := rand.New(rand.NewPCG(1, 2)), span.Prefix([]byte("k"))
+	// At each time a third of the keys keep their versions. At every fifth, all are deleted.
+	written := func(i int, at hlc.Timestamp) bool { return at == 1 || at%5 == 0 || (i+int(at))%3 != 0 }
+	version := func(i int, at hlc.Timestamp) rows.Entry {
+		for !written(i, at) {
+			at--
+		}
+		return rows.Entry{Key: fmt.Appendf(nil, "k%03d", i), Timestamp: at, Deleted: at%5 == 0}
+	}
+	requireState := func(at hlc.Timestamp) {
+		live := 0
+		for i := range count {
+			want := version(i, at)
+			got, err := e.Get(want.Key, at, nil)
+			require.NoError(t, err)
+			require.Equal(t, want.Timestamp, got.Timestamp)
+			if require.Equal(t, want.Deleted, got.Deleted); !want.Deleted {
+				live++
+			}
+		}
+		page, err := e.Scan(all, ScanOptions{At: at})
+		require.NoError(t, err)
+		require.Len(t, page.Rows, live)
+	}
+	mirror := func(at hlc.Timestamp) {
+		var block []byte
+		for i := range count {
+			if written(i, at) {
+				block = rows.Append(block, version(i, at))
+			}
+		}
+		if random.IntN(4) == 0 {
+			require.NoError(t, e.Mirror(block))
+			return
+		}
+		file, err := e.MirrorTable(block)
+		require.NoError(t, err)
+		require.NotNil(t, file)
+		require.NoError(t, e.IngestTable(file, "", all))
+	}
+	shown := hlc.Timestamp(1)
+	mirror(shown)
+	for stretch := range stretches {
+		for _, n := range random.Perm(4) {
+			mirror(shown + 1 + hlc.Timestamp(n%3))
+			requireState(shown)
+		}
+		if stretch < stretches-1 {
+			shown += 3
+			requireState(shown)
+		}
+	}
+	names, _, err := e.StoredAfter(all, shown, 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, e.Rewind(all, names))
+	requireState(shown)
+	require.NoError(t, e.db.Flush())
+	names, _, err = e.StoredAfter(all, shown, 1<<20)
+	require.NoError(t, err)
+	require.Empty(t, names)
 }
