@@ -7,4 +7,4 @@ Each lost attempt cost two log entries for every part that it had prepared.
 
 **Fix.** [Bookings](../decisions/bookings.md).
 
-**Tests.** `TestWideTransactionsOfASlowClusterNeedFewAttempts`, `TestWaits`, `store/bookings_test.go`.
+**Tests.** `TestWideTransactionsOfASlowClusterNeedFewAttempts`, `TestBookedTransactionsOutlastMovesSplitsAndACrash`, `TestWaits`, `store/bookings_test.go`.
