@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +23,12 @@ const (
 type Intake struct {
 	calls atomic.Int64
 
+	mu sync.Mutex
+	// awaited counts the calls that others wait for. There are no gaps while there is one, but only until hurryUntil.
+	awaited    int
+	hurryUntil time.Time
+	gap        *time.Timer
+
 	// The rest belongs to the reader. calls have come since began.
 	began time.Time
 	// free is their rate before the present spell of gaps, or zero outside one.
@@ -33,6 +40,38 @@ type Intake struct {
 // Count is told of the calls that were read. Any goroutine may call it.
 func (in *Intake) Count(calls int) { in.calls.Add(int64(calls)) }
 
+// Await ends the present gap, and leaves none until Arrived. It is for a call whose sender has a lock that others queue for:
+// each of them would otherwise wait out a gap for everyone before it. A sender that takes longer than a gap gains little, and is not waited for.
+func (in *Intake) Await() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.awaited, in.hurryUntil = in.awaited+1, time.Now().Add(intakeGap); in.gap != nil {
+		in.gap.Reset(0)
+	}
+}
+
+// Arrived must follow each Await, even if the call never comes.
+func (in *Intake) Arrived() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.awaited--
+}
+
+// beginGap returns what tells of its end, or nil if there is to be none.
+func (in *Intake) beginGap(now time.Time) <-chan time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch left := now.Truncate(intakeGap).Add(intakeGap).Sub(now); {
+	case in.awaited > 0 && now.Before(in.hurryUntil):
+		return nil
+	case in.gap == nil:
+		in.gap = time.NewTimer(left)
+	default:
+		in.gap.Reset(left)
+	}
+	return in.gap.C
+}
+
 // Wait returns when a reader that has taken all there was should read again. Gaps end together, as in [Pacer.Pause].
 func (in *Intake) Wait() {
 	if in.free == 0 && in.calls.Load() == 0 {
@@ -40,7 +79,9 @@ func (in *Intake) Wait() {
 	}
 	now := time.Now()
 	if in.free > 0 {
-		time.Sleep(now.Truncate(intakeGap).Add(intakeGap).Sub(now))
+		if end := in.beginGap(now); end != nil {
+			<-end
+		}
 	}
 	// By the end of a gap, what was read before it has been counted.
 	in.judge(now)

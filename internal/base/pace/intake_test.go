@@ -55,3 +55,26 @@ func TestIntakeDoesNotSlowCallersThatWaitForEachAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestIntakeLeavesNoGapBeforeACallThatOthersWaitFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var in Intake
+		readFor(&in, time.Second, 1, independent(100_000))
+		gap := func() time.Duration {
+			began := time.Now()
+			in.Count(200)
+			in.Wait()
+			return time.Since(began)
+		}
+		gap()
+		time.AfterFunc(intakeGap/4, in.Await)
+		require.Equal(t, intakeGap/4, gap())
+		require.Zero(t, gap())
+		in.Arrived()
+		require.Equal(t, intakeGap*3/4, gap())
+
+		in.Await()
+		time.Sleep(intakeGap)
+		require.Equal(t, intakeGap, gap(), "a slow sender is not waited for")
+	})
+}

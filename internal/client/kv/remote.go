@@ -135,3 +135,6 @@ func (tx *Tx) Name(key []byte) (string, error) {
 	}
 	return tx.db.shownID("", tx.id), nil
 }
+
+// HoldsUpOthers reports whether others are known to queue for one of the transaction's locks.
+func (tx *Tx) HoldsUpOthers() bool { return tx.urgent }

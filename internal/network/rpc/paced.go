@@ -28,5 +28,5 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// CountBatched tells a connection of calls that cost less when they come together. It leaves gaps for no others' sake.
-func (c *CallerConn) CountBatched(calls int) { c.intake.Count(calls) }
+// Intake is told of the calls that cost less when they come together. A connection leaves gaps for no others' sake.
+func (c *CallerConn) Intake() *pace.Intake { return c.intake }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -43,13 +44,14 @@ type batchService struct {
 	local Local
 }
 
-// batchStream is one caller's stream. One goroutine reads it and answers what it can from memory, one writes it, and
+// batchStream is one caller's stream. One goroutine reads it, one writes it and answers what gets it can from memory, and
 // every other call or transaction has its own.
 type batchStream struct {
 	batchService
 	ctx     context.Context
 	caller  auth.Caller
 	node    uint32
+	intake  *pace.Intake
 	out     *outbox
 	workers *workers
 	lastID  uint64
@@ -63,7 +65,7 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	router := s.db.Router()
 	b := &batchStream{
 		batchService: s, ctx: ctx, caller: auth.CallerOf(ctx), node: wire.NodeOf(router.Node().Self),
-		out: newOutbox(ctx), workers: newWorkers(ctx), open: map[uint64]*transaction{},
+		intake: rpc.ConnOf(ctx).Intake(), out: newOutbox(ctx), workers: newWorkers(ctx), open: map[uint64]*transaction{},
 	}
 	// The reader may be stuck in the stream until this returns, so it is not waited for.
 	go func() { end(b.read()) }()
@@ -76,7 +78,6 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 }
 
 func (b *batchStream) read() error {
-	conn := rpc.ConnOf(b.ctx)
 	for {
 		if err := b.out.awaitRoom(); err != nil {
 			return err
@@ -85,7 +86,7 @@ func (b *batchStream) read() error {
 		m.users.Store(1)
 		calls, err := m.receive(b.ctx)
 		if err == nil {
-			conn.CountBatched(len(calls))
+			b.intake.Count(len(calls))
 			err = b.serve(calls, m)
 		}
 		if m.done(); err != nil {

@@ -137,10 +137,8 @@ func (t *transaction) run(tx *kv.Tx) error {
 		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
 	}
 	for {
-		select {
-		case t.current = <-t.steps:
-		case <-t.ctx.Done():
-			return api.AsError(t.ctx.Err())
+		if err := t.awaitStep(tx); err != nil {
+			return err
 		}
 		s, h := t.current.call.Step, &holding{service: t.service}
 		answer, err := t.apply(tx, s, h)
@@ -151,6 +149,19 @@ func (t *transaction) run(tx *kv.Tx) error {
 		}
 		answer.Timestamp = tx.ReadTimestamp()
 		t.reply(h, answer, nil)
+	}
+}
+
+func (t *transaction) awaitStep(tx *kv.Tx) error {
+	if tx.HoldsUpOthers() {
+		t.intake.Await()
+		defer t.intake.Arrived()
+	}
+	select {
+	case t.current = <-t.steps:
+		return nil
+	case <-t.ctx.Done():
+		return api.AsError(t.ctx.Err())
 	}
 }
 
