@@ -70,7 +70,7 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	// The reader may be stuck in the stream until this returns, so it is not waited for.
 	go func() { end(b.read()) }()
 	defer b.workers.stop()
-	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster()}, rpc.Writing[*api.Answers](stream)))
+	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster()}, b.peek, rpc.Writing[*api.Answers](stream)))
 	if err := context.Cause(ctx); !rpc.NoMoreRequests(err) {
 		return err
 	}
@@ -117,11 +117,7 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 			b.start(call, m)
 		}
 	}
-	if len(plain) > 0 {
-		for _, call := range b.peek(plain) {
-			b.start(call, m)
-		}
-	}
+	b.out.addGets(plain)
 	return nil
 }
 

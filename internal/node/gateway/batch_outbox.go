@@ -15,6 +15,8 @@ import (
 const (
 	// A stream is read no further while unsentBytes of its answers wait, and a message takes no more once it has so many.
 	unsentBytes = 256 << 10
+	// getBytes is what a decoded get takes beyond its encoding.
+	getBytes = 256
 	// beatEvery is how often a stream with nothing to say shows that its node is there.
 	beatEvery = 400 * time.Millisecond
 )
@@ -32,20 +34,30 @@ type outbox struct {
 // parcel is the answers of one message.
 type parcel struct {
 	answers []*api.Answer
-	// encoded, unless nil, has more of them, as the fields of an api.Answers.
-	encoded *rpc.Frame
+	// gets are answered only when it is their turn to be written. However many messages brought them, they then wait for
+	// memory together, and the reader has got further, so that fewer packets leave.
+	gets    []*api.Call
 	bytes   int
 	written chan struct{}
 }
 
-// send has the parcel written. Protobuf copies what it takes for unknown fields as they are.
-func (p *parcel) send(send func(*api.Answers) error) error {
-	message := &api.Answers{Answers: p.answers}
-	if p.encoded != nil {
-		defer p.encoded.Release()
-		message.ProtoReflect().SetUnknown(p.encoded.Payload())
+// peekFunc appends answers to some of the gets, as the fields of an api.Answers, and returns those that it has not dealt with.
+type peekFunc func(gets []*api.Call, found *rpc.Frame) (rest []*api.Call)
+
+// send has the parcel written, with all that is unsent on the account meanwhile.
+func (p *parcel) send(peek peekFunc, hold *account.Hold, unsent int, send func(*api.Answers) error) (err error) {
+	for more := true; more && err == nil; more = len(p.gets) > 0 {
+		message, found := &api.Answers{Answers: p.answers}, rpc.NewFrame()
+		p.answers, p.gets = nil, peek(p.gets, found)
+		if isBeat := p.bytes == 0; isBeat || len(message.Answers)+found.Size() > 0 {
+			message.ProtoReflect().SetUnknown(found.Payload()) // Protobuf copies unknown fields as they are.
+			hold.Send(unsent + found.Size())
+			err = send(message)
+			hold.Release()
+		}
+		found.Release()
 	}
-	return send(message)
+	return err
 }
 
 func newOutbox(ctx context.Context) *outbox {
@@ -63,20 +75,17 @@ func (o *outbox) add(answer *api.Answer) (written <-chan struct{}) {
 	return p.written
 }
 
-// addEncoded takes over a frame of answers, which may be empty.
-func (o *outbox) addEncoded(answers *rpc.Frame) {
-	if answers.Size() == 0 {
-		answers.Release()
+// addGets queues plain gets, of which there may be none.
+func (o *outbox) addGets(gets []*api.Call) {
+	if len(gets) == 0 {
 		return
 	}
 	defer pace.Signal(o.filled)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if p := o.parcelFor(answers.Size()); p.encoded == nil {
-		p.encoded = answers
-	} else {
-		p.encoded.Bytes = append(p.encoded.Bytes, answers.Payload()...)
-		answers.Release()
+	for _, call := range gets {
+		p := o.parcelFor(getBytes + call.SizeVT())
+		p.gets = append(p.gets, call)
 	}
 }
 
@@ -118,7 +127,7 @@ func (o *outbox) next(sent int) (p *parcel, unsent int) {
 }
 
 // write sends a greeting, and then the answers until the stream ends. Those that wait are on the connection's account.
-func (o *outbox) write(greeting *api.Answers, send func(*api.Answers) error) error {
+func (o *outbox) write(greeting *api.Answers, peek peekFunc, send func(*api.Answers) error) error {
 	hold := account.Of(o.ctx).Hold(account.Answer)
 	defer hold.Release()
 	beat := time.NewTicker(beatEvery)
@@ -140,11 +149,9 @@ func (o *outbox) write(greeting *api.Answers, send func(*api.Answers) error) err
 				return o.ctx.Err()
 			}
 		}
-		hold.Send(unsent)
-		if err := p.send(send); err != nil {
+		if err := p.send(peek, hold, unsent, send); err != nil {
 			return err
 		}
-		hold.Release()
 		close(p.written)
 		sent = p.bytes
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -37,30 +36,34 @@ func peekable(get *api.GetRequest) bool {
 	return get != nil && get.AsOf == 0 && len(get.Keys) == 0 && len(get.Key) > 0 && len(get.Key) <= api.MaxKeyBytes
 }
 
-// peek answers what gets it can from the store's memory, and returns the others in the same slice. That costs less
-// than to refuse them, so it takes no budget.
-func (b *batchStream) peek(calls []*api.Call) (left []*api.Call) {
+// peek answers what gets it can from the store's memory, and starts the others, until a message is full. It returns those that
+// it has not come to. An answer from memory costs less than a refusal, so it takes no budget.
+func (b *batchStream) peek(calls []*api.Call, found *rpc.Frame) (rest []*api.Call) {
 	p := peekers.Get().(*peeker)
 	defer peekers.Put(p)
-	began := time.Now()
-	for some := range slices.Chunk(calls, peekCalls) {
+	for len(calls) > 0 && found.Size() < unsentBytes {
+		began, some, answered := time.Now(), calls[:min(len(calls), peekCalls)], 0
 		for i, call := range some {
 			p.tagged[i] = keys.AppendUser(p.tagged[i][:0], call.Get.Key)
 		}
-		found := rpc.NewFrame()
 		b.local.Peek(p.tagged[:len(some)], func(i int, v rows.Entry, at hlc.Timestamp) {
 			if len(v.Value) <= peekBytes {
 				p.encode(found, some[i], v, at)
 				some[i] = nil
+				answered++
 			}
 		})
-		b.out.addEncoded(found)
+		if answered > 0 {
+			b.local.CountGets(answered, time.Since(began))
+		}
+		for _, call := range some {
+			if call != nil {
+				b.start(call, &message{}) // Its key is covered by what it takes of the account.
+			}
+		}
+		calls = calls[len(some):]
 	}
-	left = slices.DeleteFunc(calls, func(call *api.Call) bool { return call == nil })
-	if answered := len(calls) - len(left); answered > 0 {
-		b.local.CountGets(answered, time.Since(began))
-	}
-	return left
+	return calls
 }
 
 func (p *peeker) encode(into *rpc.Frame, call *api.Call, v rows.Entry, at hlc.Timestamp) {
