@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// workerIdle is how long a goroutine waits for more work, at least.
-const workerIdle = time.Second
+// dismissEvery is how often the idle goroutines end. A timer for each would cost every call two changes to it.
+const dismissEvery = time.Second
 
 // workers runs a stream's calls on goroutines that keep their stacks. Growing a new one costs more than a small call.
 type workers struct {
@@ -16,6 +16,9 @@ type workers struct {
 
 	mu      sync.Mutex // orders the start of a goroutine before stop
 	running sync.WaitGroup
+	// count is how many goroutines there are. While there are some, dismissing is set.
+	count      int
+	dismissing *time.Timer
 }
 
 func newWorkers(ctx context.Context) *workers { return &workers{ctx: ctx, work: make(chan func())} }
@@ -33,29 +36,33 @@ func (w *workers) run(work func()) {
 		work()
 		return
 	}
+	if w.count++; w.dismissing == nil {
+		w.dismissing = time.AfterFunc(dismissEvery, w.dismiss)
+	}
 	w.running.Go(func() {
-		work()
-		w.serve()
+		for work != nil {
+			work()
+			select {
+			case work = <-w.work:
+			case <-w.ctx.Done():
+				return
+			}
+		}
 	})
 }
 
-func (w *workers) serve() {
-	idle := time.NewTicker(workerIdle)
-	defer idle.Stop()
-	for used := true; ; {
+func (w *workers) dismiss() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for ; w.count > 0 && w.ctx.Err() == nil; w.count-- {
 		select {
-		case work := <-w.work:
-			work()
-			used = true
-		case <-idle.C:
-			if !used {
-				return
-			}
-			used = false
-		case <-w.ctx.Done():
+		case w.work <- nil:
+		default:
+			w.dismissing.Reset(dismissEvery)
 			return
 		}
 	}
+	w.dismissing = nil
 }
 
 // stop waits for all work. The stream must have ended.
