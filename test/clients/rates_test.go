@@ -22,9 +22,10 @@ import (
 )
 
 var (
-	seconds  = flag.Int("seconds", 0, "measure each rate for so long")
-	nodeCPUs = flag.String("node-cpus", "", "keep the nodes to these CPUs, such as 0-5")
-	offered  = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
+	seconds   = flag.Int("seconds", 0, "measure each rate for so long")
+	nodeCPUs  = flag.String("node-cpus", "", "keep the nodes to these CPUs, such as 0-5")
+	shipments = flag.Int("shipments", 100_000, "how many TestNodesCost loads; with fewer, the hottest is hotter")
+	offered   = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
 )
 
 func measuring(t *testing.T) {
@@ -57,7 +58,7 @@ func TestNodesCost(t *testing.T) {
 	measuring(t)
 	c := startCluster(t, 3)
 	direct := goclient.New(c.db)
-	l, splits := c.loadLedger(t, "cost", direct, 100_000, 150)
+	l, splits := c.loadLedger(t, "cost", direct, uint32(*shipments), 150)
 	c.spreadLeases(t, splits)
 	stores := []ledger.Store{direct, openStreams(t, c.Endpoints, direct)}
 	for i, rate := range append([]string{"20000"}, strings.Split(*offered, ",")...) {
