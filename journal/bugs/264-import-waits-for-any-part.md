@@ -41,6 +41,8 @@ Going ahead at once would expose every import to that failure, to save milliseco
 | Each half asks the anchor by itself | The anchor forgets a commit once the parts that it lists are resolved. The other half would then be told that the attempt is barred, and drop committed writes |
 | Dividing at once | Nearly every part is gone in milliseconds, and a divided one needs both ranges to be written |
 
+The scans by which a job finds empty ranges and their bounds waited for the part too. They now pass it, since nothing rests on their rows.
+
 **Limit.** A part within an import's span holds that import up, whether or not the import has that key. Its rows could share a timestamp with the part's (I14).
 
-**Tests.** `TestSplitDoesNotWaitForAStrandedPart`, `TestDividedPartKeepsItsLocksAndIsWrittenWhole`, `TestDividedPartIsNotResolvedBeforeItsPieces`, and with whole nodes `TestSplitGoesOnBetweenTheKeysOfAStrandedPart`.
+**Tests.** `TestSplitDoesNotWaitForAStrandedPart`, `TestDividedPartKeepsItsLocksAndIsWrittenWhole`, `TestDividedPartIsNotResolvedBeforeItsPieces`, and with whole nodes `TestSplitGoesOnBetweenTheKeysOfAStrandedPart` and `TestLargeImportGoesOnBetweenTheKeysOfAStrandedPart`.

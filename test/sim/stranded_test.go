@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -89,6 +91,22 @@ func TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart(t *testing.T) {
 		require.Equal(s.t, 2, rows)
 		_, err = s.db.Get(s.within(2*time.Second), []byte(key))
 		require.Error(s.t, err, "the part is still there")
+	})
+}
+
+// X16: the import is large enough to split its range.
+func TestLargeImportGoesOnBetweenTheKeysOfAStrandedPart(t *testing.T) {
+	onPreparedStage(t, 5, func(s stage) { s.limits.NoLevelling, s.limits.Ingest.MinSplitBytes = true, 8<<10 }, func(s stage) {
+		s.strandPart("b")
+		_, err := s.db.ImportRows(s.within(20*time.Second), func(yield func(waybill.Row, error) bool) {
+			for _, key := range numbered(200) {
+				if !yield(waybill.Row{Key: []byte(key), Value: bytes.Repeat([]byte(rand.Text()), 10)}, nil) {
+					return
+				}
+			}
+		}, waybill.ImportOptions{})
+		require.NoError(t, err)
+		require.NotEqual(t, s.rangeOf("k000").ID, s.rangeOf("k199").ID)
 	})
 }
 

@@ -125,6 +125,10 @@ func (h *reader) scan(c *Call) Wait {
 				return v
 			}
 		}
+		if scan.Survey && h.standby == nil && !h.awaits(c, req.Key, req.End, hlc.Max) {
+			r = h.begin(req, h.highWater.Present(now)) // Nothing rests on its rows, so it waits for no transaction.
+			return verdict{}
+		}
 		r, v = h.pick(c, now, scan.Timestamp, scan.UncertainUntil)
 		return v
 	})
