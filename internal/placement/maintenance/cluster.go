@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -12,12 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
-
-// silence has the time at which each silent store was first seen to be so.
-type silence struct {
-	mu    sync.Mutex
-	since map[wire.StoreID]time.Time
-}
 
 // Places returns where new ranges should go.
 func (k *Maintainer) Places() splitmerge.Places {
@@ -96,5 +89,6 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			stores[i].Gone = k.Store.ShelfGaveWay() || endangered(stores[i], stores, shaky, cells)
 		}
 	}
+	k.silence.awaitStragglers(stores)
 	return balance.NewCluster(stores, limits), live
 }
