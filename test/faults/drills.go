@@ -161,6 +161,9 @@ func (s *suite) runLedger(ctx context.Context, endpoints []string, schedule func
 		s.log.Printf("%8d %14.1f %7.1f %14.1f %7.1f %10.0f %10.0f %7d", from-zero,
 			reads[median], reads[most], txns[median], txns[most], row(report.Slowest)[most], row(report.Probes.Slowest)[most], misses)
 	}
+	if slices.ContainsFunc(by.Misses, func(n int64) bool { return n > 0 }) {
+		return errors.New("some requests failed")
+	}
 	return nil
 }
 
