@@ -175,7 +175,8 @@ type RangeMessage struct {
 	Reject  bool     `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
 	// In a BACKING too, where the follower's log ends.
 	RejectHint uint64 `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
+	// In a CLAIM to a follower that has been away, the range's first key.
+	Context []byte `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// CLAIM and BACKING: the earlier lease whose reads the leader asks about, if any.
 	// RELEASE: the sender's last lease, if any, whose read summary is in ceiling.
 	PriorHolder uint32 `protobuf:"varint,14,opt,name=prior_holder,json=priorHolder,proto3" json:"prior_holder,omitempty"`
@@ -195,7 +196,7 @@ type RangeMessage struct {
 	// RAFT: a leader's order to succeed it, or the vote that follows. CLAIM: the last holder ordered this term.
 	Handoff bool `protobuf:"varint,22,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	// A vote or BACKING: nobody has vouched for the sender since it started. CLAIM: the epoch only lets the follower
-	// follow this term, whose leader does not serve yet.
+	// follow this term, whose leader does not serve yet. MISSING: another replica there still has the key that the claim named.
 	Doubtful bool `protobuf:"varint,23,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// RAFT: an append of a range whose commits have stalled. Even a follower that is short of room takes it.
 	Awaited bool `protobuf:"varint,24,opt,name=awaited,proto3" json:"awaited,omitempty"`

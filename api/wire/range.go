@@ -23,6 +23,12 @@ func NodeOf(store StoreID) uint32 { return store & (1<<nodeBits - 1) }
 // LifeOf returns how many stores the node had before this one.
 func LifeOf(store StoreID) uint32 { return store >> nodeBits }
 
+// Era is more generations than any range goes through. One that has lost its later replicas adds it to its own, and so passes theirs.
+const Era = 1 << 32
+
+// SameEra reports whether a range's terms can be compared between two of its generations.
+func SameEra(a, b uint64) bool { return a/Era == b/Era }
+
 // Span returns the keys that the range holds.
 func (d *Descriptor) Span() span.Span { return span.Span{Start: d.Start, End: d.End} }
 

@@ -18,10 +18,8 @@ Otherwise the range waits, and `status` names the node. `node abandon` gives the
 | Each voter judges itself | It needs a mark in each vote, since a voter may not have heard yet |
 
 **Limits.** For a disk that ran only a moment after its copy, see [bug 216](216-disk-that-ran-for-a-moment.md). One that ran only earlier releases since leaves no sign. A node that is granted a life after such a disk was found excuses it too, though that takes a cluster
-that serves, whose holders remove leftovers within seconds. After the operator's word, nodes and clients that remember the range's later routes may not find it until they restart: the highest generation wins (R5),
-and a range that went back has a lower one. That costs time and no answer, and is in the README's known issues.
+that serves, whose holders remove leftovers within seconds.
 
 **Cost.** If two disks of a range are put back to before its third was replaced, it now needs `node abandon`. A member's record has one more field, which is empty until a disk is put back. Earlier programs ignore it.
 
 **Tests.** `TestOldDiskAndLeftoverReplicaMakeNoMajority`, `TestOldDiskAndLeftoverReplicaGoOnAtTheOperatorsWord`, `TestDisksThatGoBackToBeforeAThirdWasReplacedWaitForTheOperator`.
-`TestRangeThatWentBackAtTheOperatorsWordIsFoundByThoseWhoKnewItsLaterRoutes` is expected to fail.

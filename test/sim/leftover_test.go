@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // Node 3 returns with replicas that were rebuilt without it, and whose other stores are node 1's and an earlier one of node 2.
@@ -183,25 +182,36 @@ func TestDisksThatGoBackToBeforeAThirdWasReplacedWaitForTheOperator(t *testing.T
 	})
 }
 
+// Nodes that know the later routes refuse the operator. So these hear them afterwards, as from a node that was cut off.
 func TestRangeThatWentBackAtTheOperatorsWordIsFoundByThoseWhoKnewItsLaterRoutes(t *testing.T) {
-	if known.Issue(t, "A range that `node abandon` takes back may not be found") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		scan := func() {
-			for _, err := range s.node(3).process.node.KV().Scan(s.within(patience), keys.All, kv.ScanOptions{}) {
-				require.NoError(t, err)
-			}
 			for _, err := range s.db.Scan(s.within(patience), waybill.Span{}) {
 				require.NoError(t, err)
 			}
 		}
-		s.ghost(scan)
+		var later []*wire.Route
+		s.ghost(func() {
+			for route, err := range s.node(4).process.node.KV().Router().Ranges(s.within(patience), keys.All) {
+				require.NoError(t, err)
+				later = append(later, &wire.Route{Range: route.Range, Holder: 4, Term: route.Term + 1000})
+			}
+		})
+		s.restartGhost()
 		require.NoError(t, s.db.Abandon(s.within(patience), 2))
+		third := s.node(3).process.node.KV()
+		third.Router().Learn(later...)
 		require.NoError(t, s.db.Undrain(s.within(patience), 3))
 		// Node 1 is in the later routes too, so a range is found while that serves it.
 		_ = s.db.Drain(s.within(10*time.Second), 1) // It gives its leases away, but is still needed.
+		for _, err := range third.Scan(s.within(patience), keys.All, kv.ScanOptions{}) {
+			require.NoError(t, err)
+		}
 		scan()
+		time.Sleep(10 * time.Second)
+		known := third.Router().Cached(keys.User([]byte("k")), false)
+		require.Nil(t, known.Range.ReplicaOn(4))
+		require.NotEqualValues(t, 4, known.Holder)
 	})
 }
 

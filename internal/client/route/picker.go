@@ -127,7 +127,7 @@ func newest(known, heard *wire.Route) *wire.Route {
 	if heard.Range.Generation > known.Range.Generation {
 		described = heard
 	}
-	if heard.Range.Id != known.Range.Id {
+	if heard.Range.Id != known.Range.Id || !wire.SameEra(heard.Range.Generation, known.Range.Generation) {
 		return described
 	}
 	if heard.Term > known.Term || heard.Term == known.Term && heard.Holder != 0 && heard.Holder != known.Holder {

@@ -15,9 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
-// leap puts a new generation beyond any that the lost replicas can have reached.
-const leap = 1 << 32
-
 // Plan is what the surviving stores are to do. The same surveys give the same plan in any order.
 type Plan struct {
 	// Changes are in key order.
@@ -159,7 +156,7 @@ func (p *Plan) choose() (pieces []Change, gaps span.Set) {
 	var taken span.Set
 	for _, r := range all {
 		d := r.Range()
-		p.generation = max(p.generation, d.Generation+leap)
+		p.generation = max(p.generation, d.Generation+wire.Era)
 		for _, free := range taken.Gaps(d.Span()) {
 			pieces = append(pieces, Change{ID: d.Id, Span: free, Store: r.Store, From: r, cut: !p.isBest(r) || !free.Equal(d.Span())})
 			taken = span.NewSet(append(taken, free)...)

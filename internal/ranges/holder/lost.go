@@ -2,6 +2,7 @@ package holder
 
 import (
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -24,6 +25,19 @@ func (h *core) recordLoss() (unrecorded bool) {
 		h.change(&command.Command{State: state})
 	}
 	return true
+}
+
+// Outrank takes the range into an era after that of a lost generation, unless it has changed from d or is about to.
+func (h *Holder) Outrank(d *wire.Descriptor, lost uint64) {
+	c := &h.core
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopped || c.frozen || c.state.Merge != nil || c.state.Range.Generation != d.Generation {
+		return
+	}
+	state := c.state.CloneVT()
+	state.Range.Generation = lost + wire.Era
+	c.change(&command.Command{State: state})
 }
 
 // noteRestore has the range's next state say that its rows up to a time came from another cluster.

@@ -59,8 +59,15 @@ func (f *failedCopies) persistent() bool {
 
 // missing acts on a store's word that it does not have its replica. Even a candidate sends one then,
 // or a range whose replica skipped its split could lose its majority with a single node.
-func (r *Replica) missing(to *wire.Replica) {
+//
+// A store that has yet to apply the split would refuse the copy. It answers the claim once it has, so a leader that can wait does.
+func (r *Replica) missing(to *wire.Replica, unsplit bool) {
 	if r.member(to.Serial) == nil {
+		return
+	}
+	if r.lead != nil && r.noteUnsplit(to, unsplit) {
+		r.repeating.end()
+		r.recall.end()
 		return
 	}
 	if _, known := r.copies[to.Serial]; !known && to.Role != wire.Replica_LEARNER {

@@ -77,6 +77,7 @@ type follower struct {
 	failed   failedCopies
 	// damagedUntil is when its last request for a copy in place of its rows lapses.
 	damagedUntil time.Duration
+	unsplit      unsplit
 }
 
 func (l *leadership) follower(serial uint32) *follower {
@@ -167,9 +168,15 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful {
 			continue
 		}
+		if r.awaitsSplit(to, now) {
+			continue
+		}
 		asked, active = true, active || to.Serial != aside
-		if due = due && (lead.claims.tries == 0 || r.mayRepeat(now)); due {
+		if due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now)); due {
 			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
+			if to.Serial == aside {
+				claim.Context = r.desc().Start
+			}
 			r.tell(to, r.vouchIn(claim, to, now))
 		}
 	}
@@ -195,6 +202,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	f.generation, f.doubtful, f.applied = m.Generation, m.Doubtful, m.Index
 	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
+	r.noteSplit(f)
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
 	if h := r.Holder(); h != nil {
@@ -350,7 +358,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	aside, _ := r.group.Aside()
 	last := r.group.Followers(func(f consensus.Follower) {
 		known := lead.follower(f.Serial)
-		if r.inTouch(r.member(f.Serial).Store) && (f.Serial != aside || !r.recall.queued) {
+		if r.inTouch(r.member(f.Serial).Store) && (f.Serial != aside || !r.recall.queued && !r.awaitsSplit(r.member(aside), now)) {
 			lowest = min(lowest, f.Match)
 			stuck = stuck || f.Serial != aside && f.Match == known.match && f.Match < lead.last
 		}

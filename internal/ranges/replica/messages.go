@@ -179,7 +179,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		r.released(from, m)
 	case wire.RangeMessage_MISSING:
 		r.noteDamaged(m)
-		r.missing(from)
+		r.missing(from, m.Doubtful)
 	case wire.RangeMessage_SEAL:
 		r.acceptSeal(from, m)
 	case wire.RangeMessage_SEALED:

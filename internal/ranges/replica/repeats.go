@@ -4,7 +4,7 @@ import "time"
 
 // A leader repeats a claim or an append that goes unanswered. But a store that is slow, or has just returned, is late in all
 // its ranges at once, and their repeats would make it later still. So a range that can do without the answer repeats only in a turn,
-// which lasts until that comes. It sleeps meanwhile.
+// which lasts until that comes. It sleeps meanwhile. The first claim to a store that has returned takes a turn too.
 
 // needsAnswers reports whether a leader's range waits for its followers.
 func (r *Replica) needsAnswers() bool {
@@ -37,7 +37,7 @@ func (r *Replica) awaitFollowers(now time.Duration) (due time.Duration) {
 	}
 	switch aside, _ := r.group.Aside(); {
 	case !behind:
-		return Never
+		return r.splitDue(now)
 	case lead.repeated == now || r.needsAnswers() || aside != 0 && r.recall.giveBack != nil:
 		return now
 	}

@@ -28,6 +28,8 @@ func (s *Store) maintain() {
 	s.cfg.Engine.CollectInCompactions(s.horizons)
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
+	s.tasks.Go(s.tendClaims)
+	s.tasks.Go(func() { pace.Every(s.ctx, outrankTime, s.outrankLostRoutes) })
 	s.tasks.Go(func() { s.env.Seals.Run(s.ctx) })
 	s.tasks.Go(func() {
 		var applied map[raftlog.GroupID]uint64

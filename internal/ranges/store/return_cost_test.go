@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // starve gives each of three stores one core, on which a message takes so long, and counts the messages.
@@ -78,13 +77,11 @@ func TestStoreThatHasLostItsLastSplitsGetsThemBackSoon(t *testing.T) {
 }
 
 func TestStarvedStoresTakeOneBackThatHasLostItsLastSplits(t *testing.T) {
-	if known.Issue(t, "Starved nodes can take minutes to settle after a lost zone returns") {
-		return
-	}
 	Run(t, 3, func(c *Cluster) {
 		splitInto(c, 300)
 		loseFirstStore(c)
-		_, slowest := returnToStarved(c, 3*time.Millisecond)
+		messages, slowest := returnToStarved(c, 3*time.Millisecond)
+		require.Less(t, messages, int64(20*300))
 		require.Less(t, slowest, time.Second)
 		require.Zero(t, len(c.Store(2).Ranges())-len(c.Store(1).Ranges()), "ranges are missing")
 	})

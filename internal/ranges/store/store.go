@@ -132,6 +132,7 @@ func Open(cfg Config) (*Store, error) {
 	s.beat.store, s.beat.task = s, cfg.Reactor.NewTask(reactor.Replication, s.beat.run)
 	s.lobby.task = cfg.Reactor.NewTask(reactor.Replication, s.serveLobby)
 	s.news.init(cfg.Reactor)
+	s.early.claimed = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/tallowmere/waybill/api/wire"
 )
 
 var spareEntries = sync.Pool{New: func() any { return new([]entry) }}
@@ -70,7 +72,7 @@ func (t *Table) merge(news []entry, trusted trust) {
 		wins := false
 		for p, i := range rest.overlapping(e.start, e.end) {
 			r := &p.rows[i]
-			if wins = wins || c.prefers(&e, r.id, r.generation); r.id == e.id {
+			if wins = wins || c.prefers(&e, r.id, r.generation); r.id == e.id && wire.SameEra(r.generation, e.generation) {
 				c.setLease(p, i, e.lease)
 				e.lease = lease(r.lease.Load())
 			}
