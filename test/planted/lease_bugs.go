@@ -106,7 +106,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L3", "a claim that came early outlives its support epoch",
-		[]edit{{"internal/ranges/store/messages.go", "early.epoch != 0 && early.epoch == live.Peer(early.from).Supported()", "true"}},
+		[]edit{{"internal/ranges/store/early.go", "early.epoch != 0 && early.epoch == live.Peer(early.from).Supported()", "true"}},
 		storeTests, "TestClaimFromAnEndedEpochIsNotBacked",
 	},
 	{
