@@ -66,12 +66,30 @@ ten times a second, and had 40 ticks, for as long as the returned store's queue 
 **What failed.** Turns that last four times as long as recent ones took, in place of half a second, gained nothing that single runs could show.
 And at first a range that the returned store lacked kept its turn for the whole half second. A store that had lost a chain of 300 splits then got two ranges back a second. Its answer now ends the turn, and all are back in 2 s.
 
+## Missed splits
+
+A store that has missed a chain of splits gets each range only after its parent. Meanwhile every leader sent it copies, which it refused, and each try started a Raft node.
+
+| Cause | Fix |
+|---|---|
+| A leader could not tell a replica that is lost from one that has yet to split off | Its claim names the range's first key. If another replica has that, the store says so, and keeps the claim for the new replica. The leader then sends nothing for up to 30 s, unless it needs that follower |
+| Each link of the chain waited for a tick | The answer to a kept claim brings the recall at once |
+| The first claims of all ranges came at once | They take turns too |
+
+| `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits` | Messages a range | Slowest write, s |
+|---|---|---|
+| Before; one run, not settled after 12 s | Over 35 | Not timed |
+| Kept claims; 15 runs | About 14 | Up to 0.9 |
+| All three; 15 runs | 10 to 10 | Up to 0.3 |
+
+With ample CPU, the 300 ranges are back in 0.2 s.
+
+**What failed.** The refused copies were also what made leftovers in their way ask whether they are members. Asking once was not enough, and a returned store could not stand in. It now asks as long as it keeps such a claim.
+
 ## Still open
 
 Nine nodes on one core, which other work shared, still did not keep up. In two runs, requests took up to 3.7 and 0.8 s before the fault, and 81 and 62 s after it. Whole processes went unheard for seconds, so they elected again, and took turns at being found slow.
 Both ended with no wrong answer. Of the old build's two runs, one failed and one was given up after three minutes. With the suite's proxies on that core too, the new build's failed as well.
 Looks at all replicas were a quarter of the nodes' CPU: the planner's, the count of unserved ranges, and the drill's own lists of nodes.
 
-One cause has a test that is expected to fail, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits`. Each range that the store lacks sends it copies, which it refuses until it has applied the split before.
-
-**Tests.** `TestWritesDoNotWaitForAReturnedStoreToCatchUp`, `TestStarvedStoresTakeOneBackWithFewMessages`, `TestStoreThatHasLostItsLastSplitsGetsThemBackSoon`.
+**Tests.** `TestWritesDoNotWaitForAReturnedStoreToCatchUp`, `TestStarvedStoresTakeOneBackWithFewMessages`, `TestStoreThatHasLostItsLastSplitsGetsThemBackSoon`, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits`.

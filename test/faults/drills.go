@@ -61,13 +61,25 @@ func (c *cluster) decommissionThree(ctx context.Context, _ *member) error {
 }
 
 // loseZoneOfCrowdedDisks keeps a zone away for longer than dead_after, from disks that are two thirds full.
-// Its replicas would fill the others.
+// Its replicas would fill the others, and so must not be rebuilt.
 func (c *cluster) loseZoneOfCrowdedDisks(ctx context.Context, lost *member) error {
 	_, err := c.operator.SetSetting(ctx, "dead_after", "5s")
-	for _, m := range c.members {
-		err = errors.Join(err, m.change(func(c *node.Conditions) { c.Capacity = node.TableBytes(m.store) * 3 / 2 }))
+	before, unlisted := c.operator.Nodes(ctx)
+	for _, n := range before {
+		err = errors.Join(err, c.byID(n.ID).change(func(c *node.Conditions) { c.Room = n.Bytes/2 + 1 }))
 	}
-	return errors.Join(err, c.loseZone(ctx, lost))
+	if err := errors.Join(err, unlisted, c.loseZone(ctx, lost)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
+	after, err := c.operator.Nodes(ctx)
+	for i, n := range after {
+		if had := before[i].Replicas; n.Replicas > had+had/10 {
+			err = errors.Join(err, fmt.Errorf("node %d went from %d replicas to %d", n.ID, had, n.Replicas))
+		}
+	}
+	return err
 }
 
 // backUpWithout makes full backups while the blob server refuses a node's key. Each must succeed, and name that node.

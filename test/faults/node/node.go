@@ -32,10 +32,8 @@ type Conditions struct {
 	Stalled   bool
 	// NearlyFull reports the disk as 97% used, and Full also fails whatever needs space.
 	NearlyFull, Full bool
-	// Small reports a disk with 2 MiB left before it refuses writes.
-	Small bool
-	// Capacity, unless zero, reports a disk that refuses writes once the store's tables take so many bytes.
-	Capacity uint64
+	// Room, unless zero, reports a disk with so many bytes left before it refuses writes.
+	Room uint64
 	// Broken fails every sync.
 	Broken bool
 	// TablesBroken fails the syncs of tables alone, and TablesStalled holds them.
@@ -66,7 +64,7 @@ const pollEvery = 5 * time.Millisecond
 
 type machine struct {
 	atomic.Pointer[Conditions]
-	path, store string
+	path string
 	// spoilt is the last BadRead that has happened.
 	spoilt atomic.Uint64
 	// mended says that the store which had the present BadSectors was set aside.
@@ -110,7 +108,6 @@ func Run(args []string) (err error) {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	m.store = cfg.Dir
 	if cfg.Join = strings.Split(*join, ","); *party >= 0 {
 		cfg.Dial = proxy.Dialer(proxy.Party(*party))
 	}
