@@ -31,8 +31,8 @@ type Governor struct {
 	// items have arrived since the time began.
 	items int64
 	began time.Duration
-	// free is the latest rate without gaps.
-	free float64
+	// free is the latest rate without gaps, and earlier the one before.
+	free, earlier float64
 	// The last verdict against gaps ends at until, after patience.
 	until, patience time.Duration
 }
@@ -52,9 +52,9 @@ func (g *Governor) Waits(now time.Duration, items int64, gap time.Duration) bool
 	case elapsed < 0, rate*gap.Seconds() < worthItems && (!g.waiting || elapsed > 2*sampleTime):
 		*g = Governor{began: now}
 	case !g.waiting:
-		// A sample in which the load rose understates it, so gaps that halve the rate could seem harmless.
-		steady := keptShare*rate <= g.free
-		g.free, g.onTrial = rate, steady && now >= g.until
+		// A sample in which the load rose or paused understates it, so gaps that halve the rate could seem harmless.
+		steady := keptShare*rate <= g.free && rate >= plainShare*max(g.free, g.earlier)
+		g.free, g.earlier, g.onTrial = rate, g.free, steady && now >= g.until
 		g.waiting = g.onTrial
 	case rate >= keptShare*g.free:
 		g.waiting, g.passed, g.patience = now/verdictTime == began/verdictTime, true, 0

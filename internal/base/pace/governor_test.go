@@ -59,6 +59,25 @@ func TestCallersThatWaitLoseLittleWheneverTheyBegin(t *testing.T) {
 	}
 }
 
+// A short pause may cost them a whole trial, but no verdict for gaps.
+func TestCallersThatWaitLoseLittleAfterAPause(t *testing.T) {
+	for from := 4 * time.Second; from < 4600*time.Millisecond; from += 20 * time.Millisecond {
+		for to := from; to < from+400*time.Millisecond; to += 20 * time.Millisecond {
+			var g pace.Governor
+			var slowed time.Duration
+			for now, waiting := time.Duration(0), false; now < 8*time.Second; now += 2 * time.Millisecond {
+				if from <= now && now < to {
+					continue
+				}
+				if waiting = g.Waits(now, 2*halved(waiting), 2*time.Millisecond); waiting {
+					slowed += 2 * time.Millisecond
+				}
+			}
+			require.Less(t, slowed, 300*time.Millisecond, "with a pause from %v to %v", from, to)
+		}
+	}
+}
+
 // Callers that wait take over from independent ones, at the same rate. The gaps of any one node slow them as much as those of all.
 func TestNodesGiveUpTheirGapsTogether(t *testing.T) {
 	const change = 10 * time.Second
