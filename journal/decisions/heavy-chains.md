@@ -39,6 +39,9 @@ its own ranges, so what a link has of some keys lies in one *run* for each range
 So a read is as large as a range's share of a link. The chain of 20 GB came to 815 KiB a read, which misses the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
 Only sending all of a stretch of keys to one writer would make reads independent of ranges. That would send most of every incremental over the network, and ask each idle range from another node, for a restore that already meets its time. It was not built.
 
+One node's runs lie side by side in its object, so a unit of several ranges could read them together. Letting a unit grow to 6 MiB for each link cut 192 requests to 48 in a test with one writer.
+On three real nodes, with 45 links of 0.7 GB, it cut 1,793 to 1,768, and took 4.7 to 5.3 s against 4.5 to 4.6, three times each in turn on three busy cores. It was not kept. It was not tried at 20 GB, where a unit could hold more ranges.
+
 ## Prefixes, listings and deletions
 
 S3 cuts a busy stretch of names only after minutes, and each job's folder was a new one. A large full backup now uses `data/a/JOB/` to `data/p/JOB/`, so the cuts outlast the job. Incrementals do not:
@@ -77,6 +80,8 @@ The footer counts only if the table is whole, has one timestamp and no erasure, 
 
 The rest of the profile is flat: 16% in the kernel, 13% in SHA-256, 13% in copies and 8% in compression. A table is copied twice on its way into Raft, and three times more for each follower. Two hashes
 at once would take about 6% off on AMD's cores, by estimate, but no library offers that. Even with all the copies gone, the aim would barely be met for one full backup, and not for a chain.
+
+On three busy cores of an Intel Xeon, a chain of 0.8 GB gave 33 MB a core-second, and one full backup 49 and 53. There, three checks of each block on its way to a table took about a tenth of the latter's CPU, and ordering the links' keys 12% of the former's.
 
 ## The fingerprint
 

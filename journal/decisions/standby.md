@@ -62,6 +62,25 @@ Each look for a link still reads all manifests of the chain, of which there are 
 
 The primary served the full rate in every run, with no failed request. At 10 GB it was over the latency limits, with caches of 48 MiB; the cause was not looked for.
 
+The lag in those runs peaked while [links waited behind a full backup](../bugs/972-links-waited-behind-a-full-backup.md). These are the ways to share a node that were weighed:
+
+| Option | Verdict |
+|---|---|
+| A full rate for each kind of export | Not built. Traffic would meet twice the rate for much of a full backup's hours |
+| Incrementals first, within one rate | Not built. A full backup would hardly move while they use it all |
+| Incrementals first, with a quarter of the rate left to the full backup | Chosen. On two shared cores, one full backup then took 17 s and not 13 |
+
+With that, and pauses of at most 1 s and not 2 between tries of the storage, `c9820e63` gave the following. The two changes were not timed apart, nor in turn with the earlier build.
+
+| Run | Seed | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | The primary's p99: reads, transactions, ms | Wait, s |
+|---|---|---|---|---|---|---|
+| 10 GB, kills | 1570130881 | 52.5, 3.9, 10.1 | 228, 662 | 4.64 | 692, 864 | 39 |
+| 10 GB, kills | 4208143823 | 40.4, 3.9, 8.9 | 216, 597 | 2.86 | 17, 70 | 3 |
+| 10 GB, kills | 2948744499 | 49.1, 3.4, 9.7 | 222, 610 | 3.09 | 20, 93 | 10 |
+
+Sampling ends with the traffic, shortly after an import's commit and a cut in the network. In each run the lag was then 9 or 10 s, and had not yet fallen.
+One run of 130 s on three busy cores went past that point, with a third of the rows, a third of the backups' rate and 6,000 requests/s. Its lag peaked there, at 12.2 s: the link with the import's rows keeps to `backup_rate`.
+
 ## What failed
 
 - **The pin held one chain,** as a restore's does. A standby that was cut off during a new full backup and an expiry then found the new chain's first links gone.

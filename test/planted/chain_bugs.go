@@ -49,6 +49,11 @@ var chainBugs = []bug{
 		"./internal/jobs/backup", chainProperty,
 	},
 	{
+		"B9", "an expiry reads back only the first of its bases",
+		[]edit{{"internal/backups/archive/expire.go", "string(chain.Hash(chain.Encode(c.Links[0].Manifest)))", "fmt.Sprint(c.Links[0].Job)"}},
+		"./internal/backups/archive", "TestExpiryReadsBackEachBaseThatItWrites",
+	},
+	{
 		"B8", "a running backup holds no history",
 		[]edit{{"internal/jobs/backup/protect.go", "saved.Draft != nil && record.Job.Created >= limit", "false"}},
 		"./internal/jobs/restore", "TestHistoryIsHeldFromBeforeTheFirstExportUntilRelease",
