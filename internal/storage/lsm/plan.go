@@ -18,8 +18,9 @@ const (
 	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
 	// also the size of a run of the first tier.
 	youngRuns, levelBuffers = 4, 8
-	// From so many on, a compaction takes several cores, and no breaks.
-	urgentBacklog = 7
+	// From so many on, a compaction takes no breaks, and one more core for each. A merge into a level lasts for
+	// several flushes, so a few more than youngRuns are no sign of falling behind.
+	urgentBacklog = 9
 	// Young runs go to a level only if that is at most worthRatio times their size. Until then they merge with each other,
 	// so flushes do not keep rewriting a large level.
 	worthRatio = 2
@@ -63,9 +64,7 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	tier, full := db.fullTier(t)
 	sink := db.sinkUrgency(t)
 	urgency := max(young, full, sink)
-	if c.workers, c.urgent = 1, urgency >= urgentBacklog/float64(youngRuns); c.urgent {
-		c.workers = min(max(cores.Available()/2, 1), mostWorkers)
-	}
+	c.workers, c.urgent = effort(urgency, cores.Available())
 	switch {
 	case urgency < 1:
 		if c = db.shedWaste(t); len(c.jobs) == 0 {
@@ -85,6 +84,13 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		c.jobs, err = db.divide(t, t.level(0), t.level(lowest), &db.sunk, c.workers)
 	}
 	return c, err
+}
+
+// effort returns how many jobs may run at once, and whether they take no breaks. It rises by steps: a range's
+// replicas flush in time with each other, and requests need the cores that all of them would take at once.
+func effort(urgency float64, cores int) (workers int, urgent bool) {
+	helpers := max(int(urgency*youngRuns)-urgentBacklog+1, 0)
+	return min(1+helpers, max(cores/2, 1), mostWorkers), helpers > 0
 }
 
 // usesTiers reports false for a tree so small that its young runs go straight to the lowest level.
