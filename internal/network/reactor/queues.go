@@ -10,6 +10,8 @@ type Class int
 const (
 	Requests Class = iota
 	Replication
+	// Answers are those that were not ready with the rest of their packet's.
+	Answers
 	classes
 )
 

@@ -73,7 +73,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	st.author, st.label = []byte(st.caller.Name), auth.LabelOf(conn.Context())
 	defer s.admission.AddSender()()
 	conn.Join(s.reactor)
-	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Requests, st.flush))
+	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Answers, st.flush))
 	st.blocked, st.rereading, st.resubmit = make(chan struct{}, 1), make(chan struct{}, 1), s.Submit
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
