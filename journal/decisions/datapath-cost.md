@@ -29,7 +29,7 @@ The floors are estimates from measured primitives, with the roofline's 1.2 fixed
 So the 7% of requests that write take about 15 µs, against a floor of 2.2. No step of theirs is large: on a smaller cluster, no place that allocates had over 0.3% of the CPU,
 and no function of ours over 1.7%. An entry is already encoded only once, and etcd's Raft does not see it. We found no single pass whose removal would close the gap.
 
-The table and the trials below are from before [the work on the write path](write-path.md), which also ended a needless wake-up for each packet.
+The table and the trials below are from before [the work on the write path](write-path.md), which also ended a needless wake-up for each packet. [A later table](headline-cost.md) has more rows.
 
 ## What was tried
 

@@ -67,7 +67,7 @@ threads when goroutines wait. That was reasoned from one collapsed run, and its 
 ## Handoffs
 
 More than one read in a hundred meets a handoff, since a tenth of the moves are aimed at the hottest ranges. Such a read waited for
-three batches in a row. Its redirect and its second try now go at once. A handoff that nobody waits for keeps to the beat.
+three batches in a row. Its redirect and its second try now go at once. A handoff that nobody waits for keeps to the beat. [So did most others](headline-cost.md#handoffs), for a long time.
 
 ## What did not help
 

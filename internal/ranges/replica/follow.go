@@ -42,6 +42,8 @@ type election struct {
 	// ledTerm is the last term that this replica led, and resigned is when that ended.
 	ledTerm  uint64
 	resigned time.Duration
+	// leaving says that it ended in a handoff, and that requests cannot yet be sent on.
+	leaving bool
 	// orderedTerm is the last term that a holder ordered this replica to lead.
 	orderedTerm uint64
 	// successor has been given this replica's vote unasked, while it supported this store under successorEpoch.

@@ -62,6 +62,8 @@ type leadership struct {
 	repeated time.Duration
 	// ordered says that the last holder ordered the term, and served that it has had a holder.
 	ordered, served bool
+	// hurried says that the followers have had an urgent message since the lease record.
+	hurried bool
 }
 
 type follower struct {
@@ -103,6 +105,7 @@ func (r *Replica) elected(term uint64) {
 	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.trust.term = term
+	r.lead.hurried = r.Urgent()
 	if r.ballot.sealedTerm == term {
 		electedUnderSeal.Hit()
 		r.lead.Sealed(r.ballot.partner)
@@ -133,7 +136,7 @@ func (r *Replica) resign() {
 	r.recall.end()
 	r.backing.Released(lead.ID)
 	now := r.env.Mono()
-	r.lead, r.election = nil, election{ledTerm: lead.Term, resigned: now}
+	r.lead, r.election = nil, election{ledTerm: lead.Term, resigned: now, leaving: lead.handingOff && r.hint.Holder == r.env.Store}
 	if r.hint.Holder == r.env.Store {
 		r.hint = lease.ID{}
 	} else {

@@ -23,6 +23,8 @@ type Outgoing struct {
 	Entries   int
 	Acks      []Envelope
 	Receipts  []*Receipt
+	// Urgent says that none of this should wait for the beat.
+	Urgent bool
 
 	output consensus.Output
 }
@@ -32,6 +34,7 @@ func (o *Outgoing) Reset() {
 	clear(o.Mail)
 	clear(o.Acks)
 	clear(o.Receipts)
+	o.Urgent = false
 	o.Mail, o.Acks, o.Receipts, o.WantsSync, o.Entries = o.Mail[:0], o.Acks[:0], o.Receipts[:0], false, 0
 }
 
@@ -42,7 +45,9 @@ func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 	if r.group != nil {
 		r.noticeSync()
 		r.proposeQueued(now)
+		r.hurryFollowers()
 		r.pollGroup(outgoing, now)
+		r.hurrySync(outgoing)
 		if len(r.reports) > 0 {
 			outgoing.addReceipt(Receipt{Replica: r, Sync: r.env.Syncs.next(), group: r.group, reports: r.reports})
 			r.reports = nil

@@ -108,6 +108,8 @@ type Replica struct {
 	mail []Envelope
 	// unnoticed is for the replica's only unsynced write, if no receipt is on its way for that.
 	unnoticed Receipt
+	// lastSync is the number of the sync that covers its latest write.
+	lastSync uint64
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.
 	committed []raftlog.Entry
 	staged    []stagedEntry
@@ -161,6 +163,7 @@ type view struct {
 	route   *wire.Route
 	holder  *holder.Holder
 	retired bool
+	leaving bool
 	// changed is closed when the next view is published.
 	changed chan struct{}
 }
@@ -189,6 +192,7 @@ func (r *Replica) publish() {
 	next := &view{
 		route:   &wire.Route{Range: r.desc(), Holder: r.hint.Holder, Term: r.hint.Term},
 		retired: r.retired,
+		leaving: r.election.leaving,
 		changed: make(chan struct{}),
 	}
 	if r.lead != nil && r.holderTerm == r.lead.Term {
@@ -211,6 +215,7 @@ func (r *Replica) setHint(hint lease.ID) {
 	}
 	if r.hint = hint; hint.Holder != 0 {
 		r.trust.heldUp.Store(false)
+		r.election.leaving = false
 	}
 	r.publish()
 }
@@ -253,7 +258,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 		return holder.Wait{}
 	}
-	if v.route.Holder == r.env.Store && c.Request.TransferLease == nil && !r.Urgent() {
+	if (v.route.Holder == r.env.Store || v.leaving) && c.Request.TransferLease == nil && !r.Urgent() {
 		// A handoff keeps to the beat until somebody waits for it.
 		r.wake(true)
 	}
@@ -303,7 +308,7 @@ func (r *Replica) NextTick(now time.Duration) time.Duration {
 // Tick does what is due at the monotonic time now, and returns when it should next be called. It must
 // be called sooner if NextTick says so, a function is posted to the replica, or support between stores changes.
 func (r *Replica) Tick(now time.Duration) (due time.Duration) {
-	r.urgent.Store(false)
+	r.relax()
 	switch {
 	case r.group == nil:
 		return Never

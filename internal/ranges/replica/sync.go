@@ -64,6 +64,7 @@ func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	if held.Empty() {
 		return
 	}
+	r.lastSync = r.env.Syncs.next()
 	outgoing.WantsSync, outgoing.Entries = true, outgoing.Entries+held.Entries
 	if ack := held.TakeAck(); ack != nil {
 		outgoing.Acks = r.address(outgoing.Acks, ack)

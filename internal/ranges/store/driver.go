@@ -100,7 +100,7 @@ func (d *driver) handle(events []event) (rest []event) {
 func (d *driver) settle(prompt bool) {
 	for slices.ContainsFunc(d.loops, func(l *loop) bool { return len(l.dirty) > 0 }) && d.store.ctx.Err() == nil {
 		now := d.poll()
-		d.store.beat.add(&d.outgoing, prompt)
+		d.store.beat.add(&d.outgoing, prompt || d.outgoing.Urgent)
 		if err := d.apply(now); err != nil {
 			d.fail(err)
 		}
