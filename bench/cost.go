@@ -50,7 +50,7 @@ func reportTails(when string, tally *ledger.Tally) {
 func logSeconds(result ledger.Result) {
 	line := []byte("p99 of reads/transactions in each second, ms:")
 	for _, second := range result.Seconds {
-		line = fmt.Appendf(line, " %.0f/%.0f", ms(second.Reads.Percentile(99)), ms(second.Txns.Percentile(99)))
+		line = fmt.Appendf(line, " %.1f/%.0f", ms(second.Reads.Percentile(99)), ms(second.Txns.Percentile(99)))
 	}
 	log.Printf("%s", line)
 }

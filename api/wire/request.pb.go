@@ -2885,6 +2885,8 @@ type ImportStep struct {
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// For DELETE: the sender serves no clients, so a range that is not being written may take many deletions at once.
 	Calm bool `protobuf:"varint,21,opt,name=calm,proto3" json:"calm,omitempty"`
+	// The sender serves clients, and no request waits for the step. So the holder takes breaks in a long search.
+	Paced bool `protobuf:"varint,22,opt,name=paced,proto3" json:"paced,omitempty"`
 	// For DELETE: the deletions' author.
 	Author []byte `protobuf:"bytes,25,opt,name=author,proto3" json:"author,omitempty"`
 	// For COMMIT and INQUIRE. For a restore's BEGIN among own IDs: the time that it goes back to.
@@ -2973,6 +2975,13 @@ func (x *ImportStep) GetUnchangedSince() uint64 {
 func (x *ImportStep) GetCalm() bool {
 	if x != nil {
 		return x.Calm
+	}
+	return false
+}
+
+func (x *ImportStep) GetPaced() bool {
+	if x != nil {
+		return x.Paced
 	}
 	return false
 }
@@ -3754,7 +3763,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xb8\x06\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xce\x06\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3763,7 +3772,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12'\n" +
 	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x12\n" +
-	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x16\n" +
+	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x14\n" +
+	"\x05paced\x18\x16 \x01(\bR\x05paced\x12\x16\n" +
 	"\x06author\x18\x19 \x01(\fR\x06author\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vstatus_time\x18\n" +

@@ -729,6 +729,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.OnExisting = m.OnExisting
 	r.UnchangedSince = m.UnchangedSince
 	r.Calm = m.Calm
+	r.Paced = m.Paced
 	r.Timestamp = m.Timestamp
 	r.StatusTime = m.StatusTime
 	r.Offer = m.Offer.CloneVT()
@@ -3339,6 +3340,18 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.Paced {
+		i--
+		if m.Paced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Calm {
 		i--
 		if m.Calm {
@@ -4721,6 +4734,9 @@ func (m *ImportStep) SizeVT() (n int) {
 		n += 10
 	}
 	if m.Calm {
+		n += 3
+	}
+	if m.Paced {
 		n += 3
 	}
 	l = len(m.Author)
@@ -10430,6 +10446,26 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Calm = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paced = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)
@@ -16813,6 +16849,26 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Calm = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paced = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Author", wireType)

@@ -46,10 +46,15 @@ func (e lostError) Error() string { return e.cause }
 
 // IngestPartition implements wire.ImportWorkerServer.
 func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartitionRequest) (*wire.IngestPartitionResponse, error) {
-	if err := s.partitions.Acquire(ctx, 1); err != nil {
+	// Partitions that start together fetch and sort on as many cores. Two are enough for the throttle's rate.
+	places := int64(1)
+	if s.cfg.Protocol.Throttle.Busy() {
+		places = int64(partitionsAtOnce() / 2)
+	}
+	if err := s.partitions.Acquire(ctx, places); err != nil {
 		return nil, err
 	}
-	defer s.partitions.Release(1)
+	defer s.partitions.Release(places)
 	p := &partition{Service: s, IngestPartitionRequest: req, sorter: s.scratch.NewSorter(ctx)}
 	defer p.sorter.Close()
 	for _, source := range req.Sources {

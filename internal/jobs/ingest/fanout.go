@@ -59,6 +59,7 @@ func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.Import
 	if !p.Throttle.Busy() {
 		return p.everywhere(ctx, s, step)
 	}
+	step.Paced = true
 	stores := max(len(p.router.Stores()), 1)
 	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
 		p.Throttle.Pay(ctx, pagePrice(step.Step, resp)/stores)

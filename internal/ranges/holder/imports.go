@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -53,6 +54,14 @@ func (h *importer) importStep(c *Call) Wait {
 	default:
 		return h.standbyStep(c)
 	}
+}
+
+// breaksFor returns nil for a step that should go at full speed.
+func breaksFor(step *wire.ImportStep) *pace.Breaks {
+	if step.Paced {
+		return new(pace.Breaks)
+	}
+	return nil
 }
 
 // outOfStep refuses a step that the import's phase in this range does not allow.

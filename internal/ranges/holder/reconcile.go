@@ -36,7 +36,7 @@ func (h *importer) reconcile(c *Call) Wait {
 	imp := r.state.Import(step.Import)
 	contests, next, err := h.env.Engine.Contests(r.span, mvcc.ContestOptions{
 		Undecided: undecided(imp), Outcomes: r.state.Committed, StoredAbove: changesAbove(r.state, imp, r.span),
-		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned,
+		MaxBytes: h.env.Engine.SmallBytes(), MaxScanned: h.env.PageScanned, Breaks: breaksFor(step),
 	})
 	if err == nil {
 		err = h.checkStillUnchanged(r, imp, contests)

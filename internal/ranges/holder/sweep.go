@@ -33,9 +33,11 @@ func (h *importer) sweep(c *Call) Wait {
 	}
 	imp := r.state.Import(step.Import)
 	if imp.Undecided() {
-		if count, end, err := h.env.Engine.CountStaged(r.span, imp.Id, imp.Opened); end != nil || err != nil {
-			return h.finish(c, r, &wire.Response{Skipped: count, Resume: resume(req, span.Span{Start: r.span.Start, End: end}, nil)}, err)
+		count, end, err := h.env.Engine.CountStaged(r.span, imp.Id, imp.Opened)
+		if end == nil && err == nil {
+			count, end, err = h.env.Engine.CountRows(r.span, undecided(imp), h.env.PageScanned, breaksFor(step))
 		}
+		return h.finish(c, r, &wire.Response{Skipped: count, Resume: resume(req, span.Span{Start: r.span.Start, End: end}, nil)}, err)
 	}
 	options := mvcc.LeftoverOptions{
 		Import: imp.Id, StoredAbove: max(imp.Opened, 1) - 1, Outcomes: r.state.Committed,

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"iter"
+	"runtime"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -12,15 +13,24 @@ import (
 )
 
 // Ingest stores a block's rows, which are in key order, at ts and tagged with the import. A row with an
-// earlier timestamp of its own moves from there. It is atomic with the locals. Nothing else may write
-// those keys meanwhile.
+// earlier timestamp of its own moves from there. The moves are atomic with the locals. After a crash, other rows may be
+// there without those, and storing them again does no harm. Nothing else may write those keys meanwhile.
 func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals ...Local) error {
 	if err := checkIngest(block, ts, importID); err != nil {
 		return err
 	}
 	b := e.bulkBatch()
 	defer b.recycle()
+	// Every write of the store waits while a batch goes into the write buffer. A large block gets a buffer of its own.
+	const slicesInBlock = 8
+	sliced := len(block) <= e.opts.BulkBytes
 	for row := range checkedRows(block) {
+		if sliced = sliced && row.Timestamp == 0; sliced && b.b.Len() >= e.SmallBytes()/slicesInBlock {
+			if err := b.Commit(); err != nil {
+				return err
+			}
+			runtime.Gosched()
+		}
 		b.addVersion(row.Key, ts, appendTag(b.head[:0], row, importID), row.Value)
 		if row.Timestamp != 0 && row.Timestamp < ts {
 			b.eraseVersion(row.Key, row.Timestamp)

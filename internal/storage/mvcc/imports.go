@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -66,13 +67,17 @@ type ContestOptions struct {
 	// A page ends with the key at which it reaches MaxBytes of rows or MaxScanned stored entries visited.
 	// Zero means 1 MiB and 100,000.
 	MaxBytes, MaxScanned int
+	Breaks               *pace.Breaks
 }
 
 // Contests reads the first page of s. Resume is where the rest starts, or nil if nothing is left.
 func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, resume []byte, err error) {
 	c := e.spanCursor(s)
 	room, maxScanned := cmp.Or(o.MaxBytes, defaultPageBytes), cmp.Or(o.MaxScanned, defaultPageScanned)
-	full := func() bool { return room <= 0 || c.moves >= maxScanned }
+	full := func() bool {
+		o.Breaks.Did(1)
+		return room <= 0 || c.moves >= maxScanned
+	}
 	h := hint{c: c, above: o.StoredAbove}
 	for c.first(); c.valid; {
 		c.hold()

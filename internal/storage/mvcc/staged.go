@@ -1,9 +1,11 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -23,4 +25,19 @@ func (e *Engine) CountStaged(s span.Span, importID uint64, position hlc.Timestam
 	}
 	probeCountedWhole.Hit()
 	return uint64(info.Entries), end[1:], nil
+}
+
+// CountRows counts the import's rows in the first page of s, and returns where that ends. It reads nothing that is older than they are.
+func (e *Engine) CountRows(s span.Span, u Undecided, maxScanned int, breaks *pace.Breaks) (count uint64, end []byte, err error) {
+	c := e.cursorAbove(s, max(u.Positions[len(u.Positions)-1], 1)-1, false)
+	for c.first(); c.valid; breaks.Did(1) {
+		if c.hold(); c.findRow(u) {
+			count++
+		}
+		if c.leaveHeld(); c.valid && c.moves >= maxScanned {
+			s.End = bytes.Clone(c.Key)
+			break
+		}
+	}
+	return count, s.End, c.close()
 }

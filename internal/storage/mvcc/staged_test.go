@@ -52,3 +52,31 @@ func TestATableIsCountedUnreadOnlyIfItIsWholeAndAlone(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, []uint64{0, 2}, count, "a part of the table is removed, and the rest perhaps rewritten")
 }
+
+// I8: among live rows, a row counts once wherever it lies, and however the pages end.
+func TestRowsAreCountedAmongOlderAndNewerVersions(t *testing.T) {
+	const id, opened, closed = 9, 5, 8
+	e := openOn(t, vfs.NewMem(), 256) // so that a block is stored in slices
+	require.NoError(t, e.Ingest(blockOf("a", "b", "c", "d", "e"), 2, id-1))
+	require.NoError(t, e.Ingest(blockOf("b", "c", "d", "f"), opened, id))
+	b := e.NewBatch()
+	for _, key := range []string{"a", "c", "d"} {
+		b.Put([]byte(key), opened+1, nil)
+		b.Put([]byte(key), closed+1, nil)
+	}
+	require.NoError(t, b.Commit())
+	require.NoError(t, e.Ingest(rows.Append(nil, rows.Entry{Key: []byte("d"), Timestamp: opened}), closed, id))
+	require.NoError(t, e.Ingest(blockOf("e", "f"), closed+2, id+1))
+	count := func(maxScanned int) (sum uint64) {
+		for s := between("a", "z"); !s.Empty(); {
+			n, end, err := e.CountRows(s, Undecided{Import: id, Positions: []uint64{closed, opened}}, maxScanned, nil)
+			require.NoError(t, err)
+			sum, s.Start = sum+n, end
+		}
+		return sum
+	}
+	require.Equal(t, []uint64{4, 4}, []uint64{count(1), count(100)})
+	require.NoError(t, e.Flush())
+	require.NoError(t, e.Erase(rows.Append(nil, rows.Entry{Key: []byte("c"), Timestamp: opened})))
+	require.Equal(t, []uint64{3, 3}, []uint64{count(1), count(100)})
+}

@@ -105,26 +105,31 @@ type Sorter struct {
 
 	filling *buffer
 	runs    []*run
+	// adding interrupts the adding of rows, which come by the megabyte.
+	adding *pace.Breaks
 }
 
 // NewSorter starts a sort, which ends early if ctx does.
 func (s *Scratch) NewSorter(ctx context.Context) *Sorter {
 	workers, failed := errgroup.WithContext(ctx)
 	workers.SetLimit(s.Workers)
-	return &Sorter{scratch: s, ctx: ctx, workers: workers, failed: failed, filling: s.buffers.Get().(*buffer)}
+	return &Sorter{scratch: s, ctx: ctx, workers: workers, failed: failed, filling: s.buffers.Get().(*buffer), adding: s.breaks()}
 }
 
 // Add copies a row. It waits while all workers are busy.
 func (s *Sorter) Add(row Row) error {
 	s.filling.add(row)
+	s.adding.Did(1)
 	return s.makeRoom()
 }
 
 // AddFrame adds those rows of a frame from [RunSet.Frames] whose order is wanted.
 func (s *Sorter) AddFrame(packed []byte, wanted func(order uint64) bool) error {
+	before := len(s.filling.slots)
 	if err := s.filling.addFrame(packed, wanted); err != nil {
 		return err
 	}
+	s.adding.Did(len(s.filling.slots) - before)
 	return s.makeRoom()
 }
 
@@ -150,7 +155,7 @@ func (s *Sorter) startRun() error {
 		full.sort(s.scratch.breaks())
 		return out.write(s.ctx, full.cursor(), s.scratch.breaks())
 	})
-	s.filling = s.scratch.buffers.Get().(*buffer)
+	s.filling, s.adding = s.scratch.buffers.Get().(*buffer), s.scratch.breaks()
 	return nil
 }
 
