@@ -44,7 +44,7 @@ A large page holds up its range's writes, and empties its keys from the cache. S
 
 ## The speed of a partner's file
 
-The aims were twice the speed of PostgreSQL's `MERGE` beside traffic, and a p99 that rises by a quarter at most. **No pace meets both.**
+The aims were twice the speed of PostgreSQL's `MERGE` beside traffic, and a p99 that rises by a quarter at most. **No pace that was tried meets both.**
 
 On four busy cores, 2 M lines took 3.4 s with no traffic and 23.5 s beside one writer. The cause is `import_rate`, which holds whether a node has one client or is full. It also
 charged the count before the commit (I8) as much as clearing the rows, which by arithmetic was a quarter of the time. A count now pays an eighth of that.
@@ -67,8 +67,37 @@ shipments, which has 50,000 requests/s. Alone, its p99 was 3.5 to 3.9 ms for rea
 For the tables, the engine skipped its flush unless a write buffer had an entry at the table's own timestamp. I expected the write buffers to be what disturbs, and they are not: tables save 7 to 14 core-seconds, but reads
 fare no better. Transactions fare worse in some seconds, perhaps because the log waits for each table's sync. So batches stay.
 
-The default stays too. Doubling it would meet the first aim and miss the second by more, and it was not tried on full nodes. Second by second, the reads' p99 is 4 to 5 ms during the ingest, and 5 to 7 during the sort and the commit,
-which write no rows. So the place to look next is their bursts of CPU: messages of 4 MiB, and scans of up to 100,000 entries, on a node that keeps few threads. That is a guess.
+### What requests wait for
+
+Execution traces and profiles showed four things. The figures in this table are from single runs of 1 M lines, with three nodes on two cores of a busy machine, so they are rough.
+
+| Found | Change | By itself |
+|---|---|---|
+| The count before the commit read every older version, and listed the keys | It reads only what is as new as the import | 0.2 core-seconds against 1.2 |
+| The thread that serves requests waited while a block went into the write buffer | A block goes in eight slices | Those waits came to 0.4 s against 1.0, but on a calmer machine |
+| Six partitions on each node fetched and sorted at once | Two do, beside traffic | Not measured |
+| Adding rows to a sort, counting and reconciling took no breaks | They do, beside traffic | Not measured |
+
+A run with a switch for each change, and one for more threads, says nothing: its host was overloaded, and the p99 with no import ran from 8 to 63 ms.
+
+With all four, these are single runs of `bench merge --rows 5000000 --duration 5s --import-rates 1536KiB,2MiB`, on the same kind of idle machine as before. The two systems were loaded at the same time,
+and timed one after the other. PostgreSQL took 74.0 s. Alone, the p99 was 4.1 ms for reads and 17.7 for transactions.
+
+| `import_rate` | Seconds | Times `MERGE` | Reads' p99 | Transactions' p99 |
+|---|---|---|---|---|
+| 1.5 MiB | 20.7 | 3.6 | 1.35× | 1.10× |
+| 2 MiB | 16.2 | 4.6 | 1.60× | 1.26× |
+
+I expected PostgreSQL to take 52 s, in proportion to the lines, and so did not run the default. By arithmetic from those two runs that takes 30 s, which is 2.5 times as fast as `MERGE`. So it stays.
+
+These runs show no gain in the reads' p99. That is about 5 ms during the ingest, 7 to 10 during the sort, and 9 or 22 in the last second, in which all ranges promise at once. In the overloaded run's trace,
+the sorting node's longest spells without a break were copies into fresh memory: messages of 4 MiB, and buffers that grow. Each change in the number of threads stops the node until such a copy ends, and there were
+two a second. Reusing that memory is the next thing to try.
+
+## Outages
+
+One simulated test takes each kind of change through a power cut of all nodes, disks with no free byte, and both. It found nothing in 240 seeds. Nor did a single trial in which a feed
+stopped at each of 29 cursors within an import, a replacement and a purge of up to 260,000 rows, with splits and a power cut before it resumed.
 
 ## Schedules
 
