@@ -26,7 +26,7 @@ type Part struct{ Index, Of uint32 }
 type Event struct {
 	Row
 	Resolved Timestamp
-	// Cursor, unless empty, is where to go on after this event. Each resolved time has one, and so has at least every 100,000th version.
+	// Cursor, unless empty, is where to go on after this step. Each resolved time has one, and so has at least every 100,000th version.
 	Cursor Cursor
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-// Timestamp is Unix nanoseconds, raised by one where two events need an order. Zero means none.
+// Timestamp is Unix nanoseconds, raised by one where two must differ. Zero means none.
 type Timestamp = uint64
 
 // Max is above every real timestamp.

@@ -109,7 +109,7 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 	}.print(a, cursorsApart(events))
 }
 
-// cursorsApart makes a version's cursor an event of its own, since it gets a line of its own.
+// cursorsApart makes a version's cursor a step of its own, since it gets a line of its own.
 func cursorsApart(events iter.Seq2[waybill.Event, error]) iter.Seq2[waybill.Event, error] {
 	return func(yield func(waybill.Event, error) bool) {
 		for e, err := range events {
