@@ -115,8 +115,8 @@ type Verified struct {
 	// End and Head are those of the newest link.
 	End  Timestamp
 	Head string
-	// Unproven is empty if the expected heads vouch for all that reads up to their ends use. Otherwise it names, with spaces
-	// between them, the manifests that they cannot vouch for, because an earlier release began their chains.
+	// Unproven is empty if the expected heads prove all that reads up to their ends use. Otherwise it names, with spaces
+	// between them, the manifests that they cannot prove, because an earlier release began their chains.
 	Unproven string
 }
 

@@ -24,7 +24,7 @@ type Link struct {
 	// Base says that an expiry has put this in the place of the link and all before it. It holds only
 	// the state at End.
 	Base bool
-	// Head is the link's hash, in hexadecimal, which vouches for all links before it in the chain. Kept apart
+	// Head is the link's hash, in hexadecimal, which proves all links before it in the chain. Kept apart
 	// from the backup, it shows whether the last links have been lost: see [VerifyOptions].
 	Head string
 	// Reason says, of a full backup that was made because the chain before could not be continued, why not.

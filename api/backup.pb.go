@@ -1040,7 +1040,7 @@ type BackupLink struct {
 	Manifest string `protobuf:"bytes,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// An expiry has put this in the place of the link and all before it. It holds only the state at its end.
 	Base bool `protobuf:"varint,9,opt,name=base,proto3" json:"base,omitempty"`
-	// The link's hash, in hexadecimal. It vouches for all links before it in the chain.
+	// The link's hash, in hexadecimal. It proves all links before it in the chain.
 	Head string `protobuf:"bytes,20,opt,name=head,proto3" json:"head,omitempty"`
 	// In a full backup that was made because the chain before could not be continued, why not.
 	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`

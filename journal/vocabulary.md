@@ -25,9 +25,11 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Scope | The keys that a link or a feed covers. A certificate has a *remit*. *Grant* was tried first, but support and locks are granted |
 | Checkpoint | In the manual, only the log's. A feed in Python or Java yields a `ResumePoint` |
 | Witness | What a range does with a link, as the manifest's field has it. A clock is judged by *referees*; refusals go to a *reporter*; a test's import has a *sentinel* row |
+| Vouch | Only to end a restarted replica's doubt. A head *proves* links; an authority *certifies*; an early vote has a *limit* |
+| Run | In the architecture, only a transaction's. A store has *incarnations* |
 | `State.KnownFrom` | `LostUntil` for a recovery, and `RestoredUntil` for a restore or a takeover |
 
-*Event* is the cluster's. Two released uses stay: Go's `Event` of a feed, and the shipments' events that are the workload's sample data.
+*Event* is the cluster's. Two released uses stay: Go's `Event`, which the manual calls a feed's *step*, and the shipments' events that are the workload's sample data.
 
 Old words remain where a name may not change: the manifest's fields `ledger` and `ledger_as_of`, the suffix `.annex`, and the
 names of probes, which are a metric's labels.

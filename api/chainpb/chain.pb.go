@@ -1727,7 +1727,7 @@ type Plan struct {
 	Layers []*Layer `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
 	// If some of layers are merged links, the same plan without any.
 	Originals []*Layer `protobuf:"bytes,5,rep,name=originals,proto3" json:"originals,omitempty"`
-	// The chain, and the hash of the newest link used, which vouches for all before it.
+	// The chain, and the hash of the newest link used, which proves all before it.
 	Chain uint32 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	Link  []byte `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// As in that link's Manifest.

@@ -16,5 +16,5 @@ Comparing with the originals works only for the hour for which they stay.
 
 **Left.** Chains that the first two releases began cannot be signed after the fact. `verify` lists their later files as `unproven`. A base that `--cluster-gone` makes is not signed.
 
-**Tests.** `TestExpectedHeadVouchesForWhatIsRead`, `TestHeadOfAnUnsignedChainRulesOutAnotherClustersChain`, `TestKeptHeadVouchesForAllThatTheClusterAddsLater`,
+**Tests.** `TestExpectedHeadProvesWhatIsRead`, `TestHeadOfAnUnsignedChainRulesOutAnotherClustersChain`, `TestKeptHeadProvesAllThatTheClusterAddsLater`,
 `TestNothingIsMadeFromAManifestThatTheClusterHasNotSigned`.

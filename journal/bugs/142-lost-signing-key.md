@@ -11,4 +11,4 @@ A backup whose draft names a lost key fails, where it would have published a lin
 
 **Cost.** Such a chain keeps its early links until it expires whole.
 
-**Test.** `TestKeptHeadStillVouchesOnceTheClusterHasLostItsKey`.
+**Test.** `TestKeptHeadStillCountsOnceTheClusterHasLostItsKey`.

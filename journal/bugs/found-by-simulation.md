@@ -35,7 +35,7 @@ had to read the backups' holds, and one that forgot would break a chain. Keeping
 | Effect | Cause | Fix and test |
 |---|---|---|
 | A scan missed an acknowledged commit | It chose its timestamp in the left range, waited for a write, and went on after a merge. The right range's holder had a clock that was ahead | A merge makes a waiting read choose again. `TestScanThatWaitsThroughAMergeIsFreshOnTheRight` |
-| A committed part could be aborted | A holder answered that a part was gone without checking the commit's timestamp against its ceiling. With both its clocks stopped, it could say so of a part that its successor had, and the anchor would forget the outcome. The test shows the answer, not the loss | It checks. `TestHolderVouchesForNoResolutionAboveItsCeiling` |
+| A committed part could be aborted | A holder answered that a part was gone without checking the commit's timestamp against its ceiling. With both its clocks stopped, it could say so of a part that its successor had, and the anchor would forget the outcome. The test shows the answer, not the loss | It checks. `TestHolderConfirmsNoResolutionAboveItsCeiling` |
 
 ## Mistakes in the tests
 

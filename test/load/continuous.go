@@ -46,7 +46,7 @@ func (c *client) checkKept(archive *waybill.Archive) error {
 	return nil
 }
 
-// startOfCover returns after which time a new link vouches for the backup. A continuous one has no gap, so that is the
+// startOfCover returns after which time a new link answers for the backup. A continuous one has no gap, so that is the
 // end of the acknowledged link before, and the schedule's own links are checked too.
 func (c *client) startOfCover(link waybill.Link) waybill.Timestamp {
 	c.mu.Lock()

@@ -4,9 +4,9 @@ const chainProperty = "TestSplitsPagesBackupTimesAndCompactionNeverChangeARestor
 
 var chainBugs = []bug{
 	{
-		"B13", "a head vouches for a merged link that nobody has signed",
+		"B13", "a head proves a merged link that nobody has signed",
 		[]edit{{"internal/backups/chain/sign.go", "!mergedSignedBy(m, key)", "false"}},
-		"./internal/backups/archive", "TestExpectedHeadVouchesForWhatIsRead",
+		"./internal/backups/archive", "TestExpectedHeadProvesWhatIsRead",
 	},
 	{
 		"B12", "a joined link keeps only each key's last version",
@@ -19,7 +19,7 @@ var chainBugs = []bug{
 		"./internal/jobs/restore", "TestJoinedLinksStayForTheirReaders",
 	},
 	{
-		"B10", "a range vouches for a parent that it has no record of",
+		"B10", "a range confirms a parent that it has no record of",
 		[]edit{{"internal/ranges/command/witness.go", "if w.End == end {", "if w.End <= end {"}},
 		"./internal/jobs/restore", "TestBackupStartsAfreshOnceAllDisksArePutBack",
 	},

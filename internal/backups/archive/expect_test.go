@@ -39,7 +39,7 @@ func signedChain(t *testing.T, signer chain.Signer) (blob.Store, chain.Chain) {
 }
 
 // B13: each case only adds files, which readers then prefer.
-func TestExpectedHeadVouchesForWhatIsRead(t *testing.T) {
+func TestExpectedHeadProvesWhatIsRead(t *testing.T) {
 	signed := func(m *chainpb.Manifest, root []*chainpb.Ref, by chain.Signer) (string, chain.Message) {
 		m.Root, m.Key = root, by.Key()
 		by.Sign(m)

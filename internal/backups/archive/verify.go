@@ -31,13 +31,13 @@ type Report struct {
 	// End and Head are those of the newest link.
 	End  hlc.Timestamp
 	Head string
-	// Unproven names the manifests that an expected head cannot vouch for, because their chains are not signed.
+	// Unproven names the manifests that an expected head cannot prove, because their chains are not signed.
 	Unproven []string
 }
 
 // Verify reads back every byte that the backup under a URL refers to. It fails with DAMAGED, naming
 // each damaged link and file, or with whatever kept it from reading. It also fails unless the expected
-// heads, as chain.ParseHead gives them, vouch for the backup.
+// heads, as chain.ParseHead gives them, prove the backup.
 //
 // If the store lets it, it leaves a note of each link whose objects are damaged, and removes that of each that has passed.
 func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report Report, failure error) {
@@ -96,7 +96,7 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 	var trees []tree
 	failures := slices.Concat(s.catalog.Damage(), s.unusable, s.strays, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
 	for _, head := range expected {
-		unproven, err := s.catalog.Vouch(head)
+		unproven, err := s.catalog.Prove(head)
 		report.Unproven, failures = append(report.Unproven, unproven...), append(failures, err)
 	}
 	slices.Sort(report.Unproven)

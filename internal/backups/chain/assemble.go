@@ -63,7 +63,7 @@ func (c *Chain) noteUnneeded(f File, content []byte, underBase bool) {
 
 // extend adds the next link, which some file shows to have existed, or records why it cannot.
 func (c *Chain) extend(f File, files map[File][]byte) {
-	link, err := decodeLink(f, files[f], vouchedHash(files, f.ID()))
+	link, err := decodeLink(f, files[f], markerHash(files, f.ID()))
 	if c.Reach, c.ReachEnd = f.Last, 0; err == nil {
 		c.Jobs = append(c.Jobs, link.Job)
 	}
@@ -76,8 +76,8 @@ func (c *Chain) extend(f File, files map[File][]byte) {
 	case f.First != next && f.Prefix != BasesPrefix:
 		c.refuse(File{LinksPrefix, c.Number, Run{next, next}}, damaged("is missing"))
 	case err == nil && len(c.Links) > 0:
-		// If no marker vouches for the parent, it may be the stranger of the two, as may its own parents.
-		if err = link.continues(c.Last()); err != nil && vouchedHash(files, c.Last().ID()) == nil {
+		// If no marker proves the parent, it may be the stranger of the two, as may its own parents.
+		if err = link.continues(c.Last()); err != nil && markerHash(files, c.Last().ID()) == nil {
 			c.Links = nil
 		}
 	}
@@ -98,8 +98,8 @@ func (c *Chain) refuse(f File, why error) {
 // Head returns the file that is a link's head marker.
 func (id ID) Head() File { return File{HeadsPrefix, id.Chain, Run{id.Link, id.Link}} }
 
-// vouchedHash returns the hash in a link's head marker. A damaged marker only shows that the link existed.
-func vouchedHash(files map[File][]byte, id ID) []byte {
+// markerHash returns the hash in a link's head marker. A damaged marker only shows that the link existed.
+func markerHash(files map[File][]byte, id ID) []byte {
 	var head chainpb.Head
 	if Decode(files[id.Head()], &head) != nil {
 		return nil
@@ -107,7 +107,7 @@ func vouchedHash(files map[File][]byte, id ID) []byte {
 	return head.Manifest
 }
 
-func decodeLink(f File, content, vouched []byte) (Link, error) {
+func decodeLink(f File, content, expected []byte) (Link, error) {
 	if content == nil {
 		return Link{}, damaged("is missing")
 	}
@@ -121,7 +121,7 @@ func decodeLink(f File, content, vouched []byte) (Link, error) {
 	} else if link.IsJoined() {
 		link.Hash = m.Joined[max(len(m.Joined)-sha256.Size, 0):]
 	}
-	if link.Name() != f.Name() || vouched != nil && !bytes.Equal(vouched, link.Hash) {
+	if link.Name() != f.Name() || expected != nil && !bytes.Equal(expected, link.Hash) {
 		return Link{}, damaged("is not the one that was published there")
 	}
 	return link, Check(m)

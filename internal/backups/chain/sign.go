@@ -12,10 +12,10 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-// A link's hash vouches for the links before it. But bases, joined and merged links and further chains come later, and
+// A link's hash proves the links before it. But bases, joined and merged links and further chains come later, and
 // readers prefer them. So the cluster signs every manifest, and a head names its key too (B13).
 
-// Head returns what vouches for the link, as users see it.
+// Head returns what proves the link, as users see it.
 func (l Link) Head() string { return FormatHead(l.Hash, l.Key) }
 
 // FormatHead returns the head of a link with a hash and a key, which may be empty.
@@ -142,9 +142,9 @@ func (c Chain) unproven(key []byte, end hlc.Timestamp, named map[string]bool) (n
 	return names
 }
 
-// Vouch fails unless the catalog has the link of a parsed head, and all that reads up to that link's end may use comes
+// Prove fails unless the catalog has the link of a parsed head, and all that reads up to that link's end may use comes
 // from the same cluster. It returns the manifests of which that cannot be known, because their chains are not signed.
-func (c Catalog) Vouch(head []byte) (unproven []string, err error) {
+func (c Catalog) Prove(head []byte) (unproven []string, err error) {
 	hash, key := head[:sha256.Size], head[sha256.Size:]
 	var own *Link
 	for _, l := range c.Links() {

@@ -4,7 +4,7 @@
 // newest first within a key, or an index of other blocks. The blocks of a link form a tree whose top
 // is in the manifest. Each reference gives its block's key bounds, place and hash, so a reader fetches
 // only the blocks that it needs, never holds more than one path of the tree, and uses no byte before
-// the manifest has vouched for it.
+// the manifest has proved it.
 //
 // A key's versions may run on across blocks and objects.
 package pack

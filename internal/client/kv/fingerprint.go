@@ -14,7 +14,7 @@ import (
 const fingerprintWidth = 16
 
 // Fingerprint checksums a span's rows as of at, or at present if that is zero. It hashes what
-// ordinary scans return, so it vouches for what a reader would see.
+// ordinary scans return, so it stands for what a reader would see.
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
 	err = db.eachRange(ctx, s, at, fingerprintWidth, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {

@@ -34,7 +34,7 @@ type txScan struct {
 	tx *Tx
 	// written is the transaction's own writes that lie ahead.
 	written []*wire.Row
-	// fresh is how far the last holder that picked a timestamp vouched for it.
+	// fresh is how far the last holder that picked a timestamp knew it to be fresh.
 	fresh span.Span
 }
 
@@ -108,18 +108,18 @@ func (s *txScan) fetch() (*wire.Response, error) {
 		wanted := wire.NewSpan(s.rest)
 		s.begun = s.tx.begun()
 		// A lock is no use on stale rows, so a locking scan is never certain.
-		vouched := s.fresh.Overlaps(s.rest) && !s.locks()
-		resp, bound, err := s.tx.read(wanted, vouched || s.tx.snapshot.isFresh(wanted) && !s.locks(), s.pageRequest)
+		knownFresh := s.fresh.Overlaps(s.rest) && !s.locks()
+		resp, bound, err := s.tx.read(wanted, knownFresh || s.tx.snapshot.isFresh(wanted) && !s.locks(), s.pageRequest)
 		if err != nil {
 			return nil, err
 		}
 		if bound != nil {
-			s.fresh, vouched = s.upTo(bound), true
+			s.fresh, knownFresh = s.upTo(bound), true
 		}
-		if ahead := s.cursor; !vouched || s.fresh.Covers(ahead.pass(resp)) {
+		if ahead := s.cursor; !knownFresh || s.fresh.Covers(ahead.pass(resp)) {
 			return resp, nil
 		}
-		s.fresh = span.Span{} // The range has grown past what its holder vouched for.
+		s.fresh = span.Span{} // The range has grown past what its holder knew to be fresh.
 	}
 	return nil, s.tx.err
 }

@@ -70,20 +70,20 @@ func TestTwoRecordsShowADiskThatWasPutBackWhicheverComesFirst(t *testing.T) {
 	}
 }
 
-func TestWitnessKeepsTheFurthestRunsUntilTheStoreShowsOthers(t *testing.T) {
+func TestObserverKeepsTheFurthestRunsUntilTheStoreShowsOthers(t *testing.T) {
 	now := hlc.Timestamp(time.Hour)
-	witness := tableAt(&now)
+	observer := tableAt(&now)
 	for _, m := range []*wire.Member{
 		{Version: 5, Runs: restarts(1, 20), RunsAt: 20},
 		{Version: 6}, // It was put back, and no range has admitted it yet.
 		{Version: 7, Runs: restarts(1, 2), RunsAt: 2}, // A peer that went back too has filled that in.
 	} {
 		m.Store = 1
-		witness.Merge(&wire.Gossip{Members: []*wire.Member{m}})
-		require.Zero(t, witness.Node(1).WentBack)
+		observer.Merge(&wire.Gossip{Members: []*wire.Member{m}})
+		require.Zero(t, observer.Node(1).WentBack)
 	}
 	store := NewTable(1, &wire.Member{Store: 1})
-	store.Merge(witness.Since(0))
+	store.Merge(observer.Since(0))
 	require.Zero(t, store.Node(1).WentBack)
 	store.SetRuns(append(restarts(1, 2), runs([3]uint64{3, 9, 200})...))
 	require.NotZero(t, store.Node(1).WentBack)

@@ -19,8 +19,8 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
-// witnessWithin is how long storage that is down may hold up a job that has nothing to do with it.
-const witnessWithin = 10 * time.Second
+// testifyWithin is how long storage that is down may hold up a job that has nothing to do with it.
+const testifyWithin = 10 * time.Second
 
 // markAborted records an abort at all the URLs that the cluster backs up to. Nothing waits for it. Where it fails, the
 // next link lists the abort (I9).
@@ -51,7 +51,7 @@ func (c Config) testify(ctx context.Context, id uint64, created hlc.Timestamp) (
 	if err != nil {
 		return word, err
 	}
-	within, cancel := context.WithTimeout(ctx, witnessWithin)
+	within, cancel := context.WithTimeout(ctx, testifyWithin)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup

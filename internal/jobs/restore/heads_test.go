@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-func (c *cluster) requireVouches(head string) {
+func (c *cluster) requireProves(head string) {
 	parsed, err := chain.ParseHead(head)
 	require.NoError(c.t, err)
 	report, err := archive.Verify(c.t.Context(), c.store(chainURL), parsed)
@@ -22,7 +22,7 @@ func (c *cluster) requireVouches(head string) {
 }
 
 // B13.
-func TestKeptHeadVouchesForAllThatTheClusterAddsLater(t *testing.T) {
+func TestKeptHeadProvesAllThatTheClusterAddsLater(t *testing.T) {
 	c := seeded(t, 1, func(cfg *server.Config) {
 		cfg.Limits.Backup.MaxLinks, cfg.Limits.Backup.KeepJoined = 10, time.Nanosecond
 	})
@@ -34,8 +34,8 @@ func TestKeptHeadVouchesForAllThatTheClusterAddsLater(t *testing.T) {
 	compacted, err := c.db.CompactBackup(t.Context(), chainURL)
 	require.NoError(t, err)
 	require.Equal(t, 64, compacted.Joined)
-	c.requireVouches(links[30].Head)
-	c.requireVouches(links[69].Head)
+	c.requireProves(links[30].Head)
+	c.requireProves(links[69].Head)
 
 	full := c.backUpInFull()
 	require.NotNil(t, c.expire(links[66].End, true).Base)
@@ -43,7 +43,7 @@ func TestKeptHeadVouchesForAllThatTheClusterAddsLater(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, full.Head, published)
 	for _, head := range []string{links[66].Head, links[69].Head, full.Head, full.Head[:64]} {
-		c.requireVouches(head)
+		c.requireProves(head)
 	}
 }
 
@@ -61,7 +61,7 @@ func TestNothingIsMadeFromAManifestThatTheClusterHasNotSigned(t *testing.T) {
 }
 
 // B13.
-func TestKeptHeadStillVouchesOnceTheClusterHasLostItsKey(t *testing.T) {
+func TestKeptHeadStillCountsOnceTheClusterHasLostItsKey(t *testing.T) {
 	c := seeded(t, 1, func(cfg *server.Config) { cfg.Limits.Backup.MaxLinks = 10 })
 	saved := c.coldCopy()
 	var links []waybill.Link
@@ -72,13 +72,13 @@ func TestKeptHeadStillVouchesOnceTheClusterHasLostItsKey(t *testing.T) {
 	c.putBack(saved)
 
 	_, err := c.db.CompactBackup(t.Context(), chainURL)
-	c.requireVouches(head)
+	c.requireProves(head)
 	require.ErrorIs(t, err, waybill.ErrRefused)
 
 	renewed := c.backUp()
 	require.NotEqual(t, head[64:], renewed.Head[64:])
 	require.Nil(t, c.expire(links[30].End, true).Base)
-	c.requireVouches(head)
-	c.requireVouches(renewed.Head)
+	c.requireProves(head)
+	c.requireProves(renewed.Head)
 	require.Equal(t, []uint32{1}, c.expire(renewed.End, true).Chains)
 }

@@ -83,22 +83,22 @@ func (r *run) checkFormat(ctx context.Context, plan *chainpb.Plan) error {
 	return api.Errorf(api.Code_REFUSED, "the backup has format version %d, which not all nodes of this cluster read: finish their upgrade first", plan.Format)
 }
 
-// checkExpected fails unless the heads that the caller has kept vouch for the backup (B13). A later owner is bound to
+// checkExpected fails unless the heads that the caller has kept prove the backup (B13). A later owner is bound to
 // the first one's plan, and the heads' links may have expired by then.
 func (r *run) checkExpected(catalog chain.Catalog) error {
 	if r.planned() {
 		return nil
 	}
-	return vouchFor(catalog, r.req.Expect)
+	return proveHeads(catalog, r.req.Expect)
 }
 
-func vouchFor(catalog chain.Catalog, heads []string) error {
+func proveHeads(catalog chain.Catalog, heads []string) error {
 	for _, text := range heads {
 		head, err := chain.ParseHead(text)
 		if err != nil {
 			return err
 		}
-		if _, err := catalog.Vouch(head); err != nil {
+		if _, err := catalog.Prove(head); err != nil {
 			return err
 		}
 	}

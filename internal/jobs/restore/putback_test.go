@@ -111,7 +111,7 @@ func TestChainGoesOnIfDisksArePutBackToAfterItsLastLink(t *testing.T) {
 	c.requireRestores(c.at("the latest", waybill.Latest))
 }
 
-// A job that comes back with the disks must neither delete its link's objects nor vouch for the link.
+// A job that comes back with the disks must neither delete its link's objects nor call the link sound.
 func TestBackupThatRanWhenTheDisksWereCopiedKeepsItsLink(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()

@@ -166,7 +166,7 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 	require.NoError(t, c.db.AbortImport(c.patience(), id))
 	c.blobs.SetFault(nil)
 	adopted.open()
-	c.remove(c.awaitAbortMarker()) // It may never be written, and the other witnesses must do without it.
+	c.remove(c.awaitAbortMarker()) // It may never be written, and the other guards must do without it.
 	return id, saved
 }
 

@@ -152,11 +152,11 @@ func TestFollowerIsToldOnceANodeThatRemembersIsBack(t *testing.T) {
 	require.NoError(t, err)
 	c.putBack(saved)
 
-	witness := sync.OnceFunc(func() { c.gossip(remembered) })
+	tell := sync.OnceFunc(func() { c.gossip(remembered) })
 	resumed := false
 	for _, err = range c.db.Follow(c.patience(), waybill.Span{}, 0) {
 		resumed = resumed || err == nil
-		witness()
+		tell()
 	}
 	require.True(t, resumed)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)

@@ -245,7 +245,7 @@ func (s *standby) checkHeads(ctx context.Context, heads []string) error {
 	if err != nil {
 		return err
 	}
-	if err := vouchFor(catalog, heads); err != nil {
+	if err := proveHeads(catalog, heads); err != nil {
 		return err
 	}
 	for _, link := range catalog.Links() {

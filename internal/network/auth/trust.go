@@ -19,7 +19,7 @@ const (
 // purpose is what a certificate is shown for.
 type purpose struct {
 	usage x509.ExtKeyUsage
-	// publicHost, if set, has the system's authorities vouch for that host, in place of the cluster's.
+	// publicHost, if set, has the system's authorities certify that host, in place of the cluster's.
 	publicHost string
 }
 
@@ -83,7 +83,7 @@ func firstToEnd(chain []*x509.Certificate) *x509.Certificate {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 }
 
-// RefusedError is that of a handshake with a caller whom the authority vouches for, and who is shut out all the same.
+// RefusedError is that of a handshake with a caller whom the authority has certified, and who is shut out all the same.
 type RefusedError struct {
 	Caller Caller
 	Reason error

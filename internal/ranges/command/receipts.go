@@ -17,7 +17,7 @@ func Receipt(p *Part, committed hlc.Timestamp) *Record {
 	return &Record{Kind: ReceiptKind(committed), Key: p.Key, Id: recordID(committed, p.Attempt.Nonce), Value: p.Id.Anchor}
 }
 
-// Doubted returns the outcome with which a recovery refuses the repeats of a commit that it cannot vouch for. It holds for
+// Doubted returns the outcome with which a recovery refuses the repeats of a commit that may not be whole. It holds for
 // every state from since on, though it is written only later (X7).
 func Doubted(since, recovery hlc.Timestamp, digest []byte) []byte {
 	refusal := api.Errorf(api.Code_TOO_OLD, "this ID had committed by %s, but a recovery may have lost its results or some of its writes: "+

@@ -18,7 +18,7 @@ func TestWitnessedLinksFollowTheirOwnKeysThroughSplitsAndMerges(t *testing.T) {
 	merged := left.WithWitnessed(&wire.Witness{End: 20, Parent: 10}, keysFrom("a", "m")).Absorb(right)
 	require.True(t, merged.HasWitnessed(10, keysFrom("a", "z")))
 	require.True(t, merged.HasWitnessed(20, keysFrom("a", "m")))
-	require.False(t, merged.HasWitnessed(20, keysFrom("a", "n")), "a neighbour's record vouches for no other keys")
+	require.False(t, merged.HasWitnessed(20, keysFrom("a", "n")), "a neighbour's record covers no other keys")
 }
 
 func TestFailingBackupsPushOutNeitherTheirParentNorAnotherChainsLink(t *testing.T) {
@@ -54,7 +54,7 @@ func TestOnlyTheRecordsOfReleasedURLsAreCrowdedOut(t *testing.T) {
 	require.Len(t, s.Witnessed, 102+maxReleased)
 }
 
-func TestRecordsOfOneEndVouchTogetherWhateverTheirKeys(t *testing.T) {
+func TestRecordsOfOneEndCountTogetherWhateverTheirKeys(t *testing.T) {
 	all, part := keysFrom("a", "z"), keysFrom("b", "c")
 	for _, order := range [][]span.Span{{all, part}, {part, all}} {
 		s := (&State{}).WithWitnessed(&wire.Witness{End: 10, Chain: 2}, order[0]).WithWitnessed(&wire.Witness{End: 10, Chain: 1}, order[1])

@@ -37,8 +37,8 @@ type gate struct {
 	start     hlc.Timestamp
 	cover     lease.Cover
 	highWater lease.HighWater
-	// vouched is the highest timestamp up to which a part has voted before it was durable.
-	vouched hlc.Timestamp
+	// votedUntil is the highest timestamp up to which a part has voted before it was durable.
+	votedUntil hlc.Timestamp
 	// pause is the proposal that must apply before anything more is served (L8), if any.
 	pause *proposal
 	state *command.State
@@ -103,16 +103,16 @@ func (g *gate) covered(mono time.Duration, ts hlc.Timestamp) bool {
 // earlyVoteTime is how long an early vote holds. A lease that ends badly keeps its successor waiting as long.
 const earlyVoteTime = 500 * time.Millisecond
 
-// vouchFrom returns up to when no write can pass a part that is not durable. A successor either has the part, or
+// earlyVoteLimit returns up to when no write can pass a part that is not durable. A successor either has the part, or
 // starts above this lease's ceiling or its summary (X11).
-func (g *gate) vouchFrom(vote hlc.Timestamp) hlc.Timestamp {
+func (g *gate) earlyVoteLimit(vote hlc.Timestamp) hlc.Timestamp {
 	until := min(hlc.Add(vote, earlyVoteTime), g.cover.Ceiling)
-	g.vouched = max(g.vouched, until)
+	g.votedUntil = max(g.votedUntil, until)
 	return until
 }
 
 // summary returns what a successor must raise the floor to, if the lease's last entries may be lost.
-func (g *gate) summary() hlc.Timestamp { return max(g.highWater.Summary(), g.vouched) }
+func (g *gate) summary() hlc.Timestamp { return max(g.highWater.Summary(), g.votedUntil) }
 
 // addresses reports whether a request is for the range with the given bounds (R5).
 func addresses(req *wire.Request, bounds span.Span) bool {

@@ -102,7 +102,7 @@ func TestGateLetsNoClientNameATimeThatTheRangeHasNotReached(t *testing.T) {
 func TestEarlyVoteStaysUnderTheCeilingAndInTheSummary(t *testing.T) {
 	var h Holder
 	h.core.cover.Ceiling = hlc.Timestamp(time.Minute)
-	require.Equal(t, hlc.Add(1, earlyVoteTime), h.core.vouchFrom(1))
-	require.Equal(t, h.core.cover.Ceiling, h.core.vouchFrom(h.core.cover.Ceiling-1))
+	require.Equal(t, hlc.Add(1, earlyVoteTime), h.core.earlyVoteLimit(1))
+	require.Equal(t, h.core.cover.Ceiling, h.core.earlyVoteLimit(h.core.cover.Ceiling-1))
 	require.Equal(t, h.core.cover.Ceiling, h.Stop())
 }

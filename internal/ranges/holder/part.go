@@ -175,7 +175,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 			p.idle = true
 			h.proposeAs(p, cmd)
 			h.wake(false) // A range that sleeps has no tick to end the keeping back.
-			return respond(&wire.Response{Timestamp: part.Vote, Rows: results, VoteUntil: h.vouchFrom(part.Vote)})
+			return respond(&wire.Response{Timestamp: part.Vote, Rows: results, VoteUntil: h.earlyVoteLimit(part.Vote)})
 		}
 		defer h.hurryFor(c.Request.Urgent)
 		p.call, p.timestamp, p.rows = c, part.Vote, results

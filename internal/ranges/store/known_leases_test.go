@@ -194,7 +194,7 @@ func TestReplayedDecisionKeepsItsTimestamp(t *testing.T) {
 
 // L4, X2: an anchor forgets an outcome once every part is resolved. So a holder whose clocks have stood
 // still must not say that a part is gone, when its successor may have prepared it.
-func TestHolderVouchesForNoResolutionAboveItsCeiling(t *testing.T) {
+func TestHolderConfirmsNoResolutionAboveItsCeiling(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		time.Sleep(time.Second)
 		c.Cut(1, true)
