@@ -108,3 +108,14 @@ func (h *committer) resolvePieces(in *txn.Intent) Task {
 		}
 	}
 }
+
+// dropPieces passes an abort on. A piece that misses it keeps its keys until its anchor is back.
+func dropPieces(part *command.Part) Task {
+	return func(ctx context.Context, ask Ask) {
+		for _, key := range part.Pieces {
+			ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
+			_, _ = ask(ctx, &wire.Request{Key: key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce}})
+			cancel()
+		}
+	}
+}

@@ -26,6 +26,8 @@ type committer struct {
 	evaluating sync.Mutex
 	// since is about when the lease began.
 	since hlc.Timestamp
+	// dropped has the aborted parts whose pieces are yet to be told.
+	dropped []*command.Part
 }
 
 // evaluation is a commit or prepare between its admission and its proposal. The evaluating lock is

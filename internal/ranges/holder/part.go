@@ -82,6 +82,10 @@ func (h *committer) addStoredPart(value []byte) error {
 }
 
 func (h *committer) abandonedParts(mono time.Duration) (tasks []Task) {
+	for _, part := range h.dropped {
+		tasks = append(tasks, dropPieces(part))
+	}
+	h.dropped = nil
 	h.txns.Intents.Find(func(in *txn.Intent) bool {
 		if in.Commit != 0 && !in.PiecesAsked && len(in.Part.GetPieces()) > 0 {
 			tasks = append(tasks, h.resolvePieces(in))
@@ -244,7 +248,8 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		return await(in.Gone())
 	}
 	cmd := &command.Command{Records: []*command.Record{command.PartRecord(in.Part)}}
-	if req.Timestamp >= in.Part.Vote {
+	switch {
+	case req.Timestamp >= in.Part.Vote:
 		if v := h.adopt(req.Timestamp); v.stops() {
 			return v
 		}
@@ -268,10 +273,13 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		}
 		h.txns.EndTurn(in.Came, h.env.Mono())
 		h.txns.ReleaseLasting(in, h.env.Mono())
-	} else if req.Timestamp != 0 {
+	case req.Timestamp != 0:
 		// A commit is at or above every vote it counted, so this part came from a delayed copy of a
 		// prepare, after the real one was resolved.
 		partRepeated.Hit()
+	case len(in.Part.Pieces) > 0:
+		h.dropped = append(h.dropped, in.Part)
+		h.wake(false)
 	}
 	h.txns.Intents.Resolve(in)
 	awaited := in.RemovalAwaited()
