@@ -183,12 +183,14 @@ func (s share) cutUp(batch *mvcc.Batch, r *Replica, m command.Machine, changes [
 			state, _ = state.Split(c.Span.End, 0, false)
 		}
 		state.Range, kept = s.descriptor(c, state.Range.Pinned), append(kept, c.Span)
-		// A part that reaches past the cut could never be resolved.
+		// A part that writes past the cut could never be resolved. A holder takes one that has read past it for another range's.
 		err := engine.Records(command.PartKind, c.Span, func(key, id, value []byte) error {
 			part := &command.Part{}
 			err := part.UnmarshalVT(value)
 			if slices.ContainsFunc(part.Writes, func(w *command.Version) bool { return !c.Span.Contains(w.Key) }) {
 				batch.DeleteRecord(command.PartKind, key, id)
+			} else {
+				batch.SetRecord(command.PartKind, key, id, command.Encode(part.Clip(c.Span)))
 			}
 			return err
 		})

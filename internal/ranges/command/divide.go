@@ -16,7 +16,7 @@ func (p *Part) Divide(key []byte, now hlc.Timestamp) [2]*Part {
 	if bytes.Compare(p.Key, key) >= 0 {
 		near, far = far, near
 	}
-	kept, piece := p.clip(near), p.clip(far)
+	kept, piece := p.Clip(near), p.Clip(far)
 	if piece.Results, piece.Pieces = nil, nil; len(piece.Writes) > 0 {
 		piece.Key = piece.Writes[0].Key
 	} else {
@@ -26,7 +26,8 @@ func (p *Part) Divide(key []byte, now hlc.Timestamp) [2]*Part {
 	return [2]*Part{kept, piece}
 }
 
-func (p *Part) clip(to span.Span) *Part {
+// Clip returns a copy with only the reads and writes in a span.
+func (p *Part) Clip(to span.Span) *Part {
 	clipped := p.CloneVT()
 	outside := func(v *Version) bool { return !to.Contains(v.Key) }
 	clipped.Reads, clipped.Writes, clipped.Adds = nil, slices.DeleteFunc(clipped.Writes, outside), slices.DeleteFunc(clipped.Adds, outside)
