@@ -30,9 +30,10 @@ func (s *Store) outrankLostRoutes() {
 
 // lostGeneration returns the highest of the routes that hide a range, or zero if there is none or one of them may be served.
 func (s *Store) lostGeneration(d *wire.Descriptor) (highest uint64) {
-	// A store cannot have replicas of both.
+	// A store cannot have replicas of both. But it is named as a learner before it has taken one.
 	mayServe := func(store wire.StoreID) bool {
-		return d.ReplicaOn(store) == nil && slices.Contains(s.cfg.Neighbours.Live(), store)
+		r := d.ReplicaOn(store)
+		return (r == nil || r.Role == wire.Replica_LEARNER) && slices.Contains(s.cfg.Neighbours.Live(), store)
 	}
 	for key := d.Start; s.cfg.Directory != nil && bytes.Compare(key, d.End) < 0; {
 		known := s.cfg.Directory(key, false).GetRange()
