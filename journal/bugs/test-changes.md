@@ -426,3 +426,26 @@ Stricter are `TestWaits`, `TestRandomHistoriesAreSafeAndEndSteady`, `TestWorkFol
 
 The thin clients' scene of a proxy's errors once saw a commit succeed whose answer it meant to lose. That run was not traced. By reading, its network had two ways past the fault: a connection that was being made as the others were diverted,
 and a slow commit's second copy on another connection. Both are closed, and the assertions are unchanged. A second reader finds it as strict.
+
+### From 3caa0b46 on
+
+Someone who wrote none of them read these from the diff, with five earlier commits that had had no second reader.
+
+| Looser | Verdict |
+|---|---|
+| `write-order` lets two calls of `tx.Add` lie in either order, if neither read the counter ([900](900-adds-out-of-real-time-order.md)) | The check was wrong by the promises. P2 is about the order of timestamps, P3 about keys that were read, and P5 about reads, and every later read has both adds. Those checks are unchanged, and an excused pair hides no other. But the manual had implied that order for any shared key, and now promises less: a history or a feed can show the later add first. No release had `tx.Add` |
+| The new drill `zone-lost-crowded` first had disks whose room followed their tables. It now fixes the room, and counts replicas | A fault test failed, and was changed until it passed. It still shows that a lost zone is not rebuilt, but no write can meet a full disk in it. The failure is not traced: a restarted store's tables grew by 100 to 400 MB for about 15 s, with 90 to 130 MB of room, and up to 399 requests failed |
+| The new test of a terabyte's memory failed at 6 GB for indexes and filters. It came back with 3.5 GB for the lowest level's indexes alone | It is a smaller claim, and its name says so. No test bounds the upper runs' filters, so none shows the 6 GB |
+| Three tests of the whole time keep the leases at the survivor (63cd2eb4, eb5adee4) | The assertions are the same, and the scene is narrower. The tests were wrong: a follower's whole time is rightly earlier, which only gives up more |
+| Over HTTP, the scenes "held import", "long run" and "many locks" use a gateway of the test's own, with a slow way to the holders | The assertions are the same, and the scenes are harder. But they no longer pass a node's own HTTP server, with its timeouts. "Many locks" first loses five short runs, so it no longer shows a long one getting through from its first attempt. Python and Java still use the nodes |
+
+| As strict | Why |
+|---|---|
+| `TestRangeThatWentBackAtTheOperatorsWord...` is no longer expected to fail, and has a new scene | The old one stopped at a right refusal. The new one has the same scans and two more assertions. It hands the routes to a node itself, and no longer warms the client's own table |
+| `TestPlanAdvisesNoRestoreOfASystemRange` expects another sentence | It still requires one, and allows no other. The old warning still holds for [commits without receipts](901-repeats-after-a-recovery.md), which now only the runbook says |
+| In `TestWaits`, a third of the transactions book | It requires every earlier event and one more. Old seeds run differently |
+| CI runs the same seeds on a runtime that repeats | No check changed. No two goroutines run at once in those runs, so only the simulator's run under the race detector and the fault suite still have that |
+| The test disk's `Small` is now `Room`; planted bugs follow moved code; some tests share helpers or have new names | The values and assertions are the same |
+
+Stricter are `TestDelayedPrepareAppliesNothing` (8e042337, 11c8c078) and `TestNoWriteBeneathPredecessorsRead` (65b97b44), whose planted bugs were caught again, and `TestPages`. So are the drills, which now fail if a request does.
+`TestSplitDoesNotWaitForAStrandedPart`, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits` and `TestWideTransactionsOfASlowClusterNeedFewAttempts` are no longer expected to fail, and keep their limits.
