@@ -78,7 +78,7 @@ func (db *DB) Commit(b *Batch) error {
 	if b.err != nil || b.Empty() {
 		return b.err
 	}
-	db.holdBack(&b.owed, len(b.entries))
+	db.holdBack(&b.owed, len(b.entries), db.writersBacklog)
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	for s := db.state.Load(); s.active.Bytes() >= db.opts.BufferBytes; s = db.state.Load() {
@@ -117,7 +117,7 @@ func (db *DB) CommitApart(b *Batch) error {
 	if b.err != nil || b.Empty() {
 		return b.err
 	}
-	db.holdBack(&b.owed, len(b.entries))
+	db.holdBack(&b.owed, len(b.entries), db.backlog)
 	own := buffer.New(int64(b.Len()))
 	own.Add(b.entries)
 	db.mu.Lock()
@@ -163,9 +163,9 @@ func (db *DB) freeze(newer *buffer.Buffer) {
 // holdBack slows a writer by more the further compaction is behind: to 1 GB/s at first, and 10 MB/s ten runs later.
 // It never stops one, since a writer that waits holds up every range that it serves. Compaction cannot catch up
 // with a damaged table in its way, so nobody waits for it then.
-func (db *DB) holdBack(owed *time.Duration, size int) {
+func (db *DB) holdBack(owed *time.Duration, size int, backlog func(*tree) int64) {
 	const longest = time.Second
-	excess := db.backlog(db.state.Load().tree) - slowBacklog
+	excess := backlog(db.state.Load().tree) - slowBacklog
 	if excess <= 0 || db.Damage() != nil {
 		return
 	}

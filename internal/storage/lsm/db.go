@@ -99,7 +99,9 @@ type DB struct {
 	compacting chan struct{}
 	descents   [tiers + 1]descent
 	sunk       []byte
-	lull       lull
+	// gathered says that the last turn of the young runs went to their slivers.
+	gathered bool
+	lull     lull
 	// survey and complaints are the compactor's own. erasing counts the batches that have had erasures.
 	survey     survey
 	complaints rate.Sometimes

@@ -24,7 +24,7 @@ func (db *DB) Ingest(content []byte, path string) error {
 	if err != nil {
 		return err
 	}
-	db.holdBack(new(time.Duration), len(content))
+	db.holdBack(new(time.Duration), len(content), db.backlog)
 	s := slice{file: db.newFile(db.lastFile.Add(1), info), bytes: info.DataBytes}
 	var target uint64
 	if err = db.Patiently(func() error { return db.putFile(db.tablePath(s.file.number), content, path) }); err == nil {

@@ -45,9 +45,11 @@ func (t *tree) garbage(r *run) int64 {
 func (db *DB) smallestLevel() int64 { return levelBuffers * db.opts.BufferBytes }
 
 // backlog measures the young runs, by their number or size.
-func (db *DB) backlog(t *tree) int64 {
+func (db *DB) backlog(t *tree) int64 { return max(int64(len(t.young())), db.backlogBySize(t)) }
+
+func (db *DB) backlogBySize(t *tree) int64 {
 	size, _ := t.weigh(t.young())
-	return max(int64(len(t.young())), size*youngRuns/db.smallestLevel())
+	return size * youngRuns / db.smallestLevel()
 }
 
 // weigh returns the size of some runs, and what their erasures would free.
@@ -71,6 +73,10 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 			c = compaction{jobs: db.joinSmall(t), workers: 1}
 		}
 	case urgency == young && lower:
+		if n := db.sliversToGather(t); n > 0 {
+			c.jobs, err = db.divide(t, 0, n-1, new([]byte), math.MaxInt)
+			break
+		}
 		if !db.descents[0].begun && !db.usesTiers(t) {
 			db.descents[0] = descent{begun: true, level: lowest}
 		}
