@@ -398,7 +398,9 @@ type Vitals struct {
 	// Most of its peers say that of it.
 	Relapsing bool `protobuf:"varint,6,opt,name=relapsing,proto3" json:"relapsing,omitempty"`
 	// It should hold no lease.
-	Slow          bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
+	// For how long in a second each core of its machine has lately waited for the host.
+	Stolen        int64 `protobuf:"varint,8,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *Vitals) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Vitals) GetStolen() int64 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
 }
 
 // SupportAnswer grants support, or says that the requester's disk is old.
@@ -914,7 +923,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
-	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xc4\x01\n" +
+	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
 	"\n" +
@@ -923,7 +932,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x02R\x05cores\x12\x1a\n" +
 	"\brelapsed\x18\x05 \x03(\rR\brelapsed\x12\x1c\n" +
 	"\trelapsing\x18\x06 \x01(\bR\trelapsing\x12\x12\n" +
-	"\x04slow\x18\a \x01(\bR\x04slow\"\xbb\x01\n" +
+	"\x04slow\x18\a \x01(\bR\x04slow\x12\x16\n" +
+	"\x06stolen\x18\b \x01(\x03R\x06stolen\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

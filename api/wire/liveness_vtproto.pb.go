@@ -121,6 +121,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.Cores = m.Cores
 	r.Relapsing = m.Relapsing
 	r.Slow = m.Slow
+	r.Stolen = m.Stolen
 	if rhs := m.Relapsed; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -621,6 +622,11 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stolen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stolen))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Slow {
 		i--
@@ -1191,6 +1197,9 @@ func (m *Vitals) SizeVT() (n int) {
 	}
 	if m.Slow {
 		n += 2
+	}
+	if m.Stolen != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stolen))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2273,6 +2282,25 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,6 +4056,25 @@ func (m *Vitals) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,6 +60,8 @@ type Config struct {
 	Dial  rpc.Dialer
 	Wall  func() time.Time
 	Blobs blob.Opener
+	// Stolen sums the time that the machine's host has kept from each core. By default that is none.
+	Stolen func() time.Duration
 	// BackupKeys defaults to the file that the environment names.
 	BackupKeys archive.Keys
 	// Protocol defaults to the versions that this program speaks.

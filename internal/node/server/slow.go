@@ -21,6 +21,7 @@ var probeSlow = probe.New("server_node_found_slow")
 // watchSpeed gives package slowness its readings, and tells the cluster of each new verdict.
 func (inc *incarnation) watchSpeed(ctx context.Context) {
 	judge, disk := slowness.NewJudge(inc.identity.Store), diskhealth.NewHealth()
+	theft := slowness.Theft{Sum: inc.cfg.Stolen}
 	for {
 		began, cpu, wait := time.Now(), admin.CPUSeconds(), pace.Coarse(slowness.Look)
 		if !pace.Sleep(ctx, wait) {
@@ -31,6 +32,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		inc.heedHangs(disk)
 		write, pulses := inc.liveness.Pulses()
 		now := slowness.Reading{Write: write, Read: read, Late: took - wait, Cores: (admin.CPUSeconds() - cpu) / took.Seconds()}
+		now.Stolen = theft.Look(took, now.Cores)
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
 		inc.liveness.SetSlow(verdict.Slow())
 		if inc.members.Has(protocol.Vitals) {
@@ -68,6 +70,7 @@ func (inc *incarnation) logVerdict(v slowness.Verdict, write time.Duration, own 
 	case !v.OnProbation || v.Cause == slowness.Relapses:
 		probeSlow.Hit()
 		inc.log.Warn("this node is much slower than its peers, or keeps failing, so it gives its leases away", "cause", v.Cause,
-			"write", write, "read", time.Duration(own.ReadTime), "round_trip", time.Duration(own.RoundTrip), "timers_late", time.Duration(own.Lateness))
+			"write", write, "read", time.Duration(own.ReadTime), "round_trip", time.Duration(own.RoundTrip), "timers_late", time.Duration(own.Lateness),
+			"stolen_per_second", time.Duration(own.Stolen))
 	}
 }

@@ -38,6 +38,8 @@ type Reading struct {
 	// Late is how long after its time the look came, and Cores how much CPU the process has used since the last.
 	Late  time.Duration
 	Cores float64
+	// Stolen is for how long in a second each core of the machine has waited for its host, since the last look.
+	Stolen time.Duration
 }
 
 // Peer is a store that shares ranges with this one.
@@ -106,11 +108,11 @@ func (j *Judge) Look(now Reading, peers []Peer) (Verdict, *wire.Vitals) {
 		j.lastRead = now.Read
 	}
 	j.recent.add(now)
-	late, cores := j.recent.means()
+	mean := j.recent.means()
 	j.lapses = j.lapses.next(peers)
 	own := &wire.Vitals{
-		ReadTime: int64(j.lastRead), RoundTrip: int64(nearest(peers)), Lateness: int64(late), Cores: float32(cores),
-		Relapsed: j.lapses.relapsed(), Relapsing: namedByMost(j.self, peers),
+		ReadTime: int64(j.lastRead), RoundTrip: int64(nearest(peers)), Lateness: int64(mean.Late), Cores: float32(mean.Cores),
+		Stolen: int64(mean.Stolen), Relapsed: j.lapses.relapsed(), Relapsing: namedByMost(j.self, peers),
 	}
 	j.conclude(evidence{now: now, own: own, peers: peers, wasSlow: j.verdict.Slow()})
 	own.Slow = j.verdict.Slow()

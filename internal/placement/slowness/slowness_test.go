@@ -99,11 +99,12 @@ var faults = map[string]struct {
 	within time.Duration
 	begin  func(*node)
 }{
-	"very slow writes": {Writes, 2 * time.Second, func(n *node) { n.Write = 450 * ms }},
-	"slow writes":      {Writes, 8 * time.Second, func(n *node) { n.Write = 120 * ms }},
-	"slow reads":       {Reads, 8 * time.Second, func(n *node) { n.Read = 60 * ms }},
-	"slow link":        {Link, 6 * time.Second, func(n *node) { n.delay = 30 * ms }},
-	"starved":          {CPU, 7 * time.Second, func(n *node) { n.Late, n.Cores, n.Write, n.delay = 90*ms, 0.05, 400*ms, 200*ms }},
+	"very slow writes":   {Writes, 2 * time.Second, func(n *node) { n.Write = 450 * ms }},
+	"slow writes":        {Writes, 8 * time.Second, func(n *node) { n.Write = 120 * ms }},
+	"slow reads":         {Reads, 8 * time.Second, func(n *node) { n.Read = 60 * ms }},
+	"slow link":          {Link, 6 * time.Second, func(n *node) { n.delay = 30 * ms }},
+	"robbed by its host": {CPU, 5 * time.Second, func(n *node) { n.Stolen, n.Late, n.Cores = 400*ms, 4*ms, 1.3 }},
+	"starved":            {CPU, 7 * time.Second, func(n *node) { n.Late, n.Cores, n.Write, n.delay = 90*ms, 0.05, 400*ms, 200*ms }},
 }
 
 func TestSlowNodeIsFoundSoonAndIsWellAfterAProbation(t *testing.T) {
@@ -161,6 +162,28 @@ func TestNodeThatIsLateFromItsOwnWorkIsNotSlow(t *testing.T) {
 	requireNeverSlow(t, c.nodes)
 }
 
+func TestCollectionsExcuseNoSlowLink(t *testing.T) {
+	c := newCluster(0, 1, 2)
+	n := c.nodes[0]
+	n.delay = 100 * ms
+	for range 2 {
+		n.Cores = 3
+		c.run(Look)
+		n.Cores = 1.1
+		c.run(3*time.Second - Look)
+	}
+	require.Equal(t, Verdict{Cause: Link}, n.verdict)
+}
+
+func TestNodeThatFillsItsOwnLinkIsNotSlow(t *testing.T) {
+	for _, busy := range []Reading{{Late: ms, Cores: 2.5}, {Late: 10 * ms, Cores: 1.3}} {
+		c := newCluster(0, 1, 2)
+		c.nodes[0].Reading, c.nodes[0].delay = busy, 100*ms
+		c.run(time.Minute)
+		requireNeverSlow(t, c.nodes)
+	}
+}
+
 func TestLackOfCPUEverywhereMakesNoDiskSlow(t *testing.T) {
 	c := newCluster(0, 0, 0)
 	for _, n := range c.nodes {
@@ -177,6 +200,7 @@ func TestHiccupsAndSpellsMakeNoNodeSlow(t *testing.T) {
 		lasts, rest time.Duration
 	}{
 		{Reading{Write: 800 * ms}, time.Second, 4 * time.Second},
+		{Reading{Stolen: time.Second}, time.Second, 4 * time.Second},
 		{Reading{Write: 240 * ms}, 6 * time.Second, 2 * time.Second},
 		{Reading{Read: 800 * ms}, time.Second, 4 * time.Second},
 		{Reading{Late: time.Minute}, Look, 4 * time.Second},
@@ -267,4 +291,16 @@ func TestProbationEndsWhenHalfOfThePeersAreSlow(t *testing.T) {
 	}
 	require.Zero(t, c.nodes[0].verdict)
 	require.Equal(t, Verdict{Cause: Writes}, c.nodes[1].verdict)
+}
+
+func TestTheftCountsOnlyBetweenBusyLooks(t *testing.T) {
+	sum := time.Hour
+	theft := Theft{Sum: func() time.Duration { return sum }}
+	var got []time.Duration
+	for _, cores := range []float64{1, 1, 0, 0, 1, 1} {
+		sum += Look / 2
+		got = append(got, theft.Look(Look, cores))
+	}
+	require.Equal(t, []time.Duration{0, 500 * ms, 0, 0, 0, 500 * ms}, got)
+	require.Zero(t, new(Theft).Look(Look, 1))
 }

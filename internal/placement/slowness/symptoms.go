@@ -16,6 +16,8 @@ const (
 	writeFloor = 100 * time.Millisecond
 	readFloor  = 50 * time.Millisecond
 	linkFloor  = 25 * time.Millisecond
+	// A host that takes so much stops threads while they hold locks, though timers are still nearly on time.
+	stolenFloor = time.Second / 4
 	// verySlowDisk is a time for a write or read that is no mere spell.
 	verySlowDisk = 300 * time.Millisecond
 )
@@ -23,6 +25,7 @@ const (
 // Steps are named by how soon they fill a score, or empty it.
 const (
 	inMoments      = fullScore / int(1500*time.Millisecond/Look)
+	inThreeSeconds = fullScore / int(3*time.Second/Look)
 	inSixSeconds   = fullScore / int(6*time.Second/Look)
 	inEightSeconds = fullScore / int(8*time.Second/Look)
 	well           = -fullScore / int(2*time.Second/Look)
@@ -34,6 +37,9 @@ const (
 	lateLook = 15 * time.Millisecond
 	// A process that gets busyCores, and busyFactor times as much CPU as a peer, is slowed by its own work.
 	busyCores, busyFactor = 0.1, 1.25
+	// A collection, a hot key or a slower processor gives it that much now and then. So it takes farBusier times a peer's CPU
+	// to excuse stolen time, or a slow link while timers are under punctual late.
+	punctual, farBusier = 5 * time.Millisecond, 2
 )
 
 var symptoms = []struct {
@@ -66,12 +72,18 @@ func (e evidence) blurred() bool { return !e.wasSlow && e.now.Late >= lateLook }
 
 // asBusy reports whether a peer does about as much as this node, or more. If it does not, the work would make it just
 // as slow, and the leases would go round and round.
-func (e evidence) asBusy(p Peer) bool {
-	return p.Vitals != nil && (e.own.Cores < busyCores || e.own.Cores < busyFactor*p.Vitals.Cores)
+func (e evidence) asBusy(p Peer, within float32) bool {
+	return p.Vitals != nil && (e.own.Cores < busyCores || e.own.Cores < within*p.Vitals.Cores)
 }
 
 func (e evidence) cpu() int {
-	theirs := func(p Peer) (time.Duration, bool) { return time.Duration(p.Vitals.GetLateness()), e.asBusy(p) }
+	stolen := func(p Peer) (time.Duration, bool) { return time.Duration(p.Vitals.GetStolen()), e.asBusy(p, farBusier) }
+	if e.slow(time.Duration(e.own.Stolen), stolenFloor, stolen) {
+		return inThreeSeconds
+	}
+	theirs := func(p Peer) (time.Duration, bool) {
+		return time.Duration(p.Vitals.GetLateness()), e.asBusy(p, busyFactor)
+	}
 	if !e.slow(time.Duration(e.own.Lateness), lateFloor, theirs) {
 		return well
 	}
@@ -102,8 +114,12 @@ func (e evidence) disk(took, floor time.Duration, theirs func(Peer) (time.Durati
 }
 
 func (e evidence) link() int {
+	var within float32 = busyFactor
+	if time.Duration(e.own.Lateness) < punctual {
+		within = farBusier
+	}
 	theirs := func(p Peer) (time.Duration, bool) {
-		return time.Duration(p.Vitals.GetRoundTrip()), p.Vitals.GetRoundTrip() != 0 && e.asBusy(p)
+		return time.Duration(p.Vitals.GetRoundTrip()), p.Vitals.GetRoundTrip() != 0 && e.asBusy(p, within)
 	}
 	if e.blurred() || !e.slow(time.Duration(e.own.RoundTrip), linkFloor, theirs) {
 		return well
@@ -139,9 +155,11 @@ func (w *window) add(r Reading) {
 	w[0] = r
 }
 
-func (w *window) means() (late time.Duration, cores float64) {
+func (w *window) means() Reading {
+	var sum Reading
 	for _, r := range w {
-		late, cores = late+r.Late, cores+r.Cores
+		sum.Late, sum.Cores, sum.Stolen = sum.Late+r.Late, sum.Cores+r.Cores, sum.Stolen+r.Stolen
 	}
-	return late / time.Duration(len(w)), cores / float64(len(w))
+	const n = time.Duration(len(w))
+	return Reading{Late: sum.Late / n, Cores: sum.Cores / float64(n), Stolen: sum.Stolen / n}
 }

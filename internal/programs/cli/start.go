@@ -108,7 +108,7 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 		return cfg, err
 	}
 	cfg = server.Config{
-		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure,
+		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure, Stolen: stolenTime,
 		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: cache, SharedMemory: f.cache == ""},
 	}
 	if cfg.Cluster, err = a.expectedCluster(); err != nil {
