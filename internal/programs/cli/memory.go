@@ -16,7 +16,9 @@ const (
 	usualGCPercent = 400
 	mostGCPercent  = 1600
 	leastGCPercent = 25
-	mostGarbage    = 1 << 30
+	usualGarbage   = 1 << 30
+	// A larger heap takes longer to mark, so it gets its own size, up to mostGarbage.
+	mostGarbage = 2 << 30
 	// Few cores make little garbage, and gain nothing from more room than this for each, or than the heap's own size.
 	garbagePerCore = 128 << 20
 	// The room for garbage shrinks this slowly. If it followed the write buffers, the runtime would give pages back
@@ -46,7 +48,7 @@ func paceCollector(ctx context.Context) {
 }
 
 func gcPercentFor(live, peak uint64, cores int) int {
-	garbage := min(max(peak, 1)*usualGCPercent/100, max(uint64(cores)*garbagePerCore, peak), mostGarbage)
+	garbage := min(max(peak, 1)*usualGCPercent/100, max(min(uint64(cores)*garbagePerCore, usualGarbage), peak), mostGarbage)
 	percent := min(int(100*garbage/max(live, 1)), mostGCPercent)
 	return max(percent-percent%leastGCPercent, leastGCPercent)
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -63,16 +64,28 @@ type clock struct {
 	mu    sync.Mutex
 	room  int64
 	queue []charge
+	// left is how many of those charges are of tenants that have left.
+	left int
+}
+
+// tenant is one table's part of a clock, whose mutex guards it.
+type tenant struct {
+	charges int
+	left    bool
 }
 
 type charge struct {
 	resident
-	cost int64
+	tenant *tenant
+	cost   int64
 }
 
-func (c *clock) add(r resident, cost int64) {
+func (c *clock) add(t *tenant, r resident, cost int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if t.left {
+		t.left, c.left = false, c.left-t.charges
+	}
 	c.room -= cost
 	for chances := len(c.queue); c.room < 0 && len(c.queue) > 0; chances-- {
 		first := c.queue[0]
@@ -80,11 +93,39 @@ func (c *clock) add(r resident, cost int64) {
 		if chances > 0 && first.wasUsed() {
 			c.queue = append(c.queue, first)
 		} else {
-			first.evict()
-			c.room += first.cost
+			c.evict(first)
 		}
 	}
-	c.queue = append(c.queue, charge{r, cost})
+	c.queue = append(c.queue, charge{r, t, cost})
+	t.charges++
+}
+
+func (c *clock) evict(one charge) {
+	one.evict()
+	c.room += one.cost
+	if one.tenant.charges--; one.tenant.left {
+		c.left--
+	}
+}
+
+// leave has a tenant's residents evicted, once there are enough such to pay for a pass over all. They would otherwise fill
+// the cache of even a small store, and each garbage collection would mark them.
+func (c *clock) leave(t *tenant) {
+	const leftShare = 8
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !t.left {
+		t.left, c.left = true, c.left+t.charges
+	}
+	if c.left*leftShare < len(c.queue) {
+		return
+	}
+	c.queue = slices.DeleteFunc(c.queue, func(one charge) bool {
+		if one.tenant.left {
+			c.evict(one)
+		}
+		return one.tenant.left
+	})
 }
 
 // slot holds a page while it is cached. Whoever has got the page may go on using it.
@@ -103,8 +144,8 @@ func (s *slot[T]) get() *T {
 	return page
 }
 
-func (s *slot[T]) fill(c *Cache, page *T, bytes int64) {
+func (s *slot[T]) fill(t *Table, page *T, bytes int64) {
 	if s.page.CompareAndSwap(nil, page) {
-		c.pages.add(s, bytes)
+		t.cache.pages.add(&t.pages, s, bytes)
 	}
 }

@@ -127,6 +127,6 @@ func (t *Table) openAndRead(into []byte, offset int64) error {
 	if !first {
 		return errors.Join(err, file.Close())
 	}
-	t.cache.files.add(h, 1)
+	t.cache.files.add(new(tenant), h, 1)
 	return err
 }

@@ -20,6 +20,8 @@ type Table struct {
 	path   string
 	cache  *Cache
 	damage atomic.Pointer[Damage]
+	// pages is its part of the cache.
+	pages tenant
 }
 
 // root is the way to all of a table's cached pages. It is a three-thousandth of the table's size, and stays once it
@@ -34,10 +36,11 @@ func (t *Table) Init(disk vfs.FS, path string, info Info, cache *Cache) {
 	t.Info, t.fs, t.path, t.cache = info, disk, path, cache
 }
 
-// Close closes the file, if it is open.
+// Close closes the file, if it is open, and gives up the cached pages.
 func (t *Table) Close() {
 	t.file.evict()
 	t.root.Store(nil)
+	t.cache.pages.leave(&t.pages)
 }
 
 // scratch is memory for reading one block.
@@ -109,7 +112,7 @@ func (t *Table) loadPage(top *index, i int, keep, brief bool) (*index, error) {
 		return nil, err
 	}
 	if keep {
-		top.pages[i].fill(t.cache, page, page.bytes())
+		top.pages[i].fill(t, page, page.bytes())
 	}
 	return page, nil
 }
@@ -126,7 +129,7 @@ func (t *Table) MayHold(hash uint64, brief bool) (bool, error) {
 		if page, err = t.readFilter(i, brief); err != nil {
 			return false, err
 		}
-		r.filter[i].fill(t.cache, page, filterPageBytes)
+		r.filter[i].fill(t, page, filterPageBytes)
 	}
 	return page.mayHold(hash), nil
 }
