@@ -64,7 +64,7 @@ func TestSliversDoNotPileUpBehindALongMerge(t *testing.T) {
 		}
 		t.Logf("at most %d young runs", most)
 		require.Greater(t, db.Metrics().CompactedBytes-before, int64(n<<10), "the merge ends all the same")
-		require.LessOrEqual(t, most, 3*urgentBacklog)
+		require.LessOrEqual(t, most, 21, "they would be 39")
 		require.Equal(t, n+600+150, countKeys(t, db))
 	})
 }
