@@ -55,7 +55,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X4", "a delayed prepare is committed a second time",
-		[]edit{{"internal/ranges/holder/part.go", "if req.Timestamp >= in.Part.Vote {", "if req.Timestamp != 0 {"}},
+		[]edit{{"internal/ranges/holder/part.go", "case req.Timestamp >= in.Part.Vote:", "case req.Timestamp != 0:"}},
 		storeTests, "TestDelayedPrepareAppliesNothing",
 	},
 	{
