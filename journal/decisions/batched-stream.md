@@ -52,24 +52,39 @@ So gaps save 16% of the CPU, and add 2 ms to reads' p99 and 4 to transactions'. 
 
 † The machine's host was short of CPU for these, which ran one after another. The clients' own rates in the manual were measured before gaps.
 
+## The hottest key
+
+At 150,000 requests a second, transactions' p99 was 250 to 590 ms. The hottest shipment then has about 230 turns a second, so each may take 4 ms. A turn held a replication, a round trip, and a wait for the end of a gap.
+
+Early reads would remove the replication, but each client would have to hold back what its function saw. So the node removes only the wait: while a transaction whose lock others queue for owes a step, its connection is read at once.
+On a shared machine, with gaps forced and as hot a key (`-shipments 150 -rates 32000`), that alone took the p99 from 121 and 134 ms to 36 and 34.
+
+## Fewer hand-offs
+
+Shares are of the nodes' CPU, in single profiles at 40,000 requests a second on a shared machine.
+
+| Change | By itself |
+|---|---|
+| The writer answers all waiting gets together, where the reader did each message's | Those gets 7.5%, now 4.5 |
+| One timer for a stream's workers, and not one each | Selects 3.3%, now 2.0 |
+| The gateway's small requests enter the store without its workers | No CPU that shows: 28.2, 27.8 and 28.2 µs without it, at 150,000 on the idle machine. Transactions' p99 was then 42, 39 and 58 ms, but in shorter runs, where Go's was higher too |
+
 ## Figures
 
-[The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 42%.
-These are the nodes' µs for a request in all three runs, of which only the last had a quiet host throughout. A star marks a run beyond the latency limits.
+[The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
+"Before" is `c43dd07b`, without the last two sections' changes, and gives 37%. An earlier build gave 42%, when a request from Go cost 14.8 µs. The host was quiet throughout. The measured build also had [a decoder](read-path.md#decompressing-less) that gained nearly nothing. A star marks a run beyond the latency limits.
 
-| Requests/s | Go client | Stream | Go's median over the stream's |
-|---|---|---|---|
-| 50,000 | 23.3; 29.4; 26.7 | 55.0; 53.5; 53.7 | 50% |
-| 100,000 | 18.9\*; 15.7; 15.2 | 35.1; 35.1; 35.1 | 45% |
-| 150,000 | 14.8; 16.3\*; 14.0 | 29.2\*; 28.2\*; 28.8\* | 51% |
-| 200,000 | 12.2\*; 11.6\*; 11.7\* | 29.4\*; 25.9\*; 26.4\* | 44% |
-| 250,000 | 11.9\*; 11.0\*; 11.0\* | 25.0\*; 23.5\*; 22.8\* | 47% |
+| Requests/s | Go client, µs | Stream before | Stream | Its transactions' p99 before, ms | Now |
+|---|---|---|---|---|---|
+| 100,000 | 15.4; 16.4; 17.6 | 34.3; 33.1; 36.7 | 37.6\*; 31.5; 34.2 | 21; 23; 26 | 37; 22; 24 |
+| 125,000 | 13.6; 13.6; 14.3 | 32.8; 32.1; 36.0\* | 31.8; 29.8; 31.7 | 28; 30; 258 | 24; 22; 24 |
+| 150,000 | 12.3; 12.0; 13.4 | 29.5\*; 28.1\*; 31.9\* | 27.4\*; 28.4\*; 28.5\* | 71; 37; 709 | 28; 30; 33 |
+| 175,000 | 17.1\*; 16.1\*; 16.6\* | 28.5\*; 26.0\*; 29.6\* | 27.9\*; 27.0\*; 27.0\* | 881; 557; 991 | 553; 209; 477 |
 
-Runs on an overloaded machine give 52 to 71% at equal loads, and misled us.
+Runs on an overloaded machine give 52 to 71% at equal loads, and misled us. We also expected that holding 150,000 would meet the aim. It would give 43%.
 
 ## What is left
 
-- **The top rate.** At 150,000 the stream's reads have a p99 of 10 to 13 ms, but its transactions one of 250 to 590. That fits a hot key whose turns each last a replication and a round trip,
-  and now parts of gaps too. The cause is not confirmed.
-- **No large cost of the stream's own remains.** In a profile at 70,000 a second on a shared machine, the goroutines of transactions took 13%, writing answers 11%, the scheduler 9%,
-  reading and decoding calls 7%, and the goroutines of scans 4%. Gets that missed memory did not show.
+- **The top rate.** At 150,000 the stream's reads have a p99 of 10.2 to 11.5 ms, and the limit is 10. At 175,000 transactions fall behind again, probably on the hottest key.
+- **16 µs more than Go's,** at equal rates. On a shared machine, whose threads seldom sleep, it is 10 to 14. There the scheduler takes 12%, reading and decoding calls 8%, and gRPC's writer 5%.
+  A message still passes through four goroutines. Serving HTTP/2 from the node's own loop would end that, and was not tried.

@@ -31,9 +31,9 @@ So no part is large, and reaching both floors would save a tenth of the nodes' C
 |---|---|
 | Compress each value alone | Not built. It changes the format, and suits only the benchmark's values, whose matches lie within each. Real rows mostly repeat each other |
 | Stop at the wanted value, and leave blocks of short matches to the library | Long matches gained 0.6 µs, and JSON lost 0.7 |
-| **The same for all blocks, moving short pieces as 32 bytes with no call** | Kept. The library can only decode a block whole, so this is our own decoder, which a test holds against the library's |
+| The same for all blocks, moving short pieces as 32 bytes with no call | Built as `595882bd`, and taken out. It needs a decoder of our own, and gains a whole get only 2% |
 
-`BenchmarkOneValue` gives these µs for a block of 7,000 bytes, in four runs.
+That commit's `BenchmarkOneValue` gives these µs for a block of 7,000 bytes, in four runs.
 
 | Values | The library | As far as the value |
 |---|---|---|
@@ -41,4 +41,12 @@ So no part is large, and reaching both floors would save a tenth of the nodes' C
 | Short matches | 5.9 to 6.2 | 3.9 to 4.4 |
 | Long matches | 1.9 to 2.5 | 1.1 to 1.3 |
 
-Byte for byte the library is faster, so forward scans and merges still use it, as does whatever the new decoder declines.
+**In a whole read, no gain shows.** These are three alternating runs of `BenchmarkLedger`, with a million shipments and 400,000 posts, on an idle machine. Each figure covers only 0.2 s, and they differ by more than the gain.
+
+| µs of CPU | Before | After |
+|---|---|---|
+| A get that misses the row cache | 7.0; 5.2; 6.2 | 5.0; 6.2; 6.5 |
+| A timeline | 12.5; 11.9; 14.2 | 12.9; 15.6; 14.5 |
+
+Taking 300 turns each in one process, the lower quartiles were 4.29 and 4.21 µs for a get, and 11.75 and 11.70 for a timeline. We had expected a tenth of a get.
+So reads cost what they did. Not tried is to take the misses of one batch through filters and indexes in lockstep, which by this profile could save 1% of the nodes' CPU at most.
