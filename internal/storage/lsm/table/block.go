@@ -74,10 +74,8 @@ type block struct {
 	compressed      bool
 	erasures        bool
 	decompressed    []byte
-	// valueBytes is how long the values are once they are decompressed. While they are not, decompressed has the first decoded bytes.
-	valueBytes, decoded int
-	// noneAfter says that no value after the first that is wanted is likely to be, as in a get or a reverse scan.
-	noneAfter bool
+	// valueBytes is how long the values are once they are decompressed.
+	valueBytes int
 }
 
 type head struct {
@@ -142,7 +140,7 @@ func (b *block) parse(content []byte) bool {
 		previous, at, valueEnd, anyFlags = start, at+int(rest), valueEnd+size>>flagBits, anyFlags|size
 	}
 	heads = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)})
-	b.heads, b.keys, b.valueBytes, b.decoded, b.noneAfter = heads, keys, int(valueEnd), 0, false
+	b.heads, b.keys, b.valueBytes = heads, keys, int(valueEnd)
 	b.content, b.values, b.compressed, b.erasures = content, content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
 	return b.len() > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
 }
@@ -195,11 +193,6 @@ func (b *block) value(i int) (_ []byte, ok bool) {
 			return nil, false
 		}
 		b.decompressed = roomFor(b.decompressed, size)
-		start, end := b.valueStart(i), b.valueStart(i+1)
-		if end <= b.decoded || b.noneAfter && b.decoded == 0 && decodePrefix(b.decompressed[:end], b.values) {
-			b.decoded = max(b.decoded, end)
-			return b.decompressed[start:end], true
-		}
 		values, err := s2.Decode(b.decompressed[:size], b.values)
 		if err != nil {
 			return nil, false

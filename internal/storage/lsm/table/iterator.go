@@ -138,7 +138,7 @@ func (it *Iterator) Prev() []byte {
 		}
 		s.at = s.len() - 1
 	}
-	if s.noneAfter = true; bytes.Compare(it.arrive(), it.bounds.Start) < 0 {
+	if bytes.Compare(it.arrive(), it.bounds.Start) < 0 {
 		return nil
 	}
 	return it.key

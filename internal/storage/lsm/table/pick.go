@@ -46,7 +46,6 @@ func (b *block) pick(content, key []byte) (found, wellFormed bool) {
 // pickValues reports whether the block's values reach as far as its one entry's.
 func (b *block) pickValues(values []byte, compressed bool) bool {
 	var err error
-	b.decoded, b.noneAfter = 0, true
 	if b.values, b.compressed, b.valueBytes = values, compressed, len(values); compressed {
 		b.valueBytes, err = s2.DecodedLen(values)
 	}
