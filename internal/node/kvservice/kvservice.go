@@ -125,8 +125,6 @@ type Server struct {
 	offers        offers
 	turns         turns
 	commits       atomic.Int64 // those that have not been answered
-	// inline counts the calls of submitInline that are under way.
-	inline atomic.Int32
 	// unbudgeted counts, as calls, what clients' requests hold outside the budget.
 	unbudgeted atomic.Int64
 }
@@ -165,7 +163,7 @@ func (s *Server) Close() {
 
 func (s *Server) mono() time.Duration { return time.Since(s.started) }
 
-// Submit serves a request from the node's own router. Unlike Store.Submit, it never waits for the disk,
+// Submit serves a request from the node's own router. Unlike Store.Submit, it never touches the disk,
 // so its caller is free to give up. The request is part of something that has been admitted, unless it is bulk.
 func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	if err := check(req); err != nil {
@@ -177,7 +175,6 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 		s.startBulk(req, done)
 	case s.workers.stuck():
 		done(sentAway())
-	case s.submitInline(req, done):
 	case !req.UsesCredit():
 		s.workers.add(func() { s.submit(req, s.mono()-arrived, s.store.Submit, done) }, true)
 	default:
