@@ -67,12 +67,12 @@ Shares are of the nodes' CPU, in single profiles at 40,000 requests a second on 
 |---|---|
 | The writer answers all waiting gets together, where the reader did each message's | Those gets 7.5%, now 4.5 |
 | One timer for a stream's workers, and not one each | Selects 3.3%, now 2.0 |
-| The gateway's small requests enter the store without its workers | No CPU that shows: 28.2, 27.8 and 28.2 µs without it, at 150,000 on the idle machine. Transactions' p99 was then 42, 39 and 58 ms, but in shorter runs, where Go's was higher too |
+| The gateway's small requests enter the store without its workers | **Taken out again** ("Serve the gateway's small requests without a worker"), since `TestBulkGivesWayToClientsButGoesOn` then failed once. It saved no CPU that shows: 28.2, 27.8 and 28.2 µs without it, at 150,000 on the idle machine. Transactions' p99 was then 42, 39 and 58 ms, but in shorter runs, where Go's was higher too |
 
 ## Figures
 
 [The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
-"Before" is `c43dd07b`, without the last two sections' changes, and gives 37%. An earlier build gave 42%, when a request from Go cost 14.8 µs. The host was quiet throughout. The measured build also had [a decoder](read-path.md#decompressing-less) that gained nearly nothing. A star marks a run beyond the latency limits.
+"Before" is `c43dd07b`, without the last two sections' changes, and gives 37%. An earlier build gave 42%, when a request from Go cost 14.8 µs. The host was quiet throughout. The measured build also had the change that was taken out, and [a decoder](read-path.md#decompressing-less) that gained nearly nothing. A star marks a run beyond the latency limits.
 
 | Requests/s | Go client, µs | Stream before | Stream | Its transactions' p99 before, ms | Now |
 |---|---|---|---|---|---|
@@ -85,6 +85,6 @@ Runs on an overloaded machine give 52 to 71% at equal loads, and misled us. We a
 
 ## What is left
 
-- **The top rate.** At 150,000 the stream's reads have a p99 of 10.2 to 11.5 ms, and the limit is 10. At 175,000 transactions fall behind again, probably on the hottest key.
+- **The top rate.** At 150,000 the stream's reads have a p99 of 12.3 to 13.5 ms without that change, and the limit is 10. Its transactions' is over their limit in one run of three. At 175,000 transactions fall behind again, probably on the hottest key.
 - **16 µs more than Go's,** at equal rates. On a shared machine, whose threads seldom sleep, it is 10 to 14. There the scheduler takes 12%, reading and decoding calls 8%, and gRPC's writer 5%.
   A message still passes through four goroutines. Serving HTTP/2 from the node's own loop would end that, and was not tried.
