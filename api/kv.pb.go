@@ -724,7 +724,8 @@ type ChangesResponse struct {
 	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Every version up to this time has been sent.
 	Resolved uint64 `protobuf:"fixed64,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// With a period's first versions: the resolved time that will end it, unless the request has an until or an upgrade is under way.
+	// With a period's first versions: the resolved time that will end it, unless the request has an until, its cursor lies
+	// within the period, or an upgrade is under way.
 	Resolving uint64 `protobuf:"fixed64,3,opt,name=resolving,proto3" json:"resolving,omitempty"`
 	// Where to go on after this message. It comes with each resolved time, and at least every 100,000 versions.
 	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`

@@ -59,7 +59,7 @@ type Options struct {
 type Batch struct {
 	Versions []rows.Entry
 	Resolved hlc.Timestamp
-	// Resolving comes with a period's first versions, and is its end.
+	// Resolving comes with a period's first versions, and is its end. A period that the cursor lies within has none.
 	Resolving hlc.Timestamp
 	// Cursor is where to go on after the batch. It comes with each resolved time, and now and then with versions.
 	Cursor string
@@ -258,7 +258,11 @@ func (f *reader) now(ctx context.Context) (now hlc.Timestamp, err error) {
 
 // readPeriod gives the rest of the period and then its end, where it leaves the feed.
 func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
-	g := progress{rest: f.unread(), last: f.at, resolving: f.at.Until}
+	g := progress{rest: f.unread(), last: f.at}
+	// A caller that asked for the present would take the end of its cursor's period for that.
+	if f.at.Key == nil {
+		g.resolving = f.at.Until
+	}
 	for {
 		wait, err := f.givePages(ctx, &g, yield)
 		if err != nil {

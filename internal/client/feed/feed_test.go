@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -130,6 +132,31 @@ func TestKeyWithMoreVersionsThanAPageComesOldestFirst(t *testing.T) {
 	}
 	want = append(want, c.put(key(2), "after"))
 	require.True(t, fmt.Sprint(want) == fmt.Sprint(c.changes(c.began, 0)))
+}
+
+func TestOnlyThePresentIsNamedAsTheEndOfAResumedFeed(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	c.split(3)
+	c.put(key(0), "given")
+	c.put(key(1), "in the cursor's period")
+	read := func(o feed.Options) (cursors []string, named []uint64, end uint64) {
+		o.Span = keys.Users
+		for batch, err := range feed.Read(feed.WithCursorAfterEachPage(c.ctx), c.KV(0), o) {
+			require.NoError(t, err)
+			if batch.Cursor != "" {
+				cursors, end = append(cursors, batch.Cursor), batch.Resolved
+			}
+			if batch.Resolving != 0 {
+				named = append(named, batch.Resolving)
+			}
+		}
+		return cursors, named, end
+	}
+	cursors, _, _ := read(feed.Options{Since: uint64(c.began)})
+	c.put(key(2), "later")
+	_, named, end := read(feed.Options{Cursor: cursors[0]})
+	require.Equal(t, []uint64{end}, named)
 }
 
 func TestTimesThatAreNotCoveredAreRefused(t *testing.T) {
