@@ -445,6 +445,7 @@ Someone who wrote none of them read these from the diff, with five earlier commi
 | `TestPlanAdvisesNoRestoreOfASystemRange` expects another sentence | It still requires one, and allows no other. The old warning still holds for [commits without receipts](901-repeats-after-a-recovery.md), which now only the runbook says |
 | In `TestWaits`, a third of the transactions book | It requires every earlier event and one more. Old seeds run differently |
 | CI runs the same seeds on a runtime that repeats | No check changed. No two goroutines run at once in those runs, so only the simulator's run under the race detector and the fault suite still have that |
+| `TestALargeHeapGetsLessRoomForGarbage` expects 100% for 2 GiB, not 50% | That is the new rule. The values are still exact, and there are three more |
 | The test disk's `Small` is now `Room`; planted bugs follow moved code; some tests share helpers or have new names | The values and assertions are the same |
 
 Stricter are `TestDelayedPrepareAppliesNothing` (8e042337, 11c8c078) and `TestNoWriteBeneathPredecessorsRead` (65b97b44), whose planted bugs were caught again, and `TestPages`. So are the drills, which now fail if a request does.
