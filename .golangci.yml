@@ -17,6 +17,8 @@ linters:
       forbid:
         - pattern: ^synctest\.Test$
           msg: use test/bubble, or the race detector may crash
+    gocritic:
+      enabled-checks: [initClause]
   exclusions:
     generated: lax
     presets:

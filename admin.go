@@ -55,7 +55,8 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 			return err
 		}
 		conn, err := rpc.Dial(endpoints[next%len(endpoints)], o.rpc)
-		if next++; err != nil {
+		next++
+		if err != nil {
 			return err
 		}
 		defer conn.Close()

@@ -23,7 +23,8 @@ func TestCallThatRunsOutOfTimeKeepsItsReason(t *testing.T) {
 	defer cancel()
 	ctx, tries := &lateTimer{inner, time.Now().Add(time.Hour)}, 0
 	err := whileUnavailable(ctx, func() error {
-		switch tries++; tries {
+		tries++
+		switch tries {
 		case 1:
 			return api.Errorf(api.Code_UNAVAILABLE, "the reason")
 		case 2:

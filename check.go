@@ -65,7 +65,8 @@ func (db *DB) CheckRanges(ctx context.Context, s Span, o CheckOptions) (report C
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if report.add(resp); !req.Own {
+			report.add(resp)
+			if !req.Own {
 				report.Ranges++
 			}
 			if o.Progress != nil {

@@ -30,7 +30,8 @@ func (db *DB) Events(ctx context.Context, since Timestamp) (events []ClusterEven
 		stream, err := api.NewDiagnosticsClient(conn).ListEvents(ctx, &api.ListEventsRequest{Since: uint64(since)})
 		for err == nil {
 			var e *api.ClusterEvent
-			if e, err = stream.Recv(); err == nil {
+			e, err = stream.Recv()
+			if err == nil {
 				events = append(events, ClusterEvent{Timestamp(e.Timestamp), e.Kind, e.Author, e.Message, int(e.Node)})
 			}
 		}

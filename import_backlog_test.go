@@ -37,7 +37,8 @@ func TestUploadOverALongLinkTakesFewRoundTripsAndKeepsEachInputsOrder(t *testing
 			time.Sleep(40 * time.Millisecond)
 			require.LessOrEqual(t, (&api.RunImportRequest{Rows: batch}).SizeVT(), 4<<20)
 			return source.Unpack(batch, func(key, value []byte, _ bool, line uint64) error {
-				if next[batch.Input]++; line+1 != next[key[0]] || value[valueBytes-1] != byte(line) {
+				next[batch.Input]++
+				if line+1 != next[key[0]] || value[valueBytes-1] != byte(line) {
 					return errors.New("a row is out of place")
 				}
 				return nil

@@ -203,7 +203,8 @@ func (u *upload) run(ctx context.Context, produce produceRows) error {
 		})
 	}()
 	err := produce(ctx, waiting.add)
-	if waiting.end(); !<-sent || ctx.Err() != nil {
+	waiting.end()
+	if !<-sent || ctx.Err() != nil {
 		return nil //nolint:nilerr // The job, or the wait for it, reports why the stream ended.
 	}
 	if err != nil {

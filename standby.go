@@ -51,7 +51,8 @@ func (db *DB) StartStandby(ctx context.Context, url string) (JobID, error) {
 	_, err := callStandby(ctx, db, api.StandbyClient.StartStandby, &api.StartStandbyRequest{Job: uint64(id), Url: url})
 	for err == nil {
 		var job Job
-		if job, err = db.Job(ctx, id); err != nil || job.State != JobRunning {
+		job, err = db.Job(ctx, id)
+		if err != nil || job.State != JobRunning {
 			break
 		}
 		if status, _ := callStandby(ctx, db, api.StandbyClient.GetStandby, &api.GetStandbyRequest{}); status.GetJob() == uint64(id) && status.State != api.StandbyStatus_STARTING {

@@ -198,7 +198,8 @@ func (h *hotRows) closedLoop(ctx context.Context, name string, callers int, dura
 				called := time.Now()
 				err = call(ctx, h.dbs[i%len(h.dbs)])
 				slowest[i] = max(slowest[i], time.Since(called))
-				if calls.Add(1); time.Since(began) < duration {
+				calls.Add(1)
+				if time.Since(began) < duration {
 					inTime.Add(1)
 				}
 			}

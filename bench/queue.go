@@ -95,7 +95,8 @@ func (b *bench) scanHeads(ctx context.Context, w *system.Waybill, when string) e
 		}
 		ranges := 0
 		for _, err := range w.DB.Ranges(ctx, waybill.Between([]byte(c.prefix), append(bulkKey(c.prefix, c.head), 0))) {
-			if ranges++; err != nil {
+			ranges++
+			if err != nil {
 				return err
 			}
 		}

@@ -58,7 +58,8 @@ func FuzzDecodeRequestAgreesWithTheGeneratedDecoder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		want, frame := &Request{}, bytes.Clone(encoded)
 		got, err := DecodeRequest(frame)
-		if clear(frame); want.UnmarshalVT(encoded) != nil {
+		clear(frame)
+		if want.UnmarshalVT(encoded) != nil {
 			require.Error(t, err)
 			return
 		}

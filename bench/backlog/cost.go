@@ -39,7 +39,8 @@ func costOf(request func(context.Context, time.Time) error, rate float64) (float
 	for due := time.Now(); due.Sub(warm) < costTime; due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 		time.Sleep(time.Until(due))
 		if due.After(warm) {
-			if counted++; counted == 1 {
+			counted++
+			if counted == 1 {
 				before = cpuTime()
 			}
 		}
@@ -49,7 +50,8 @@ func costOf(request func(context.Context, time.Time) error, rate float64) (float
 			}
 		})
 	}
-	if requests.Wait(); failed.Load() > 0 {
+	requests.Wait()
+	if failed.Load() > 0 {
 		return 0, fmt.Errorf("%d requests failed, so no figure counts", failed.Load())
 	}
 	return float64((cpuTime() - before).Microseconds()) / float64(counted), nil

@@ -132,7 +132,8 @@ func (t trial) run(s *store, top float64) (*record, error) {
 		if err := start(context.Background(), func(ctx context.Context) {
 			defer requests.Done()
 			err := s.request(ctx, due)
-			if r.add(due, err == nil); err != nil {
+			r.add(due, err == nil)
+			if err != nil {
 				r.failedCalls.Add(1)
 			}
 		}); err != nil {

@@ -50,11 +50,13 @@ func (r *record) at(since time.Duration) *slot {
 func (r *record) add(due time.Time, answered bool) {
 	now, dueAt := time.Since(r.began), due.Sub(r.began)
 	s := r.at(dueAt)
-	if s.due.Add(1); !answered {
+	s.due.Add(1)
+	if !answered {
 		s.missed.Add(1)
 		return
 	}
-	if r.at(now).answers.Add(1); now-dueAt > timely {
+	r.at(now).answers.Add(1)
+	if now-dueAt > timely {
 		s.late.Add(1)
 	}
 }

@@ -51,7 +51,8 @@ func openStore(endpoints []string, rows int) (*store, error) {
 func (s *store) spread(ctx context.Context) error {
 	nodes, err := s.db.Nodes(ctx)
 	for digit := 1; digit <= 9 && err == nil; digit++ {
-		if err = s.db.Split(ctx, s.key(digit)); err == nil {
+		err = s.db.Split(ctx, s.key(digit))
+		if err == nil {
 			err = s.db.TransferLease(ctx, s.key(digit), nodes[digit%len(nodes)].ID)
 		}
 	}

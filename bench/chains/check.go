@@ -27,7 +27,8 @@ func (h *history) state(part int, at waybill.Timestamp) (stretches [depots + 1][
 		}
 		for _, w := range h.Ledger.writes(c.Batch) {
 			version := &versions[(w.shipment-from)*slots+w.slot]
-			if *version = c.Batch.version(); w.deleted {
+			*version = c.Batch.version()
+			if w.deleted {
 				*version = 0
 			}
 		}

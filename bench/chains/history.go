@@ -144,7 +144,8 @@ func (h *history) post(ctx context.Context, db *waybill.DB, link int) error {
 func (h *history) randomTimes(n int, seed uint64) []waybill.Timestamp {
 	times, random := make([]waybill.Timestamp, n), rand.New(rand.NewPCG(seed, 1))
 	for i := range times {
-		if times[i] = h.Commits[random.IntN(len(h.Commits))].At - waybill.Timestamp(i%3); i%3 == 2 {
+		times[i] = h.Commits[random.IntN(len(h.Commits))].At - waybill.Timestamp(i%3)
+		if i%3 == 2 {
 			times[i] = h.Start + waybill.Timestamp(random.Uint64N(uint64(h.End-h.Start)))
 		}
 	}

@@ -108,7 +108,8 @@ func appendKey(dst []byte, shipment, slot int) []byte {
 	if slot < depots {
 		return appendNumber(append(dst, 'd', '/', '0', '0', byte('0'+slot), '/'), shipment)
 	}
-	if dst = appendNumber(append(dst, "s/"...), shipment); slot == headerSlot {
+	dst = appendNumber(append(dst, "s/"...), shipment)
+	if slot == headerSlot {
 		return append(dst, "/h"...)
 	}
 	return appendNumber(append(dst, "/e/"...), slot-depots)

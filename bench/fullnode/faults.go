@@ -39,7 +39,8 @@ func (r *run) absence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.ledger.Imported(uint64(done.Timestamp)); done.Skipped != existing {
+	r.ledger.Imported(uint64(done.Timestamp))
+	if done.Skipped != existing {
 		r.ledger.Violatef("the import skipped %d rows, but %d of its keys exist", done.Skipped, existing)
 	}
 	r.printf("imported %d rows and committed them", done.Rows)
@@ -80,7 +81,8 @@ func flipBit(path string, offset int64) error {
 		return err
 	}
 	var b [1]byte
-	if _, err = f.ReadAt(b[:], offset); err == nil {
+	_, err = f.ReadAt(b[:], offset)
+	if err == nil {
 		b[0] ^= 1
 		_, err = f.WriteAt(b[:], offset)
 	}

@@ -157,11 +157,13 @@ func (r *run) check(ctx context.Context) error {
 	}
 	rows, err := r.ledger.Audit(ctx)
 	count, findings := r.ledger.Violations()
-	if r.printf("%d rows compared with the record, and %d wrong answers", rows, count); count > 0 {
+	r.printf("%d rows compared with the record, and %d wrong answers", rows, count)
+	if count > 0 {
 		return errors.New(strings.Join(findings, "\n"))
 	}
 	compared, compareErr := r.db.CheckRanges(ctx, waybill.Span{}, waybill.CheckOptions{})
-	if r.printf("the replicas of %d ranges compared, and %d differ", compared.Ranges, len(compared.Differences)); len(compared.Differences) > 0 {
+	r.printf("the replicas of %d ranges compared, and %d differ", compared.Ranges, len(compared.Differences))
+	if len(compared.Differences) > 0 {
 		return fmt.Errorf("replicas differ: %+v", compared.Differences)
 	}
 	return errors.Join(err, compareErr)

@@ -42,7 +42,8 @@ func postJSON(ctx context.Context, node, path string, body object) (a answer, _ 
 	if text, err = io.ReadAll(resp.Body); err != nil {
 		return a, err
 	}
-	switch err = json.Unmarshal(text, &a); a.Error.Code {
+	err = json.Unmarshal(text, &a)
+	switch a.Error.Code {
 	case "":
 		return a, err
 	case "conflict", "aborted":

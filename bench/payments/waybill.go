@@ -174,7 +174,8 @@ func (c *cluster) transfer(ctx context.Context, style string, caller int, t tran
 	}
 	for {
 		tx := db.Begin(ctx)
-		if err = move(tx); err == nil {
+		err = move(tx)
+		if err == nil {
 			_, err = tx.Commit()
 		}
 		tx.Rollback()

@@ -209,7 +209,8 @@ func (m *Model) collect(d *Day) error {
 		oldest, read := oldestAt(m.seconds), m.disk.read.Load()
 		worth, err := m.engine.WorthCollecting(m.spans[r], oldest)
 		d.SamplesGB += float64(m.disk.read.Load()-read) / 1e9 // They do not shrink with the scale.
-		if read = m.disk.read.Load(); worth || maintenance.Sweeps(uint64(r), oldestAt(m.visited(r, m.seconds-1)), oldest, history*time.Second) {
+		read = m.disk.read.Load()
+		if worth || maintenance.Sweeps(uint64(r), oldestAt(m.visited(r, m.seconds-1)), oldest, history*time.Second) {
 			err = cmp.Or(err, m.engine.Collect(m.spans[r], oldest, committed))
 		}
 		if d.CollectionGB += m.gb(m.disk.read.Load() - read); err != nil {
@@ -263,7 +264,8 @@ func (m *Model) check() error {
 		} else if v.Timestamp != want || !bytes.Equal(v.Value, value(seed, 256)) {
 			return fmt.Errorf("as of %d, shipment %d has a header of %d, not of %d", at, i, v.Timestamp, want)
 		}
-		if checked++; checked == 20_000 {
+		checked++
+		if checked == 20_000 {
 			break
 		}
 	}

@@ -206,7 +206,8 @@ func callBatched(t *testing.T, client api.BatchClient, one *api.Call) (*api.Answ
 	}
 	for err == nil {
 		var in *api.Answers
-		if in, err = stream.Recv(); len(in.GetAnswers()) > 0 {
+		in, err = stream.Recv()
+		if len(in.GetAnswers()) > 0 {
 			return in.Answers[0], nil
 		}
 	}

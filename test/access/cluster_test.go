@@ -170,7 +170,8 @@ func tryAsk(stream *rpc.Stream, batch *wire.RequestBatch) (*wire.Response, error
 	err := stream.Send(batch)
 	for err == nil {
 		in := &wire.ResponseBatch{}
-		if err = stream.Recv(in); len(in.Found) > 0 {
+		err = stream.Recv(in)
+		if len(in.Found) > 0 {
 			return &wire.Response{}, nil
 		} else if len(in.Responses) > 0 {
 			return in.Responses[0], nil

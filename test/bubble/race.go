@@ -19,14 +19,16 @@ var running struct {
 // The detector goes by the order of synchronisation, and so finds races on one thread too.
 func Test(t *testing.T, f func(*testing.T)) {
 	running.Lock()
-	if running.bubbles++; running.bubbles == 1 {
+	running.bubbles++
+	if running.bubbles == 1 {
 		running.threads = runtime.GOMAXPROCS(1)
 	}
 	running.Unlock()
 	defer func() {
 		running.Lock()
 		defer running.Unlock()
-		if running.bubbles--; running.bubbles == 0 {
+		running.bubbles--
+		if running.bubbles == 0 {
 			runtime.GOMAXPROCS(running.threads)
 		}
 	}()

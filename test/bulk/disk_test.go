@@ -132,7 +132,8 @@ func TestCollectedSpaceComesBackOnDisksWithoutAFreeByte(t *testing.T) {
 		require.NoError(t, err)
 		_, err = c.Put(c.ctx, row.Key, row.Value)
 		require.NoError(t, err)
-		if written++; written%4 == 0 {
+		written++
+		if written%4 == 0 {
 			deletes = deletes.Delete(row.Key)
 		}
 	}

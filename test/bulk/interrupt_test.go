@@ -23,13 +23,15 @@ func importThrough(t *testing.T, imports int, outlast bool, interrupt func(*dev.
 	for i := range imports {
 		var reads int
 		input := func(yield func(waybill.Row, error) bool) {
-			if reads++; reads > 1 {
+			reads++
+			if reads > 1 {
 				yield(waybill.Row{}, fmt.Errorf("input %d was read twice", i))
 				return
 			}
 			rows := 0
 			for row, err := range randomRows(fmt.Sprintf("rows/%d/", i), bytes) {
-				if rows++; rows == bytes/rowBytes/2 {
+				rows++
+				if rows == bytes/rowBytes/2 {
 					reached()
 					<-goOn
 				}

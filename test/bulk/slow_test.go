@@ -39,7 +39,8 @@ func (c *cluster) awaitCatchUp(node int, prefix string) (replicas, ranges int) {
 	number := c.number(node)
 	for r, err := range c.Ranges(c.ctx, waybill.Prefix(prefix)) {
 		require.NoError(c.t, err)
-		if ranges++; slices.Contains(r.Replicas, number) {
+		ranges++
+		if slices.Contains(r.Replicas, number) {
 			replicas++
 			// Only a replica that has caught up can take the lease.
 			key := []byte(max(string(r.Span.From), prefix))

@@ -29,7 +29,8 @@ func (s *stage) keepBusy(name string) {
 // First, so many short runs are made to lose, after which its locks last longer.
 func (s *stage) rewrite(lost int, work time.Duration, read ...any) {
 	at, err := s.transact("update", func(r *run) error {
-		if lost--; lost >= 0 {
+		lost--
+		if lost >= 0 {
 			if _, err := r.read("get", s.key("a")); err != nil {
 				return err
 			}

@@ -219,7 +219,8 @@ var (
 
 func (r *run) ask(words ...any) ([]string, error) {
 	r.say(words...)
-	if r.mark, r.words, r.err = r.next(); r.mark != "got" {
+	r.mark, r.words, r.err = r.next()
+	if r.mark != "got" {
 		r.over = true
 		return nil, errRunOver
 	}

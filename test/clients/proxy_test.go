@@ -36,7 +36,8 @@ type link struct {
 }
 
 func (l *link) cut() {
-	if l.client.Close(); !l.kept.Load() {
+	l.client.Close()
+	if !l.kept.Load() {
 		l.server.Close()
 	}
 }

@@ -178,7 +178,8 @@ func transactions(s *stage) {
 			return err
 		}
 		_, _ = r.Put(s.key("a"), nil), r.Delete(s.key("b"))
-		if seen, err = r.ask("scan", s.key(""), s.key("~")); err == nil && runs == 0 {
+		seen, err = r.ask("scan", s.key(""), s.key("~"))
+		if err == nil && runs == 0 {
 			s.store("x", marked)
 		}
 		runs++
@@ -204,7 +205,8 @@ func ownError(s *stage) {
 		s.store("z", want)
 		var got []byte
 		_, err := s.transact(op, func(r *run) (err error) {
-			if _, err = r.read("get", s.key("a")); err == nil {
+			_, err = r.read("get", s.key("a"))
+			if err == nil {
 				got, err = r.read("get", s.key("z"))
 			}
 			if err == nil && result != nil {
@@ -416,7 +418,8 @@ func cutScan(s *stage) {
 		}
 		cuts := s.net.cutEvery(1_500_000, 3, func() {})
 		_, err := s.start("scan", s.key(""), s.key("~"), 1150, order).end(func(item []string) {
-			if got = append(got, string(unhex(item[0]))); len(got) == 1 {
+			got = append(got, string(unhex(item[0])))
+			if len(got) == 1 {
 				s.store(want[1100][len(s.prefix):], nil)
 			}
 			require.Len(s, unhex(item[1]), 5000)
@@ -437,7 +440,8 @@ func cutFeed(s *stage) {
 		}
 		cuts := s.net.cutEvery(1_500_000, 2, func() {})
 		_, err := s.start("changes", s.key(""), cursor, wanted).end(func(item []string) {
-			if got = append(got, string(unhex(item[0]))); len(got) == 1 {
+			got = append(got, string(unhex(item[0])))
+			if len(got) == 1 {
 				s.store("0", marked)
 			}
 		})
@@ -484,7 +488,8 @@ func followerOutage(s *stage) {
 	s.store("a", marked)
 	var got []string
 	_, err := s.start("changes", s.key(""), cursor, 2).end(func(item []string) {
-		if got = append(got, string(unhex(item[0]))); len(got) == 1 {
+		got = append(got, string(unhex(item[0])))
+		if len(got) == 1 {
 			s.net.divert(brokenProxy(s.T))
 			s.store("b", marked)
 			time.Sleep(impatient + time.Second)

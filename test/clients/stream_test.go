@@ -176,7 +176,8 @@ func (tx *streamTxn) step(step *api.Step) (*api.Answer, error) {
 	if tx.id == 0 {
 		tx.id = answer.GetId()
 	}
-	if tx.again = answer.GetAgain(); tx.again {
+	tx.again = answer.GetAgain()
+	if tx.again {
 		return nil, errRunOver
 	}
 	return answer, err

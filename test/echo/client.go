@@ -85,7 +85,8 @@ func send(ctx context.Context, conns []*conn, rate float64, duration time.Durati
 		lanes[i] = newHistogram()
 		running.Go(func() {
 			loadgen.OpenLoop(ctx, began, time.Second+duration, rate/float64(len(lanes)), func(due time.Time) {
-				if conns[rand.IntN(len(conns))].call(); due.After(counted) {
+				conns[rand.IntN(len(conns))].call()
+				if due.After(counted) {
 					mu.Lock()
 					defer mu.Unlock()
 					_ = lanes[i].RecordValue(time.Since(due).Microseconds()) // fails only after an hour

@@ -116,7 +116,8 @@ func TestLargeResultsAreGivenWhole(t *testing.T) {
 				require.Len(t, result.Gets[i].Value, api.MaxValueBytes)
 				require.Len(t, resp.Gets[i].Value, api.MaxValueBytes)
 			}
-			if commits++; id == "" {
+			commits++
+			if id == "" {
 				commits++
 			}
 		}
@@ -139,7 +140,8 @@ func TestUnreadGRPCAnswersGiveTheirRoomBack(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, call.SendMsg(request))
 		}
-		if time.Sleep(time.Second); exits {
+		time.Sleep(time.Second)
+		if exits {
 			require.NoError(t, conn.Close())
 		}
 		_, err = api.NewKVClient(c.dial(0)).Get(within(t, 20*time.Second), &api.GetRequest{Key: []byte("k")})

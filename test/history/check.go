@@ -83,7 +83,8 @@ func Check(record *Record) Report {
 }
 
 func (c *checker) violate(promise, check string, ops []*Op, format string, args ...any) {
-	if c.found[check]++; c.found[check] <= maxEach {
+	c.found[check]++
+	if c.found[check] <= maxEach {
 		c.report.Violations = append(c.report.Violations, Violation{promise, check, fmt.Sprintf(format, args...), ops})
 	}
 }

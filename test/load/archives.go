@@ -31,7 +31,8 @@ func (c *client) expire(ctx context.Context) {
 // unexpired returns at or, if that may have expired, a time that the links must still cover: often the
 // very first. The caller holds c.mu.
 func (c *client) unexpired(at uint64) uint64 {
-	if c.lapse(); at >= c.expired {
+	c.lapse()
+	if at >= c.expired {
 		return at
 	}
 	link := c.links[len(c.links)-1-c.IntN(min(len(c.links), 16))]
@@ -113,7 +114,8 @@ func (c *client) archiveDiff(ctx context.Context, archive *waybill.Archive, op *
 		if err != nil {
 			return err
 		}
-		if delete(state, string(change.Key)); change.After != nil {
+		delete(state, string(change.Key))
+		if change.After != nil {
 			state[string(change.Key)] = string(change.After.Value)
 		}
 	}
@@ -136,7 +138,8 @@ func (c *client) archiveHistory(ctx context.Context, archive *waybill.Archive, o
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lapse(); failure != nil && !reachesBack(failure, op.ReadAt, c.expired) {
+	c.lapse()
+	if failure != nil && !reachesBack(failure, op.ReadAt, c.expired) {
 		return failure
 	}
 	op.Kind, op.Reads, op.Expired = history.Versions, []history.Read{read}, c.expired

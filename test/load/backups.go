@@ -24,7 +24,8 @@ func (c *client) addLink(ctx context.Context, full bool) error {
 	}
 	link.Start = c.startOfCover(link)
 	op.ReadAt, op.TxnID = uint64(link.Start), link.Manifest
-	if c.end(op, link.End, err); err == nil {
+	c.end(op, link.End, err)
+	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.links = append(c.links, link)
@@ -127,7 +128,8 @@ func (c *client) endRestore(ctx context.Context, op *history.Op, job waybill.Job
 		_ = c.scanAll(ctx, target, 0) // the record has the error
 		restored, err = c.db.WaitRestore(ctx, job, nil)
 	}
-	if c.end(op, restored.Timestamp, err); err == nil {
+	c.end(op, restored.Timestamp, err)
+	if err == nil {
 		op.Sum = &history.Sum{Span: target, Rows: restored.Rows, Hex: restored.Sum}
 	} else if op.Outcome == history.Unknown {
 		c.doubtJob(op, sentinel)

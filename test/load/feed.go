@@ -118,7 +118,8 @@ func (c *client) noteFeed(name string, s history.Span, since uint64, events iter
 		if op.Feed.Resolved = uint64(event.Resolved); since == 0 {
 			op.Feed.Since = op.Feed.Resolved
 		}
-		if c.end(op, 0, err); err != nil {
+		c.end(op, 0, err)
+		if err != nil {
 			return since, err
 		}
 		since, op = uint64(event.Resolved), nil

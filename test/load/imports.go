@@ -35,7 +35,8 @@ func (c *client) runImport(ctx context.Context, op *history.Op, options waybill.
 func (c *client) endImport(ctx context.Context, op *history.Op, options waybill.ImportOptions, result waybill.ImportResult, err error) {
 	switch {
 	case !options.Hold:
-		if c.end(op, result.Timestamp, err); err == nil {
+		c.end(op, result.Timestamp, err)
+		if err == nil {
 			op.TxnID, op.Written = result.Job.String(), new(int(result.Rows+result.Deleted))
 		} else if op.Outcome == history.Unknown {
 			c.doubtJob(op, history.Key(op.Writes[0].Key))
@@ -105,7 +106,8 @@ func (c *client) decide(ctx context.Context, op *history.Op, job waybill.JobID) 
 	}
 	at, err := c.db.CommitImport(ctx, job)
 	c.end(op, at, err)
-	if race.Wait(); aborted {
+	race.Wait()
+	if aborted {
 		c.learn(op, replyOf(0, waybill.ErrAborted))
 	}
 	c.doubt(op, (*client).askImport)

@@ -13,7 +13,8 @@ func (c *client) arrive(ctx context.Context) {
 	defer cancel()
 	op := c.recorder.Begin(history.Txn, "open")
 	db, err := c.Open(opening)
-	if c.end(op, 0, err); err != nil {
+	c.end(op, 0, err)
+	if err != nil {
 		return
 	}
 	defer db.Close()

@@ -245,7 +245,8 @@ func (c *client) written() []string {
 	for _, op := range c.recorder.Record().Ops {
 		for _, w := range op.Writes {
 			if w.Verb == history.Append && !keys[w.Key] {
-				if lists++; lists > finalLists {
+				lists++
+				if lists > finalLists {
 					continue
 				}
 			}

@@ -126,7 +126,8 @@ func (c *client) stubUpdate(ctx context.Context, stub Stub) {
 		request.Writes = append(request.Writes, &api.TxnRequest_Write{Key: []byte(key), Value: []byte(value(op, i))})
 	}
 	done, err := stub.Txn(ctx, request)
-	if c.end(op, waybill.Timestamp(done.GetTimestamp()), stubError(err, waybill.ErrOutcomeUnknown)); op.Outcome != history.Unknown {
+	c.end(op, waybill.Timestamp(done.GetTimestamp()), stubError(err, waybill.ErrOutcomeUnknown))
+	if op.Outcome != history.Unknown {
 		return
 	}
 	c.keep(doubt{op: op, ask: func(c *client, ctx context.Context, op *history.Op) error {

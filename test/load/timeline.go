@@ -63,7 +63,8 @@ func (c *client) scanAndWrite(ctx context.Context) {
 	defer die()
 	runs, spoiled := 0, c.IntN(3)
 	c.transact("timeline-update", func(fn func(*waybill.Tx) error) (waybill.Timestamp, error) { return c.db.Update(ctx, fn) }, func(r run) error {
-		if runs++; runs > 2 {
+		runs++
+		if runs > 2 {
 			r.op.Name = "timeline-locked"
 		}
 		if err := r.scanSpan(r.timelineScan()); err != nil {

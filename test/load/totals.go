@@ -13,7 +13,8 @@ func (c *client) addAtOnce(ctx context.Context) {
 					return err
 				}
 			}
-			if r.planAdds(r.op); r.oneIn(2) {
+			r.planAdds(r.op)
+			if r.oneIn(2) {
 				r.op.Writes = append(r.op.Writes, r.putOrDelete(r.op, 0, r.key(registers())))
 			}
 			return nil

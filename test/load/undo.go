@@ -73,8 +73,9 @@ func (c *client) revertAs(ctx context.Context, kind history.Kind, name string) {
 	}
 	writes := []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), {Verb: history.Delete, Key: p + "added"}}
 	reverted, err := c.db.Revert(ctx, waybill.Prefix(p), before)
+	c.end(op, reverted.Timestamp, err)
 	// Its values were committed before, so only a revert that applied may list them.
-	if c.end(op, reverted.Timestamp, err); err == nil {
+	if err == nil {
 		op.Writes = writes
 	} else if op.Outcome == history.Unknown {
 		c.keep(doubt{op: op, last: true, ask: func(c *client, ctx context.Context, op *history.Op) error {

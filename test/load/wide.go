@@ -92,7 +92,8 @@ func (c *client) reuseID(ctx context.Context) {
 		op.TxnID = id
 		op.Writes = []history.Write{{Verb: history.Put, Key: c.key(registers()), Value: value(op, 0)}}
 		result, err := c.db.Exec(ctx, oneShot(op).WithID(id))
-		if c.end(op, result.Timestamp, err); op.Outcome == history.Unknown {
+		c.end(op, result.Timestamp, err)
+		if op.Outcome == history.Unknown {
 			c.doubt(op, (*client).resendRival)
 		}
 	}

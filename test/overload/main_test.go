@@ -35,7 +35,8 @@ func TestMain(m *testing.M) {
 	if short.SkipsPackage() {
 		return
 	}
-	if flag.Parse(); *binary == "" {
+	flag.Parse()
+	if *binary == "" {
 		dir, err := os.MkdirTemp("", "waybill-overload-")
 		if err != nil {
 			panic(err)

@@ -188,7 +188,8 @@ func (b *bank) record(due time.Time, txn bool, err error) {
 	if txn {
 		t = &b.seconds[i].txns
 	}
-	if t.due++; err == nil {
+	t.due++
+	if err == nil {
 		t.took = append(t.took, took)
 	} else {
 		t.failed++

@@ -87,7 +87,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X8", "a replay trusts the locks that it took first",
-		[]edit{{"internal/client/kv/company.go", "if s.take(resp); s.lock", "if s.first {\ncontinue\n}\nif s.take(resp); s.lock"}},
+		[]edit{{"internal/client/kv/company.go", "s.take(resp)", "if s.first {\ncontinue\n}\ns.take(resp)"}},
 		simTests, "TestEveryRunOfAReplayedFunctionSeesOneState",
 	},
 	{

@@ -20,7 +20,7 @@ var outcomeBugs = []bug{
 	},
 	{
 		"X7", "a partial recovery keeps an outcome whose writes may be lost",
-		[]edit{{"internal/node/rescue/whole.go", "order.Doubt = p.Whole;", ""}},
+		[]edit{{"internal/node/rescue/whole.go", "order.Doubt = p.Whole", ""}},
 		"./internal/node/rescue", "TestPartialRecoveryAcknowledgesNoRepeatWhoseWritesMayBeLost",
 	},
 	{

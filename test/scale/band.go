@@ -63,7 +63,8 @@ func (f *fleet) hotBand(ctx context.Context) error {
 			})
 		})
 		err := f.watchBand(reading)
-		if stop(); errors.Join(group.Wait(), err) != nil {
+		stop()
+		if errors.Join(group.Wait(), err) != nil {
 			return errors.Join(group.Wait(), err)
 		}
 	}

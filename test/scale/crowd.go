@@ -70,7 +70,8 @@ func (f *fleet) crowd(ctx context.Context) error {
 		f.clients, f.rate, moves.Load()-movesBefore, probe.Counts()["request_redirected"]-redirects,
 		f.processCPU()-nodeCPU, admin.CPUSeconds()-ownCPU, machineLoad())
 	f.logf("read/transaction p99 in ms, and failures, by second: %s", summary(seconds))
-	if f.logf("this process has %d MiB of live heap", liveHeap()>>20); f.cluster != nil {
+	f.logf("this process has %d MiB of live heap", liveHeap()>>20)
+	if f.cluster != nil {
 		f.logf("sockets by node %v", f.sockets())
 	}
 	for _, db := range handles {

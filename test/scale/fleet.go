@@ -81,7 +81,8 @@ func (f *fleet) start(ctx context.Context) (err error) {
 }
 
 func (f *fleet) close() {
-	if f.db.Close(); f.cluster != nil {
+	f.db.Close()
+	if f.cluster != nil {
 		f.cluster.Close()
 	}
 }

@@ -44,7 +44,8 @@ func (f *fleet) ledger(ctx context.Context) error {
 			Mix: ledger.Mixes()[0], Seed: rand.Uint64(), Shipments: f.shipments, Ranges: f.ranges,
 			Duration: f.duration, Rate: f.rate, LeaseMoves: f.moves, BackupURL: f.cluster.BackupURL(),
 			Logf: func(format string, args ...any) {
-				if f.logf(format, args...); strings.HasPrefix(format, "sending") {
+				f.logf(format, args...)
+				if strings.HasPrefix(format, "sending") {
 					trafficBegins()
 				}
 			},
@@ -80,7 +81,8 @@ func (f *fleet) churn(ctx context.Context) error {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		err := f.db.Decommission(ctx, n.ID, nil)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return fmt.Errorf("decommission node %d: %w", n.ID, err)
 		}
 		f.logf("decommissioned node %d in %.1f s", n.ID, time.Since(began).Seconds())

@@ -72,7 +72,8 @@ func (f *fleet) loss(ctx context.Context) error {
 			changed += max(count-last[id], last[id]-count)
 		}
 		f.logf("%d replicas, %d more or fewer on their nodes; %.1f cores; %v", total, changed, cores, waits.take())
-		if last = counts; window == 1 {
+		last = counts
+		if window == 1 {
 			killed = time.Now()
 			f.logf("killed %d nodes for good", f.loseMachine())
 		} else if window > 1 && changed == 0 && total >= balance.Replicas*status.Ranges {
@@ -120,8 +121,11 @@ func (f *fleet) sendEvenly(ctx context.Context, w *waits) {
 			var err error
 			if key := splitKey(rand.IntN(f.ranges)); i%14 == 0 {
 				_, err = f.db.Put(ctx, key, key)
-			} else if _, err = f.db.Get(ctx, key); errors.Is(err, waybill.ErrNotFound) {
-				err = nil
+			} else {
+				_, err = f.db.Get(ctx, key)
+				if errors.Is(err, waybill.ErrNotFound) {
+					err = nil
+				}
 			}
 			w.add(time.Since(due), err)
 		})

@@ -43,7 +43,8 @@ func (r *record) add(change func(*record)) {
 func (r *record) end(failure error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Passed = failure == nil; !r.Passed {
+	r.Passed = failure == nil
+	if !r.Passed {
 		r.Error = failure.Error()
 	}
 	return r.save()

@@ -54,7 +54,8 @@ func (f *fleet) awaitLeases(ctx context.Context, ranges int, after string) error
 			return err
 		}
 		live, leases := f.leases(ctx)
-		if f.logf("%d nodes answer, with %d leases", live, leases); leases < ranges {
+		f.logf("%d nodes answer, with %d leases", live, leases)
+		if leases < ranges {
 			continue
 		}
 		held := time.Since(began)

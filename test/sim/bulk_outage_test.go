@@ -15,7 +15,8 @@ import (
 type rowSet map[string]string
 
 func (set rowSet) apply(row waybill.Row) {
-	if set[string(row.Key)] = string(row.Value); row.Deleted {
+	set[string(row.Key)] = string(row.Value)
+	if row.Deleted {
 		delete(set, string(row.Key))
 	}
 }
@@ -59,7 +60,8 @@ func (s *bulkScene) change(round int) (run func(context.Context) error, left row
 	var input []waybill.Row
 	for i := range 400 {
 		if row := (waybill.Row{Key: fmt.Appendf(nil, "r/%03d", i)}); s.dice.oneIn(2) {
-			if row.Deleted = s.dice.oneIn(5); !row.Deleted {
+			row.Deleted = s.dice.oneIn(5)
+			if !row.Deleted {
 				row.Value = fmt.Append(nil, round)
 			}
 			input = append(input, row)
@@ -104,7 +106,8 @@ func (s *bulkScene) committed() (count int) {
 			job, err = s.db.WaitJob(s.within(patience), job.ID, nil)
 			require.NotEqual(s.t, waybill.JobRunning, job.State, err)
 			s.t.Log(job.Kind, job.State, err)
-			if s.ended[job.ID] = true; job.State == waybill.JobSucceeded {
+			s.ended[job.ID] = true
+			if job.State == waybill.JobSucceeded {
 				count++
 			}
 		}
@@ -123,7 +126,8 @@ func (s *bulkScene) check() {
 	given, times := map[string]bool{}, map[waybill.Timestamp]bool{}
 	for event, err := range s.db.Feed(s.within(patience), s.span, waybill.FeedOptions{Cursor: s.cursor}) {
 		require.NoError(s.t, err)
-		if s.cursor = event.Cursor; event.Resolved == 0 {
+		s.cursor = event.Cursor
+		if event.Resolved == 0 {
 			require.False(s.t, given[string(event.Key)], "%s came twice", event.Key)
 			given[string(event.Key)], times[event.Timestamp] = true, true
 			s.copied.apply(event.Row)

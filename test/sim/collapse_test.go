@@ -104,7 +104,8 @@ func TestNoCollapseOfCallersThatRetryByThemselves(t *testing.T) {
 	requireNoCollapse(t, keptByGo, func(ctx context.Context, db *waybill.DB, _ *kv.DB, pair [][]byte) (err error) {
 		for err = waybill.ErrConflict; errors.Is(err, waybill.ErrConflict); {
 			tx := db.Begin(ctx)
-			if err = rewriteBoth(tx, tx.Get, pair); err == nil {
+			err = rewriteBoth(tx, tx.Get, pair)
+			if err == nil {
 				_, err = tx.Commit()
 			}
 			tx.Rollback()

@@ -184,7 +184,8 @@ func TestFeedIsToldOfDisksThatWentBackWithinAPeriod(t *testing.T) {
 		require.Equal(t, "lost", string(event.Key))
 		putBack()
 		// The rest of the period may have been read already.
-		if event, err, _ = next(); err == nil {
+		event, err, _ = next()
+		if err == nil {
 			s.requireNotResumed(event.Cursor)
 			_, err, _ = next()
 		}
@@ -479,7 +480,8 @@ func TestClusterOfOneThatWasPutBackRemembersItThoughItGrewAndLostADisk(t *testin
 		lost := s.requireResumed(s.written("lost"))
 		putBack()
 		for i := range 2 {
-			if s.addMachine().start(0); i == 0 {
+			s.addMachine().start(0)
+			if i == 0 {
 				s.relistFirst()
 			}
 			time.Sleep(15 * time.Second) // so that their numbers are in order

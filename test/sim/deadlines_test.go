@@ -93,7 +93,8 @@ func TestCommitsThatCannotGetTheirTurnInTimeAreRefusedInTime(t *testing.T) {
 		for _, name := range []string{"two counters", "one under own IDs"} {
 			var refused, unknown atomic.Int64
 			callers := s.crowd(len(handles), func(ctx context.Context, caller int) error {
-				if time.Sleep(rand.N(50 * time.Millisecond)); caller%3 == 0 {
+				time.Sleep(rand.N(50 * time.Millisecond))
+				if caller%3 == 0 {
 					var cancel context.CancelFunc
 					ctx, cancel = context.WithTimeout(ctx, 200*time.Millisecond)
 					defer cancel()

@@ -145,7 +145,8 @@ func (d ailingFS) Rename(from, to string) error {
 	if err := d.FS.Rename(from, to); err != nil || !d.p.alive() {
 		return err
 	}
-	if d.p.ails.overwrite(to, 0, math.MaxInt64); from == dataDir {
+	d.p.ails.overwrite(to, 0, math.MaxInt64)
+	if from == dataDir {
 		d.p.ails.setRot(nil)
 	}
 	return nil
@@ -221,7 +222,8 @@ func (f *ailingFile) WriteAt(data []byte, offset int64) (int, error) {
 		data = data[:f.disk.p.world.dice.IntN(max(len(data), 1))]
 	}
 	n, err := f.File.WriteAt(data, offset)
-	if f.disk.p.ails.overwrite(f.path, offset, offset+int64(n)); failed != nil {
+	f.disk.p.ails.overwrite(f.path, offset, offset+int64(n))
+	if failed != nil {
 		return n, failed
 	}
 	return n, err

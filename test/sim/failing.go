@@ -36,7 +36,8 @@ func (w *world) failDisks(d dice) {
 func (f fault) ail(ailment *atomic.Int32, what string) {
 	ailment.Add(1)
 	defer ailment.Add(-1)
-	if f.last("%s %s", f.target.address, what); f.dice.oneIn(2) {
+	f.last("%s %s", f.target.address, what)
+	if f.dice.oneIn(2) {
 		f.logf("%s still %s, for 6s", f.target.address, what)
 		pace.Sleep(f.ctx, 6*time.Second)
 	}

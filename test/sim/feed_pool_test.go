@@ -39,7 +39,8 @@ func (s stage) followEach(prefixes []string, pause func(i int) time.Duration) *a
 		followers.Go(func() {
 			var w watched
 			for event, err := range s.db.Follow(ctx, waybill.Prefix(prefix), 0) {
-				switch w.err = err; {
+				w.err = err
+				switch {
 				case event.Resolved != 0:
 					w.resolved, w.cursor = event.Resolved, event.Cursor
 				case err == nil && event.Key[0] != 0:

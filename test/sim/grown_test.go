@@ -23,7 +23,8 @@ func (s stage) grow() (copies []*crashfs.FS) {
 	put("old")
 	copies = append(copies, s.node(1).copyDisk(s.dice))
 	for i := range 2 {
-		if s.addMachine().start(0); i == 0 {
+		s.addMachine().start(0)
+		if i == 0 {
 			s.relistFirst()
 		}
 		for pause := 10 * time.Millisecond; pause < 10*time.Second; pause *= 2 {

@@ -58,7 +58,8 @@ func (f fault) loseRecentWrites() {
 	copied := f.target.copyDisk(f.dice)
 	time.Sleep(between(f.dice, time.Millisecond, 4*time.Second))
 	f.down(func() {
-		if f.target.crash(); f.oldDisks.Swap(nil) != nil {
+		f.target.crash()
+		if f.oldDisks.Swap(nil) != nil {
 			f.target.putBack(f.dice, copied)
 		}
 	})
@@ -127,7 +128,8 @@ func (w *world) hideOldDisk(d dice) {
 		w.takeDown(d, old)
 	}
 	copied := old.copyDisk(d)
-	if w.logf("%s's disk is copied", old.address); stopped {
+	w.logf("%s's disk is copied", old.address)
+	if stopped {
 		old.start(0)
 	}
 	time.Sleep(backAt - time.Since(began))
@@ -168,7 +170,8 @@ func (w *world) keepAway(d dice, m *machine, after, lasting time.Duration) {
 	time.Sleep(after)
 	defer w.logf("%s is back", m.address)
 	if !d.oneIn(3) {
-		if w.takeDown(d, m); !d.oneIn(3) {
+		w.takeDown(d, m)
+		if !d.oneIn(3) {
 			if err := m.forgetPositions(); err != nil {
 				w.fail("editing the log of %s: %v", m.address, err)
 			}
@@ -183,7 +186,8 @@ func (w *world) keepAway(d dice, m *machine, after, lasting time.Duration) {
 	}
 	w.logf("%s is cut off", m.address)
 	open := w.network.block(paths)
-	if time.Sleep(lasting); d.oneIn(2) {
+	time.Sleep(lasting)
+	if d.oneIn(2) {
 		w.network.reset(paths)
 	}
 	open()

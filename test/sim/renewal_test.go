@@ -71,7 +71,8 @@ func TestLongUpdateKeepsItsLocksThroughASlowSplit(t *testing.T) {
 	withFarNode(t, "b", func(s stage) {
 		key, runs := []byte("b"), 0
 		_, err := s.db.Update(s.within(2*time.Minute), func(tx *waybill.Tx) error {
-			if runs++; runs > 4 {
+			runs++
+			if runs > 4 {
 				return errors.New("the Update has lost a run that renewed its locks")
 			}
 			if _, err := tx.GetManyForUpdate([][]byte{key}); err != nil {
@@ -151,7 +152,8 @@ func disturbEachRun(t *testing.T, disturb func(s stage)) {
 		}).disperse()
 		runs := 0
 		_, err := s.db.Update(s.within(2*time.Minute), func(tx *waybill.Tx) error {
-			if runs++; runs > 4 {
+			runs++
+			if runs > 4 {
 				return errors.New("the Update has lost a run that renewed its locks")
 			}
 			if _, err := tx.GetForUpdate(key); err != nil && !errors.Is(err, waybill.ErrNotFound) {

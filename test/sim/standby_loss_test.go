@@ -126,7 +126,8 @@ func TestStandbysOwnTimesStayGoodThroughItsPromotion(t *testing.T) {
 		go func() {
 			var failure error
 			for e, err := range site.db.Follow(site.within(patience), everything, first) {
-				if failure = err; err != nil || string(e.Key) == "own" {
+				failure = err
+				if err != nil || string(e.Key) == "own" {
 					break
 				}
 			}

@@ -192,7 +192,8 @@ func TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport(t *testing.T) {
 		next := primary.link(waybill.BackupOptions{})
 		var half []byte
 		for e, err := range primary.db.Changes(primary.within(patience), everything, applied, next.End) {
-			if require.NoError(t, err); e.Resolved == 0 {
+			require.NoError(t, err)
+			if e.Resolved == 0 {
 				half = rows.Append(half, rows.Entry{Key: keys.User(e.Key), Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted})
 			}
 		}

@@ -54,7 +54,8 @@ func (s stage) link(o waybill.BackupOptions) waybill.Link {
 func (s stage) awaitStandby(wanted func(waybill.StandbyStatus) bool) (status waybill.StandbyStatus) {
 	s.t.Helper()
 	require.NoError(s.t, await(func() (err error) {
-		if status, err = s.db.Standby(s.within(patience)); err == nil && !wanted(status) {
+		status, err = s.db.Standby(s.within(patience))
+		if err == nil && !wanted(status) {
 			err = fmt.Errorf("the standby stays at %+v", status)
 		}
 		return err
@@ -134,7 +135,8 @@ func (w *standbyWatcher) read(ctx context.Context) {
 			rows, err = rowsOf(tx.Scan(everything))
 			return err
 		})
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			if before, seen := w.states[at]; seen && !slices.Equal(before, rows) {
 				w.site.fail("the state at %d has changed", at)
 			}

@@ -121,7 +121,8 @@ func TestSplitGoesOnBetweenTheKeysOfAStrandedPart(t *testing.T) {
 		s.node(5).start(0)
 		value, err := s.db.Get(s.within(patience), []byte(key))
 		require.NoError(t, err)
-		if _, err = s.db.Get(s.within(patience), []byte("b")); len(value) == 0 {
+		_, err = s.db.Get(s.within(patience), []byte("b"))
+		if len(value) == 0 {
 			require.NoError(t, err)
 		} else {
 			require.ErrorIs(t, err, waybill.ErrNotFound)

@@ -152,7 +152,8 @@ func TestUpdateWithManyScansIsNotStarved(t *testing.T) {
 		}).disperse()
 		runs := 0
 		_, err = s.db.Update(s.within(time.Minute), func(tx *waybill.Tx) error {
-			if runs++; runs > 6 {
+			runs++
+			if runs > 6 {
 				return errors.New("starved")
 			}
 			for i := range scans {

@@ -122,7 +122,8 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 		w.hideOldDisk(last)
 	}
 	w.logf("all faults have ended")
-	if time.Sleep(calmTime); w.harsh && w.awaitHealth() == nil {
+	time.Sleep(calmTime)
+	if w.harsh && w.awaitHealth() == nil {
 		w.load.Calm(ctx, calmTime, hangBound)
 	}
 	stop()

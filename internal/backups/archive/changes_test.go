@@ -51,8 +51,11 @@ func TestChangesOfABusyKeyReadItsLinkTwice(t *testing.T) {
 		if err != nil || string(keys.Bare(e.Key)) != "hot" {
 			require.NoError(t, err)
 			others = append(others, fmt.Sprint(string(e.Value), " ", last))
-		} else if last++; e.Timestamp != hlc.Timestamp(last) || string(e.Value) != strconv.Itoa(last) {
-			t.Fatalf("version %d is %q at %d", last, e.Value, e.Timestamp)
+		} else {
+			last++
+			if e.Timestamp != hlc.Timestamp(last) || string(e.Value) != strconv.Itoa(last) {
+				t.Fatalf("version %d is %q at %d", last, e.Value, e.Timestamp)
+			}
 		}
 	}
 	require.Equal(t, []string{"before 2", fmt.Sprint("after ", versions-2)}, others)

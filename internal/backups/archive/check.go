@@ -124,7 +124,8 @@ func listLink(ctx context.Context, store blob.Store, l chain.Link, at *wire.Chec
 			if err != nil {
 				return false, err
 			}
-			if objects++; madeBy(group, object.Name) {
+			objects++
+			if madeBy(group, object.Name) {
 				bytes += uint64(object.Size)
 			}
 		}

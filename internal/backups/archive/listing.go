@@ -24,7 +24,8 @@ func listAll(ctx context.Context, store blob.Store, prefixes []string, visit fun
 			if err != nil {
 				return err
 			}
-			if count++; count == listPage && prefix == chain.ObjectsPrefix {
+			count++
+			if count == listPage && prefix == chain.ObjectsPrefix {
 				return inParallel(ctx, chain.ObjectShares(), func(ctx context.Context, share string) error {
 					if share < object.Name && !strings.HasPrefix(object.Name, share) {
 						return nil

@@ -59,7 +59,8 @@ func (n *Narrower) CopyRange(ctx context.Context, name string, off, size int64, 
 		read.err = n.src.CopyRange(ctx, name, off, size, blob.Slice(read.stored))
 		close(read.done)
 	}
-	if <-read.done; read.err != nil {
+	<-read.done
+	if read.err != nil {
 		return read.err
 	}
 	_, err := to.WriteAt(read.stored, 0)
@@ -69,13 +70,16 @@ func (n *Narrower) CopyRange(ctx context.Context, name string, off, size int64, 
 func (n *Narrower) find(at indexPlace) (read *indexRead, isNew bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if read = n.recent[at]; read != nil {
+	read = n.recent[at]
+	if read != nil {
 		return read, false
 	}
-	if read = n.older[at]; read == nil {
+	read = n.older[at]
+	if read == nil {
 		read, isNew = &indexRead{done: make(chan struct{}), stored: make([]byte, at.size)}, true
 	}
-	if n.recentBytes += at.size; n.recent == nil || n.recentBytes > keptIndexBytes {
+	n.recentBytes += at.size
+	if n.recent == nil || n.recentBytes > keptIndexBytes {
 		n.older, n.recent, n.recentBytes = n.recent, map[indexPlace]*indexRead{}, at.size
 	}
 	n.recent[at] = read

@@ -43,7 +43,8 @@ func (r runs) write(ctx context.Context, store blob.Store, limits pack.Limits) (
 			sum.Add(e.Key, e.Value)
 		}
 		run, err := w.EndRun(ctx)
-		if root = append(root, run...); err == nil && place == r.ranges-1 {
+		root = append(root, run...)
+		if err == nil && place == r.ranges-1 {
 			root, err = w.Fold(ctx, root, 1)
 		}
 		if err == nil {

@@ -80,7 +80,8 @@ func planWide(t testing.TB, links, spans int, unitBytes uint64, latency time.Dur
 	var mu sync.Mutex
 	before, began := liveHeap(), time.Now()
 	src := &metered{Source: store, sample: func(request int64) {
-		if time.Sleep(latency); request%int64(16*links) == int64(4*links) {
+		time.Sleep(latency)
+		if request%int64(16*links) == int64(4*links) {
 			live := liveHeap() - before
 			mu.Lock()
 			defer mu.Unlock()
@@ -155,7 +156,8 @@ func countRows(t testing.TB, src pack.Source, catalog chain.Catalog, want span.S
 	plan, err := catalog.Plan(chain.Latest, want)
 	require.NoError(t, err)
 	for _, err := range State(t.Context(), src, plan) {
-		if count++; err != nil {
+		count++
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

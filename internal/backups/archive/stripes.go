@@ -110,7 +110,8 @@ func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object,
 				return
 			}
 			last = l.at.Name
-			if order.replace(l.advance()); l.err != nil {
+			order.replace(l.advance())
+			if l.err != nil {
 				yield(blob.Object{}, l.err)
 				return
 			}

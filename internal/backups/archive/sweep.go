@@ -82,7 +82,8 @@ func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string,
 				return cmp.Or(err, ctx.Err())
 			}
 			s.Objects, s.Bytes = s.Objects+1, s.Bytes+uint64(object.Size)
-			if batch = append(batch, object.Name); len(batch) == blob.DeleteBatch {
+			batch = append(batch, object.Name)
+			if len(batch) == blob.DeleteBatch {
 				flush()
 			}
 			return ctx.Err()

@@ -107,7 +107,8 @@ func (c *cutter) add(ref *chainpb.Ref) {
 		last.End = ref.Start
 		c.units, c.crowded = append(c.units, rest), false
 	}
-	if c.units[len(c.units)-1].Weight += ref.Weight; ref.Level == 1 {
+	c.units[len(c.units)-1].Weight += ref.Weight
+	if ref.Level == 1 {
 		i, _ := slices.BinarySearchFunc(c.ends, ref.End, bytes.Compare)
 		c.ends = slices.Insert(c.ends, i, ref.End)
 	}

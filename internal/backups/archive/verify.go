@@ -134,7 +134,8 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 		}
 		group.Go(func() (err error) {
 			var state fingerprint.Sum
-			if versions[i], state, err = t.verify(ctx, store, readers); err == nil {
+			versions[i], state, err = t.verify(ctx, store, readers)
+			if err == nil {
 				if err := chain.CheckFingerprint(t.fingerprint(), state); err != nil {
 					untrue[i] = fmt.Errorf("%s: %w", t.name, err)
 				}
@@ -150,7 +151,8 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 		return Report{}, err
 	}
 	for i, t := range trees {
-		if report.Versions += versions[i]; untrue[i] != nil {
+		report.Versions += versions[i]
+		if untrue[i] != nil {
 			failures = append(failures, untrue[i])
 		} else if damage[i] == nil {
 			v.passed[t.manifest] = versions[i]

@@ -120,7 +120,8 @@ func (s *s3Store) CopyRange(ctx context.Context, name string, off, n int64, to i
 			return err
 		}
 		defer body.Close()
-		if size = info.Size; size != n {
+		size = info.Size
+		if size != n {
 			return nil
 		}
 		return fill(to, body, n)
@@ -135,7 +136,8 @@ func (s *s3Store) CopyRange(ctx context.Context, name string, off, n int64, to i
 }
 
 func rangeOptions(off, n int64) (options minio.GetObjectOptions, err error) {
-	if err = CheckRange(off, n); err == nil {
+	err = CheckRange(off, n)
+	if err == nil {
 		err = options.SetRange(off, off+n-1)
 	}
 	return options, err

@@ -76,8 +76,9 @@ func (c *Chain) extend(f File, files map[File][]byte) {
 	case f.First != next && f.Prefix != BasesPrefix:
 		c.refuse(File{LinksPrefix, c.Number, Run{next, next}}, damaged("is missing"))
 	case err == nil && len(c.Links) > 0:
+		err = link.continues(c.Last())
 		// If no marker proves the parent, it may be the stranger of the two, as may its own parents.
-		if err = link.continues(c.Last()); err != nil && markerHash(files, c.Last().ID()) == nil {
+		if err != nil && markerHash(files, c.Last().ID()) == nil {
 			c.Links = nil
 		}
 	}

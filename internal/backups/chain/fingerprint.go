@@ -20,7 +20,8 @@ func (s *StateSum) Add(e *rows.Entry) {
 	if bytes.Equal(e.Key, s.decided) {
 		return
 	}
-	if s.decided = append(s.decided[:0], e.Key...); !e.Deleted && keys.Users.Contains(e.Key) {
+	s.decided = append(s.decided[:0], e.Key...)
+	if !e.Deleted && keys.Users.Contains(e.Key) {
 		s.Sum.Add(keys.Bare(e.Key), e.Value)
 	}
 }

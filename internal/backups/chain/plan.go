@@ -90,7 +90,8 @@ func (c Catalog) Plan(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) 
 
 // covering returns the link to read for a time: one behind a flaw only if there is no other.
 func (c Catalog) covering(asOf hlc.Timestamp, want span.Set) (found Chain, link uint32, ok bool) {
-	if found, link, ok = c.sound().nearest(asOf, want); ok {
+	found, link, ok = c.sound().nearest(asOf, want)
+	if ok {
 		return *c.Find(found.Number), link, true
 	}
 	return c.nearest(asOf, want)

@@ -104,7 +104,8 @@ func (f *feed) start(refs []*chainpb.Ref, spooling bool) error {
 		return f.ctx.Err()
 	}
 	if spooling && b.size > f.BatchBytes {
-		if b.spooled = f.Spool.NewBuffer(); !b.spooled.Grow(b.size) {
+		b.spooled = f.Spool.NewBuffer()
+		if !b.spooled.Grow(b.size) {
 			b.free()
 			f.credits <- b.memory
 			return f.fetch(refs, false)
@@ -127,7 +128,8 @@ func (f *feed) next() (*chainpb.Ref, []byte, error) {
 		b := f.current
 		first := b.blocks[0]
 		stored, err := f.read(b, first)
-		if b.blocks = b.blocks[1:]; err != nil || first.ref.Level == 0 {
+		b.blocks = b.blocks[1:]
+		if err != nil || first.ref.Level == 0 {
 			return first.ref, stored, err
 		}
 		if err := b.open(first, stored); err != nil {
@@ -141,11 +143,13 @@ func (f *feed) nextBatch() (more bool, err error) {
 		b.free()
 		f.credits <- b.memory
 	}
-	if f.current = <-f.batches; f.current == nil {
+	f.current = <-f.batches
+	if f.current == nil {
 		return false, f.failure
 	}
+	err = <-f.current.fetched
 	// What the spool has not taken fails its checksum, and is then fetched again.
-	if err = <-f.current.fetched; errors.Is(err, blob.ErrLocal) {
+	if errors.Is(err, blob.ErrLocal) {
 		err = nil
 	}
 	f.grant()

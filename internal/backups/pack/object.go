@@ -46,7 +46,8 @@ func (o *object) size() int { return o.spooledBytes + len(o.held) }
 
 func (o *object) ReadAt(p []byte, offset int64) (n int, err error) {
 	if ahead := o.spooledBytes - int(offset); ahead > 0 {
-		if n, err = o.spooled.ReadAt(p[:min(len(p), ahead)], offset); err != nil || n == len(p) {
+		n, err = o.spooled.ReadAt(p[:min(len(p), ahead)], offset)
+		if err != nil || n == len(p) {
 			return n, err
 		}
 	}
@@ -129,7 +130,8 @@ func (s *objects) close(ctx context.Context) error {
 }
 
 func (s *objects) discard() {
-	if s.open.spooled.Free(); s.uploads != nil {
+	s.open.spooled.Free()
+	if s.uploads != nil {
 		s.cancel()
 		_ = s.uploads.Wait() // Nothing will refer to them.
 	}

@@ -58,7 +58,8 @@ func (r *Reader) Next() bool {
 			r.err = damaged(r.ref, "holds keys outside its bounds")
 			return false
 		}
-		if r.rest = rest; r.wanted {
+		r.rest = rest
+		if r.wanted {
 			return true
 		}
 		for len(r.want) > 0 && bytes.Compare(r.want[0].End, e.Key) <= 0 {
@@ -77,11 +78,13 @@ func (r *Reader) nextBlock() bool {
 		r.Entry.Key = r.lastKey
 	}
 	var stored []byte
-	if r.ref, stored, r.err = r.blocks.next(); r.ref == nil || r.err != nil {
+	r.ref, stored, r.err = r.blocks.next()
+	if r.ref == nil || r.err != nil {
 		return false
 	}
 	r.wanted = r.want[0].Covers(r.ref.Span())
-	if r.rest, r.err = expand(r.ref, stored, r.spare); r.ref.Codec != chainpb.Ref_NONE {
+	r.rest, r.err = expand(r.ref, stored, r.spare)
+	if r.ref.Codec != chainpb.Ref_NONE {
 		r.spare = r.rest
 	}
 	return r.err == nil

@@ -101,7 +101,8 @@ func (w Walker) visit(ctx context.Context, refs []*chainpb.Ref, reading *sync.Wa
 			}
 		}
 		index := <-coming[0]
-		if coming = coming[1:]; index.err != nil {
+		coming = coming[1:]
+		if index.err != nil {
 			return false, index.err
 		}
 		children, err := decodeIndex(ref, index.stored)

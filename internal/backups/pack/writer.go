@@ -85,7 +85,8 @@ func (w *Writer) grow(ctx context.Context, e *rows.Entry, block []byte) error {
 		w.first.Key = slices.Clone(e.Key)
 	}
 	w.last.Key, w.last.Timestamp = append(w.last.Key[:0], e.Key...), e.Timestamp
-	if w.block = block; len(w.block) < w.limits.BlockBytes {
+	w.block = block
+	if len(w.block) < w.limits.BlockBytes {
 		return nil
 	}
 	return w.endBlock(ctx)
@@ -100,7 +101,8 @@ func (w *Writer) endBlock(ctx context.Context) error {
 		return err
 	}
 	w.block, w.run = w.block[:0], append(w.run, ref)
-	if w.leaves++; w.leaves < w.limits.IndexRefs {
+	w.leaves++
+	if w.leaves < w.limits.IndexRefs {
 		return nil
 	}
 	from := len(w.run) - w.leaves

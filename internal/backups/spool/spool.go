@@ -109,7 +109,8 @@ func (b *Buffer) Free() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.free, b.chunks = append(s.free, b.chunks...), nil; len(s.files) == 0 || len(s.free) < len(s.files)*chunksPerFile {
+	s.free, b.chunks = append(s.free, b.chunks...), nil
+	if len(s.files) == 0 || len(s.free) < len(s.files)*chunksPerFile {
 		return
 	}
 	for _, file := range s.files {

@@ -117,7 +117,8 @@ func (b *Backlog) step(latest Flow) {
 	excused := b.excused() && !swamped
 	b.young = max(b.young-1, 0)
 	if b.order == Shedding {
-		if b.shedding++; b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
+		b.shedding++
+		if b.shedding < sheddingSteps && (latest.growth() > latest.Sent/steadyShare || latest.Begun > smallBacklog) {
 			return
 		}
 		b.last, b.shedding, b.steadied, b.order = [steps]Flow{}, 0, 0, NewestFirst

@@ -27,7 +27,8 @@ func shedsAfter(period time.Duration) (now time.Duration, shed bool) {
 		}
 		if now%(100*time.Millisecond) == 0 {
 			_, flow := w.Tick(b.Order())
-			if b.Tick(now, flow); b.Order() == Shedding {
+			b.Tick(now, flow)
+			if b.Order() == Shedding {
 				return now, true
 			}
 		}

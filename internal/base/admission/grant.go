@@ -67,7 +67,8 @@ func (g *grantor) Enter(q Queue) Entry {
 
 // Leave counts work out of a queue. If it was served, the time that it took counts towards the load.
 func (g *grantor) Leave(e Entry, took time.Duration, served bool) {
-	if g.meters[e.queue].leave(e.period); served {
+	g.meters[e.queue].leave(e.period)
+	if served {
 		g.meters[e.queue].add(took)
 	}
 }
@@ -94,7 +95,8 @@ func (g *grantor) endPeriod() {
 	load, resting := r.load, r.resting()
 	g.mu.Unlock()
 	g.setLoad(load)
-	if g.timing.Store(false); !resting {
+	g.timing.Store(false)
+	if !resting {
 		g.keepTime()
 	}
 }

@@ -66,7 +66,8 @@ func (m *model) call(from *sender, stage Stage) {
 }
 
 func (m *model) fail(c *call) {
-	if m.count.failed++; m.again {
+	m.count.failed++
+	if m.again {
 		m.back = append(m.back, c.from)
 	}
 }

@@ -72,7 +72,8 @@ func (s *swamp) allowance() allowance {
 }
 
 func (s *swamp) step(latest processStep) {
-	if s.stuck++; !s.swamped || !latest.behind {
+	s.stuck++
+	if !s.swamped || !latest.behind {
 		s.stuck = 0
 	}
 	starting := latest.created*callsPerGoroutine >= latest.calls

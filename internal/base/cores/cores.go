@@ -45,7 +45,8 @@ func FollowLoad(ctx context.Context) {
 		}
 		lastAt, lastUsed, before := at, used, g.threads
 		at, used = time.Now(), cpuTime()
-		if g.observe(at.Sub(lastAt), used-lastUsed, waits.lateShare()); g.threads != before {
+		g.observe(at.Sub(lastAt), used-lastUsed, waits.lateShare())
+		if g.threads != before {
 			runtime.GOMAXPROCS(min(g.threads+sleepers, g.most))
 		}
 		if g.threads < g.most && marking.due(readHeap(&samples)) {

@@ -131,7 +131,8 @@ func (f lossyFile) Sync() error {
 	f.fs.untilFailure--
 	fails := f.fs.untilFailure == 0
 	for offset, dirty := range f.dirty {
-		if f.dirty[offset] = false; dirty && !fails {
+		f.dirty[offset] = false
+		if dirty && !fails {
 			delete(f.dirty, offset)
 		}
 	}

@@ -39,7 +39,8 @@ func (g *Gaps) Left(began, lastArrival, ended time.Duration, calls int) {
 	g.calls = calls
 	wasted := float64(ended-max(lastArrival, began)) / float64(max(ended-began, 1))
 	g.wasted += (wasted - g.wasted) / averagedGaps
-	if g.left++; g.wasted < wastedShare && g.same < sameShare {
+	g.left++
+	if g.wasted < wastedShare && g.same < sameShare {
 		return
 	}
 	if g.left > 16*averagedGaps {

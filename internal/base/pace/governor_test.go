@@ -69,7 +69,8 @@ func TestCallersThatWaitLoseLittleAfterAPause(t *testing.T) {
 				if from <= now && now < to {
 					continue
 				}
-				if waiting = g.Waits(now, 2*halved(waiting), 2*time.Millisecond); waiting {
+				waiting = g.Waits(now, 2*halved(waiting), 2*time.Millisecond)
+				if waiting {
 					slowed += 2 * time.Millisecond
 				}
 			}

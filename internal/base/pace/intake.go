@@ -45,7 +45,8 @@ func (in *Intake) Count(calls int) { in.calls.Add(int64(calls)) }
 func (in *Intake) Await() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.awaited, in.hurryUntil = in.awaited+1, time.Now().Add(intakeGap); in.gap != nil {
+	in.awaited, in.hurryUntil = in.awaited+1, time.Now().Add(intakeGap)
+	if in.gap != nil {
 		in.gap.Reset(0)
 	}
 }

@@ -27,7 +27,8 @@ func TestQueueIsInOrderButForTheTurnOfOneWhoGaveUp(t *testing.T) {
 						q.Leave(gaveUp)
 					}
 				})
-				if time.Sleep(time.Millisecond); i == 2 {
+				time.Sleep(time.Millisecond)
+				if i == 2 {
 					cancel()
 				}
 			}

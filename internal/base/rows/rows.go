@@ -123,7 +123,8 @@ func (e *Entry) Cut(block []byte) (rest []byte, err error) {
 	var attributes, keyEnd, size uint64
 	var author []byte
 	if len(block) > 1 && block[0] == attributesMark[0] && block[1] == attributesMark[1] {
-		if attributes, author, block = cutAttributes(block[len(attributesMark):]); block == nil {
+		attributes, author, block = cutAttributes(block[len(attributesMark):])
+		if block == nil {
 			return nil, errMalformed
 		}
 	}
@@ -131,19 +132,24 @@ func (e *Entry) Cut(block []byte) (rest []byte, err error) {
 		// Most rows have a key under 128 bytes and a value under 8 KiB. Which have one under 64 bytes cannot be predicted.
 		long := block[1] >> 7
 		keyEnd, size, block = uint64(block[0]), uint64(block[1]&0x7f)|uint64(block[2]*long)<<7, block[2+long:]
-	} else if keyEnd, size, block = cutLengths(block); block == nil {
-		return nil, errMalformed
+	} else {
+		keyEnd, size, block = cutLengths(block)
+		if block == nil {
+			return nil, errMalformed
+		}
 	}
 	timestamp, n := uint64(0), 1
 	if len(block) == 0 || block[0] != 0 {
-		if timestamp, n = longUvarint(block); n <= 0 {
+		timestamp, n = longUvarint(block)
+		if n <= 0 {
 			return nil, errMalformed
 		}
 	}
 	block = block[n:]
 	job, n := uint64(0), 1
 	if len(block) == 0 || block[0] != 0 {
-		if job, n = longUvarint(block); n <= 0 {
+		job, n = longUvarint(block)
+		if n <= 0 {
 			return nil, errMalformed
 		}
 	}

@@ -9,7 +9,8 @@ import (
 // an array within the list's owner, where it takes neither an allocation nor a cache miss of its own.
 func DropFirst[T any](list []T, n int, room []T) []T {
 	if unsafe.SliceData(list) != &room[0] {
-		if clear(room); len(list) <= len(room) {
+		clear(room)
+		if len(list) <= len(room) {
 			return append(room[:0], list[n:]...)
 		}
 	}

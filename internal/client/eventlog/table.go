@@ -124,7 +124,8 @@ func Sweep(ctx context.Context, db *kv.DB) (err error) {
 				if err == nil {
 					err = tx.Delete(row.Key)
 				}
-				if swept++; err != nil {
+				swept++
+				if err != nil {
 					return err
 				}
 			}

@@ -173,7 +173,8 @@ func (f *reader) askOnce(ctx context.Context, id wire.StoreID, req *wire.IdleReq
 func (f *reader) askAny(ctx context.Context, req *wire.IdleRequest) (_ *wire.IdleResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, tablePatience<<min(f.failures/3, 4))
 	defer func() {
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			f.failures++
 		} else {
 			f.failures = 0

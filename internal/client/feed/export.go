@@ -95,7 +95,8 @@ func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.S
 		for !rest.Empty() {
 			bounded, cancel := f.bounded(ctx)
 			route, err := f.router.Locate(bounded, rest.Start, false)
-			if cancel(); err != nil && !f.Follow {
+			cancel()
+			if err != nil && !f.Follow {
 				return err
 			}
 			piece := rest // Its export finds the way by itself, or fails.
@@ -164,7 +165,8 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 		case resp.ResumeBelow != 0 && oldest == 0:
 			return false, api.Errorf(api.Code_INTERNAL, "an export stopped among the versions of %q, and gave none", key)
 		case resp.ResumeBelow != 0 && oldest > since+1:
-			if ends = append(ends, oldest-1); !give(page{}) {
+			ends = append(ends, oldest-1)
+			if !give(page{}) {
 				return false, nil
 			}
 		case !give(page{block: resp.Block, reached: resp.Reached}):

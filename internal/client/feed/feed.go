@@ -274,7 +274,8 @@ func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 		if err := wait(); err != nil {
 			return err
 		}
-		if f.at.Key, f.at.At = g.last.Key, g.last.At; f.at.Key != nil {
+		f.at.Key, f.at.At = g.last.Key, g.last.At
+		if f.at.Key != nil {
 			g.rest = f.unread()
 		}
 	}

@@ -116,7 +116,8 @@ func (w *idleWatch) hasMoreRanges(n int) bool {
 	ctx, cancel := context.WithTimeout(w.ctx, idlePatience)
 	defer cancel()
 	for _, err := range w.router.Ranges(ctx, w.span) {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			return err == nil
 		}
 	}

@@ -65,7 +65,8 @@ func TestBacklogBehindASlowGrantStaysInBatches(t *testing.T) {
 				if from == nil {
 					asked := time.Now()
 					time.Sleep(max(time.Until(served), roundTrip))
-					if trips <- struct{}{}; b == nil {
+					trips <- struct{}{}
+					if b == nil {
 						return
 					}
 					bs.granted(b, asked, time.Since(asked)/2)

@@ -51,7 +51,8 @@ func (tx *Tx) welcome(guests []*guest, hottest *wire.Response) error {
 	for _, g := range guests {
 		for _, s := range g.sights {
 			req := tx.getRequest(s.key, c.at, hlc.Max, s.lock && !s.first)
-			if requests = append(requests, req); req.Get.LockOwner != 0 {
+			requests = append(requests, req)
+			if req.Get.LockOwner != 0 {
 				req.Get.Holds, req.Get.AtOnce, c.locked = wire.TopRank, true, append(c.locked, s.key)
 			}
 		}
@@ -65,14 +66,17 @@ func (tx *Tx) welcome(guests []*guest, hottest *wire.Response) error {
 		sights, agrees := slices.Clone(g.sights), true
 		for i, resp := range responses[:len(sights)] {
 			s := &sights[i]
-			if s.take(resp); s.lock && !s.first {
-				if tx.db.crowded.noteLock(s.key, resp); !resp.Unlocked {
+			s.take(resp)
+			if s.lock && !s.first {
+				tx.db.crowded.noteLock(s.key, resp)
+				if !resp.Unlocked {
 					c.locked = append(c.locked, s.key)
 				}
 			}
 			agrees = agrees && !resp.Uncertain && !resp.Unlocked && s.since <= hottest.AgreesUntil
 		}
-		if responses = responses[len(sights):]; agrees {
+		responses = responses[len(sights):]
+		if agrees {
 			c.guests[g] = sights
 		}
 	}

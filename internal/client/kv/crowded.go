@@ -67,7 +67,8 @@ func (c *crowdedKeys) remove(key []byte) {
 func (c *crowdedKeys) noteLock(key []byte, resp *wire.Response) {
 	if k := c.find(key); resp != nil && resp.Error == nil && !resp.Uncertain && (resp.Met || resp.Heat > 0 || k.heat > 0) {
 		k.crowded = resp.Met && resp.Heat >= warmHeat || k.crowded && resp.Heat >= steadyHeat
-		if k.heat = resp.Heat; resp.Unlocked {
+		k.heat = resp.Heat
+		if resp.Unlocked {
 			k.heat = max(k.heat, 1) // so that it is not asked for among the cold ones again
 		}
 		c.keep(k)

@@ -39,7 +39,8 @@ func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	if tx.claim.Conflicts == 0 {
 		var from *handover
-		if tx.batch, from = tx.db.batches.join(tx.ctx, key, nil); from != nil {
+		tx.batch, from = tx.db.batches.join(tx.ctx, key, nil)
+		if from != nil {
 			return tx.takeOver(key, from), nil
 		}
 	}
@@ -52,7 +53,8 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 		tx.leaveBatch()
 		return nil, tx.lockFailed(err)
 	}
-	if tx.heardOfLock(key, resp); tx.batch != nil {
+	tx.heardOfLock(key, resp)
+	if tx.batch != nil {
 		tx.db.batches.granted(tx.batch, asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
@@ -154,9 +156,10 @@ func (tx *Tx) passOn(row *wire.Row) {
 func (tx *Tx) offer(write *wire.Write, position uint32) (taken bool) {
 	b := tx.endTurn()
 	tx.company.exclude(&tx.writes)
-	if taken = tx.db.batches.leave(b, &handover{
+	taken = tx.db.batches.leave(b, &handover{
 		write: write, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
-	}); taken {
+	})
+	if taken {
 		tx.company = nil
 		tx.forgetLock(b.key)
 	}

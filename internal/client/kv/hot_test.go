@@ -191,7 +191,8 @@ func TestHotKeyCountsEveryCommit(t *testing.T) {
 				_, err = clients[i%len(clients)].Update(f.ctx, func(tx *waybill.Tx) error {
 					value, err := tx.GetForUpdate([]byte("n"))
 					count, _ = strconv.ParseInt(string(value), 10, 64)
-					if count++; count%3 == 0 {
+					count++
+					if count%3 == 0 {
 						err = errors.Join(err, tx.Put([]byte("copy"), strconv.AppendInt(nil, count, 10)))
 					}
 					return errors.Join(err, tx.Put([]byte("n"), strconv.AppendInt(nil, count, 10)))
@@ -248,7 +249,8 @@ func TestSlowTransactionDoesNotStarve(t *testing.T) {
 	}
 	runs := 0
 	_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
-		if runs++; runs > 12 {
+		runs++
+		if runs > 12 {
 			return errors.New("starved")
 		}
 		_, read := tx.Get([]byte("z"))
@@ -297,7 +299,8 @@ func TestScanningTransactionDoesNotStarve(t *testing.T) {
 			}
 			runs := 0
 			_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
-				if runs++; runs > 12 {
+				runs++
+				if runs > 12 {
 					return errors.New("starved")
 				}
 				for _, err := range tx.Scan(waybill.Between(nil, []byte("t")), options...) {

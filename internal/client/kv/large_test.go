@@ -57,7 +57,8 @@ func TestLocksDoNotCountTowardsTheLimit(t *testing.T) {
 			if _, err := tx.GetMany(append(wanted, wanted[0])); err != nil {
 				return err
 			}
-			if conflicts--; conflicts >= 0 {
+			conflicts--
+			if conflicts >= 0 {
 				f.put(string(wanted[1]), "changed")
 			}
 			for _, key := range wanted {

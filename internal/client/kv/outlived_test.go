@@ -29,7 +29,8 @@ func TestTransactionThatOutlivesHistoryRunsAgain(t *testing.T) {
 		if _, err := tx.Get([]byte("a")); err != nil {
 			return err
 		}
-		if runs++; runs == 1 {
+		runs++
+		if runs == 1 {
 			collect := &wire.Collect{Oldest: uint64(f.put("c", "3"))}
 			_, err := f.cluster.KV(0).Router().Do(f.ctx, &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Collect: collect})
 			require.NoError(t, err)
@@ -52,11 +53,13 @@ func TestSnapshotFromAClockFarAheadIsNotTheCallersFault(t *testing.T) {
 	for runs := 0; runs < 2; {
 		runs = 0
 		_, err := f.View(f.ctx, func(tx *waybill.Tx) error {
-			if runs++; runs == 1 {
+			runs++
+			if runs == 1 {
 				ahead.Store(int64(time.Second))
 			}
 			_, err := tx.Get([]byte("a"))
-			if ahead.Store(0); err == nil {
+			ahead.Store(0)
+			if err == nil {
 				_, err = tx.Get([]byte("z"))
 			}
 			return err
@@ -110,7 +113,8 @@ func TestViewThatAlwaysOutlivesHistoryEnds(t *testing.T) {
 	f.put("a", "1", "b", "2")
 	runs := 0
 	_, err := f.View(f.ctx, func(tx *waybill.Tx) error {
-		if runs++; runs > 12 {
+		runs++
+		if runs > 12 {
 			return errors.New("the test has given up")
 		}
 		if _, err := tx.Get([]byte("a")); err != nil {

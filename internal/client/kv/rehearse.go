@@ -64,7 +64,8 @@ func (tx *Tx) heardOfLock(key []byte, resp *wire.Response) {
 		tx.db.crowded.noteLock(key, resp)
 		tx.db.crowded.add(key)
 	}
-	if tx.urgent = tx.urgent || resp.Contended; resp.Unlocked {
+	tx.urgent = tx.urgent || resp.Contended
+	if resp.Unlocked {
 		tx.skipped = append(tx.skipped, key)
 		if len(tx.locked) <= fewKeys {
 			tx.forgetLock(key)
@@ -105,7 +106,8 @@ func (tx *Tx) exposed(matters func(key []byte) bool) bool {
 // finish notes that the run has come to its commit, and reports whether that is better left to a replay.
 func (tx *Tx) finish() bool {
 	tx.finished, tx.earlyKey = true, tx.early.GetKey()
-	if tx.rehearsed = tx.early == nil && tx.exposed(func(key []byte) bool { return tx.writes.find(key) >= 0 }); tx.rehearsed {
+	tx.rehearsed = tx.early == nil && tx.exposed(func(key []byte) bool { return tx.writes.find(key) >= 0 })
+	if tx.rehearsed {
 		tx.had, tx.locked = tx.locked, nil
 		tx.unlockAside(tx.lockOwner, tx.had)
 	}

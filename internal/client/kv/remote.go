@@ -88,7 +88,8 @@ func (db *DB) readWithin(ctx context.Context, wanted [][]byte, at hlc.Timestamp,
 	var large []int
 	keyBytes, valueBytes := 0, 0
 	for i, size := range sizes {
-		if keyBytes, valueBytes = keyBytes+len(wanted[i]), valueBytes+size; rows[i] == nil {
+		keyBytes, valueBytes = keyBytes+len(wanted[i]), valueBytes+size
+		if rows[i] == nil {
 			large = append(large, i)
 		}
 	}
@@ -119,7 +120,8 @@ func (db *DB) OnePage(ctx context.Context, s span.Span, o ScanOptions) (_ Page, 
 		return Page{}, rest, err
 	}
 	c.pass(resp)
-	if c.left -= len(resp.Rows); !c.done() {
+	c.left -= len(resp.Rows)
+	if !c.done() {
 		rest = c.rest
 	}
 	return Page{Rows: resp.Rows, At: cmp.Or(o.At, resp.Timestamp)}, rest, nil

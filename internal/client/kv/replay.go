@@ -106,7 +106,8 @@ func (tx *Tx) stage(s *script) error {
 	for range maxClimbs {
 		for i := range s.sights {
 			sight := &s.sights[i]
-			if sight.row = nil; sight.lock {
+			sight.row = nil
+			if sight.lock {
 				heat := tx.db.crowded.find(sight.key).heat
 				sight.rank, sight.first = wire.Rank(sight.key, heat), sight.first || heat >= firstHeat
 			}
@@ -147,7 +148,8 @@ func (tx *Tx) lockSight(s *sight, get *wire.Get) (*wire.Response, error) {
 		return nil, tx.lockFailed(err)
 	}
 	s.take(resp)
-	if tx.heardOfLock(s.key, resp); len(tx.script.sights) > 1 {
+	tx.heardOfLock(s.key, resp)
+	if len(tx.script.sights) > 1 {
 		tx.db.crowded.noteCompany(s.key)
 	}
 	return resp, nil
@@ -163,7 +165,8 @@ func (tx *Tx) lockHottest(holds uint64) (bool, error) {
 	}
 	if !s.durable && holds == 0 {
 		var from *handover
-		if tx.batch, from = tx.db.batches.join(tx.ctx, top.key, own); from == turnedAway {
+		tx.batch, from = tx.db.batches.join(tx.ctx, top.key, own)
+		if from == turnedAway {
 			tx.batch = nil
 			s.missed()
 			return false, nil
@@ -218,11 +221,13 @@ func (tx *Tx) adopt(own *guest) {
 	sights := tx.company.leave(own)
 	copy(tx.script.sights, sights)
 	for _, s := range sights {
-		if tx.snapshot.reads = append(tx.snapshot.reads, &wire.Span{Start: s.key}); s.lock && !s.first {
+		tx.snapshot.reads = append(tx.snapshot.reads, &wire.Span{Start: s.key})
+		if s.lock && !s.first {
 			tx.willLock(s.key)
 		}
 	}
-	if tx.snapshot.at = tx.company.at; tx.early != nil {
+	tx.snapshot.at = tx.company.at
+	if tx.early != nil {
 		tx.early.Chain = tx.company.chain
 	}
 }

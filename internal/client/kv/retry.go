@@ -69,7 +69,8 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		tx := db.Begin(ctx)
 		tx.managed, tx.readOnly, tx.mayReadEarly, tx.contested = true, readOnly, early, hot
 		tx.claim.Since, tx.claim.Conflicts = since, uint32(tries-1)
-		if tx.tentative = !readOnly && replays > 0 && (hot == nil || next != nil); tx.tentative {
+		tx.tentative = !readOnly && replays > 0 && (hot == nil || next != nil)
+		if tx.tentative {
 			tx.contested = nil
 		}
 		if lost > 0 {
@@ -89,7 +90,8 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 				return fn(tx)
 			}
 			replays--
-			if tx.spoilt = tx.stage(next); tx.spoilt != nil {
+			tx.spoilt = tx.stage(next)
+			if tx.spoilt != nil {
 				if tx.spoilt == error(errOldHolder) { //nolint:errorlint // Errors of one code count as the same.
 					replays = 0
 				}
@@ -107,8 +109,9 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		}
 		if !began.IsZero() {
 			took := time.Since(began)
+			longest = max(longest, took)
 			// Further runs would lock ever more, for ever longer, in vain if a range that they write is lost (X10).
-			if longest = max(longest, took); took >= stalledRun && tx.finished && !tx.rehearsed {
+			if took >= stalledRun && tx.finished && !tx.rehearsed {
 				if err := db.awaitRanges(ctx, tx.writes.list); err != nil && ctx.Err() != nil {
 					return 0, err
 				}
@@ -128,7 +131,8 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		} else if tx.finished || !tx.rehearsed {
 			wanted, lost, hot = nil, 0, hot.after(tx)
 		}
-		if next = nil; replays > 0 && !readOnly {
+		next = nil
+		if replays > 0 && !readOnly {
 			next = tx.nextScript()
 		}
 		if tx.rehearsed {

@@ -122,7 +122,8 @@ func (tx *Tx) fetch(key []byte, lock, timed bool) (*wire.Row, error) {
 	if err := tx.readsOn(lock); err != nil {
 		return nil, err
 	}
-	if lock = lock && !tx.skips(key) || tx.queuesFor(key); lock {
+	lock = lock && !tx.skips(key) || tx.queuesFor(key)
+	if lock {
 		tx.willLock(key)
 	}
 	read := &wire.Span{Start: key}
@@ -135,7 +136,8 @@ func (tx *Tx) fetch(key []byte, lock, timed bool) (*wire.Row, error) {
 		}
 		return nil, err
 	}
-	if tx.snapshot.reads = append(tx.snapshot.reads, read); lock {
+	tx.snapshot.reads = append(tx.snapshot.reads, read)
+	if lock {
 		tx.heardOfLock(key, resp)
 	}
 	return rowOf(key, resp), nil
@@ -216,7 +218,8 @@ func (tx *Tx) write(w *wire.Write) error {
 // ReadTimestamp returns the timestamp at which all reads so far hold, or zero before the first.
 // A later read may raise it.
 func (tx *Tx) ReadTimestamp() hlc.Timestamp {
-	if tx.timed = true; tx.early != nil {
+	tx.timed = true
+	if tx.early != nil {
 		_ = tx.confirm() // The next call fails with its error.
 	}
 	return tx.snapshot.at
@@ -280,7 +283,8 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 	tx.handOver(id.Anchor)
 	m.Commit.Id, m.Commit.Txn = id, txn
 	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.urgent)
-	if tx.had = tx.locked; tx.claim.Keep {
+	tx.had = tx.locked
+	if tx.claim.Keep {
 		if err != nil {
 			tx.unlockAside(tx.lockOwner, tx.locked)
 		}
@@ -289,7 +293,8 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 	if api.HasCode(err, api.Code_OUTCOME_UNKNOWN) || api.HasCode(err, api.Code_TOO_OLD) {
 		tx.early = nil // The run may have committed, so it must not be made again.
 	}
-	if tx.lostOn = resp.GetHotKey(); api.HasCode(err, api.Code_CONFLICT) && tx.writes.find(tx.lostOn) >= 0 {
+	tx.lostOn = resp.GetHotKey()
+	if api.HasCode(err, api.Code_CONFLICT) && tx.writes.find(tx.lostOn) >= 0 {
 		tx.db.crowded.add(tx.lostOn)
 	}
 	if err != nil {

@@ -231,7 +231,8 @@ func TestRetryRepeatsTheReads(t *testing.T) {
 	runs := 0
 	_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
 		err := add(tx, tx.Get, "n", 1)
-		if runs++; runs == 1 {
+		runs++
+		if runs == 1 {
 			f.put("n", "1")
 		}
 		return err

@@ -39,8 +39,11 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 			if rows[place], err = tx.written(i, lock); err != nil {
 				return nil, err
 			}
-		} else if rows[place] = tx.staged(key, true); rows[place] == nil {
-			reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.queuesFor(key)})
+		} else {
+			rows[place] = tx.staged(key, true)
+			if rows[place] == nil {
+				reads = append(reads, keyRead{span: &wire.Span{Start: key}, place: place, lock: lock || tx.queuesFor(key)})
+			}
 		}
 	}
 	if len(reads) == 0 {
@@ -140,7 +143,8 @@ func (tx *Tx) readSome(reads []keyRead, build func(keyRead) *wire.Request) error
 	}
 	responses, err := tx.db.doReads(tx.ctx, requests)
 	for i, resp := range responses {
-		if asked[i].resp = resp; requests[i].Get.LockOwner != 0 && !resp.Uncertain {
+		asked[i].resp = resp
+		if requests[i].Get.LockOwner != 0 && !resp.Uncertain {
 			tx.heardOfLock(asked[i].span.Start, resp)
 		}
 	}

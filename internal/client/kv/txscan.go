@@ -54,7 +54,8 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 			return s.tx.err
 		}
 		key := bytes.Clone(row.Key) // The caller may change the row.
-		if s.left--; !yield(row, nil) {
+		s.left--
+		if !yield(row, nil) {
 			s.left = 0
 		}
 		if s.left > 0 {

@@ -47,7 +47,8 @@ func (p PendingGet) Key() []byte { return p.w.get.key }
 // Await sends the first copy and waits for its reply, if the way to the key's holder is known.
 func (p PendingGet) Await(ctx context.Context) {
 	w := p.w
-	if p.route(ctx); w.get.session == nil {
+	p.route(ctx)
+	if w.get.session == nil {
 		return
 	}
 	w.get.session.enqueue(w)
@@ -57,11 +58,13 @@ func (p PendingGet) Await(ctx context.Context) {
 func (p PendingGet) route(ctx context.Context) {
 	w, g := p.w, &p.w.get
 	var hint table.Hint
-	if g.session, g.learns = g.router.detour(g.key); g.session == nil {
+	g.session, g.learns = g.router.detour(g.key)
+	if g.session == nil {
 		g.session, hint = g.router.direct(ctx, g.key, false, false)
 	}
 	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
-	if w.stage = stageOf(ctx); w.stage == admission.Begun {
+	w.stage = stageOf(ctx)
+	if w.stage == admission.Begun {
 		g.session = nil
 	}
 }

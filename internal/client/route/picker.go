@@ -101,7 +101,8 @@ func (c *picker) hear(heard *wire.Route) {
 
 // endPass starts the next pass, and says whether to look for a better route.
 func (c *picker) endPass() (lookUp bool) {
-	if c.lost++; c.informant != 0 {
+	c.lost++
+	if c.informant != 0 {
 		c.lost = 0
 	}
 	if c.queued {

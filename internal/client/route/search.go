@@ -125,7 +125,8 @@ func (s *holderSearches) leave(own *searcher, news bool) {
 func (s *holderSearches) drop(found *search, end bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if found.members--; (end || found.members == 0) && s.searches[found.rangeID] == found {
+	found.members--
+	if (end || found.members == 0) && s.searches[found.rangeID] == found {
 		delete(s.searches, found.rangeID)
 		s.active.Add(-1)
 		close(found.ended)

@@ -106,7 +106,8 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	defer s.mu.Unlock()
 	s.unused += passed
 	calls := s.sent.count() > 0 || len(s.watchers) > 0
-	if s.ticks++; s.ticks%sweepTicks == 0 {
+	s.ticks++
+	if s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}
 	switch {
@@ -118,7 +119,8 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 		s.quiet, s.idle = 0, 0
 		s.silent.Store(false)
 	case s.quiet > 0:
-		if s.quiet++; s.overdue() >= silentTicks {
+		s.quiet++
+		if s.overdue() >= silentTicks {
 			s.giveUp()
 		}
 	case calls || s.idle >= s.pingEvery():

@@ -114,7 +114,8 @@ func (r *Router) observe(ctx context.Context, most int) hlc.Timestamp {
 	t.build = func(span.Span) *wire.Request { return &wire.Request{Observe: &wire.Observe{}} }
 	t.got = func(_ span.Span, resp *wire.Response) error {
 		lowest, highest = min(lowest, resp.Timestamp), max(highest, resp.Timestamp)
-		if count++; count > most {
+		count++
+		if count > most {
 			r.manyRanges.Store(true)
 			return errManyRanges
 		}

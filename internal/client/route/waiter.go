@@ -78,9 +78,12 @@ func (w *waiter) end(got reply) {
 	} else if p := w.passed; p.to == nil {
 		w.reply = got
 		w.ended <- struct{}{}
-	} else if p.to.Passed(p.id, got.answer); got.answer.Bytes != nil {
-		w.passed = passedGet{}
-		p.router.waiters.Put(w)
+	} else {
+		p.to.Passed(p.id, got.answer)
+		if got.answer.Bytes != nil {
+			w.passed = passedGet{}
+			p.router.waiters.Put(w)
+		}
 	}
 }
 

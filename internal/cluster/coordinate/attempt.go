@@ -120,8 +120,9 @@ func (a *attempt) voted() orders {
 	prepared := failure == nil
 	for _, p := range a.others {
 		prepared = prepared && p.succeeded()
+		a.noteHot(p.resp)
 		// Transactions that meet in many ranges thus come to wait in the same one.
-		if a.noteHot(p.resp); p.resp.GetYielded() && !p.recalled() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
+		if p.resp.GetYielded() && !p.recalled() && (a.gaveWay == nil || bytes.Compare(p.key, a.gaveWay.key) < 0) {
 			a.gaveWay = p
 		}
 		if p.err != nil && !p.wantsRoom() && precedence(p.err) > precedence(failure) {
@@ -180,7 +181,8 @@ func (a *attempt) decide() orders {
 
 func (a *attempt) decided() orders {
 	p := a.anchor
-	switch a.noteHot(p.resp); {
+	a.noteHot(p.resp)
+	switch {
 	case p.succeeded() && p.resp.Repeated:
 		a.undecided = true // it may be another attempt that committed
 		return a.end(&wire.Response{Timestamp: p.resp.Timestamp, Rows: p.resp.Rows, Repeated: true})

@@ -60,7 +60,8 @@ func (t *transaction) book(ctx context.Context, parts cutting) bool {
 			t.gaveWay = nil
 			return true
 		}
-		if t.eldest = 0; !alone {
+		t.eldest = 0
+		if !alone {
 			t.finish(&wire.Finish{Id: t.commit.Id})
 		}
 	}

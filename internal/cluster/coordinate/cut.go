@@ -86,7 +86,8 @@ func cut(anchor []byte, txn *wire.Txn, mayShare bool, locate func(key []byte) (*
 	for _, write := range txn.Writes {
 		p := c.partOf(write.Key)
 		if mayShare && write.MayShare() {
-			if c.shares = true; p == c.anchor {
+			c.shares = true
+			if p == c.anchor {
 				p = c.besideAnchor(write.Key)
 			}
 		}

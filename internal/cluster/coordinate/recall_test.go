@@ -94,7 +94,8 @@ func TestAttemptGivesUpItsPartsWhenItsCallerLeaves(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				n, began := new(busyRanges), time.Now()
 				c, ticket, answer := n.start(t, timeoutMs)
-				if time.Sleep(50 * time.Millisecond); timeoutMs == 0 {
+				time.Sleep(50 * time.Millisecond)
+				if timeoutMs == 0 {
 					c.Abandon(ticket)
 				}
 				<-n.aborted["c"]

@@ -44,7 +44,8 @@ func TestPartsShareTheLimitOnResults(t *testing.T) {
 				continue
 			}
 			require.NoError(t, err, c.largeGets)
-			if commits++; !resp.Repeated {
+			commits++
+			if !resp.Repeated {
 				require.Equal(t, want, resp.ValueBytes(len(txn.Gets)))
 			}
 		}

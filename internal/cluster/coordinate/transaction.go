@@ -139,7 +139,8 @@ func (t *transaction) awaitTurn(ctx context.Context) bool {
 	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(until)}
 	t.store.SubmitBrief(req, func(resp *wire.Response) { lined <- resp })
 	resp := <-lined
-	if t.noteHot(resp); !resp.CrossesRanges {
+	t.noteHot(resp)
+	if !resp.CrossesRanges {
 		t.answer(resp)
 		return false
 	}

@@ -97,7 +97,8 @@ func (d *Directory) startFollowing(p *partner, flipped chan struct{}) (stop func
 		defer close(done)
 		failures := 0
 		note := func(err error) {
-			if failures++; err == nil {
+			failures++
+			if err == nil {
 				failures = 0
 			}
 			if p.failing.Swap(err != nil) != (err != nil) {
@@ -111,7 +112,8 @@ func (d *Directory) startFollowing(p *partner, flipped chan struct{}) (stop func
 		}
 	})
 	return func() {
-		if cancel(); started {
+		cancel()
+		if started {
 			<-done
 		}
 	}
@@ -134,13 +136,15 @@ func (d *Directory) follow(ctx context.Context, p *partner, note func(error)) er
 	for client := wire.NewRoutingClient(conn); ; {
 		call, cancel := context.WithTimeout(ctx, followTimeout)
 		resp, err := client.Follow(call, p.next)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			err = d.table.Merge(resp.Routes)
 		}
 		if err != nil {
 			return err
 		}
-		if note(nil); p.advance(resp) {
+		note(nil)
+		if p.advance(resp) {
 			pace.Sleep(ctx, max(followRest, passes.Reserve().Delay()))
 		}
 	}

@@ -190,7 +190,8 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		return nil
 	})
 	t.link(from).slow.Store(err == nil && time.Since(began) > slowFetch+time.Duration(m.Withheld.Bytes)*time.Second/slowBytesPerSecond)
-	if freeSlot(); err != nil {
+	freeSlot()
+	if err != nil {
 		return err
 	}
 	if err := answer.UnmarshalVTUnsafe(encoded); err != nil {

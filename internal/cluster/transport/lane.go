@@ -81,7 +81,8 @@ func receive(ctx context.Context, c <-chan struct{}) bool {
 
 // serve uses a session until it fails or falls idle.
 func (l *lane) serve(s *session) error {
-	if l.current.Store(s); l.direct {
+	l.current.Store(s)
+	if l.direct {
 		s.Join(l.t.cfg.Reactor)
 	}
 	watch := newWatch(l.patience, func() { l.wentSilent(s) })
@@ -160,7 +161,8 @@ func (l *lane) pump(w *writer) error {
 	for {
 		l.idle <- w
 		open := receive(w.ctx, l.queue.filled)
-		if <-l.idle; !open {
+		<-l.idle
+		if !open {
 			return context.Cause(w.ctx)
 		}
 		if err := w.Drain(); err != nil {

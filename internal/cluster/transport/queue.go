@@ -69,10 +69,12 @@ func (q *queue) addHeartbeat(h *wire.Heartbeat) {
 func (q *queue) take(rest *wire.PeerBatch) *rpc.Frame {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch rest.Heartbeats, q.heartbeats = q.heartbeats, rest.Heartbeats[:0]; {
+	rest.Heartbeats, q.heartbeats = q.heartbeats, rest.Heartbeats[:0]
+	switch {
 	case len(q.batches) > 0:
 		first := q.batches[0]
-		if q.batches, q.bytes = slices.Delete(q.batches, 0, 1), q.bytes-first.weight; q.bytes > 0 {
+		q.batches, q.bytes = slices.Delete(q.batches, 0, 1), q.bytes-first.weight
+		if q.bytes > 0 {
 			pace.Signal(q.filled)
 		}
 		return first.Frame

@@ -91,7 +91,8 @@ func (t *Transport) receiveMessages(stream *rpc.Stream) error {
 		var b *wire.PeerBatch
 		if joined {
 			stream.Lend(reactor.Replication, func(frame []byte) bool {
-				if b, err = from.decode(frame); err != nil || !from.deliverAtOnce(b) {
+				b, err = from.decode(frame)
+				if err != nil || !from.deliverAtOnce(b) {
 					return false
 				}
 				b = nil
@@ -144,7 +145,8 @@ func (s *sender) deliver(b *wire.PeerBatch) error {
 		}
 	}
 	for _, h := range b.Heartbeats {
-		if s.t.liveness.Receive(s.id, h); h.Answer != nil {
+		s.t.liveness.Receive(s.id, h)
+		if h.Answer != nil {
 			s.t.link(s.id).heartbeats.proven.Store(new(time.Now()))
 		}
 	}

@@ -79,7 +79,8 @@ func (t *Transport) connect(ctx context.Context, to wire.StoreID, kind rpc.Kind)
 		case s := <-won:
 			return s, nil
 		case err := <-failed:
-			if failures++; failures == maxFailures {
+			failures++
+			if failures == maxFailures {
 				return nil, err
 			}
 		case <-ctx.Done():

@@ -119,11 +119,13 @@ func TestPeerIsReachedSoonAfterAnOutage(t *testing.T) {
 func reachAfterOutage(t *testing.T, w *world, outage time.Duration, silent bool) {
 	a, b := w.start(1), w.start(2)
 	a.chatter(2, time.Second)
-	if w.cut.Store(silent); !silent {
+	w.cut.Store(silent)
+	if !silent {
 		b.stop()
 	}
 	a.chatter(2, outage)
-	if w.cut.Store(false); !silent {
+	w.cut.Store(false)
+	if !silent {
 		b = w.start(2)
 	}
 	b.drain()

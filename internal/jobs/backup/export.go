@@ -86,7 +86,8 @@ func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte) error {
 	if s.room <= 0 {
 		return s.w.AddPacked(ctx, e, packed)
 	}
-	if s.inline = append(s.inline, packed...); len(s.inline) <= s.room {
+	s.inline = append(s.inline, packed...)
+	if len(s.inline) <= s.room {
 		return nil
 	}
 	block := s.inline

@@ -245,7 +245,8 @@ func drawPackLimits(t *rapid.T) pack.Limits {
 func (w *world) compact(t *rapid.T) {
 	ctx := t.Context()
 	catalog, err := archive.Load(ctx, w.store)
-	if require.NoError(t, err); len(catalog) == 0 {
+	require.NoError(t, err)
+	if len(catalog) == 0 {
 		return
 	}
 	c := rapid.SampledFrom(catalog).Draw(t, "chain")
@@ -268,7 +269,8 @@ func (w *world) compact(t *rapid.T) {
 func (w *world) join(t *rapid.T) {
 	ctx := t.Context()
 	catalog, err := archive.Load(ctx, w.store)
-	if require.NoError(t, err); len(catalog) == 0 {
+	require.NoError(t, err)
+	if len(catalog) == 0 {
 		return
 	}
 	if c := rapid.SampledFrom(catalog).Draw(t, "chain"); len(c.Links) > 2 {

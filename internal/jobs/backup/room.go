@@ -30,7 +30,8 @@ func newExportRoom(slots int, throttle *pace.Throttle) *exportRoom {
 func (r *exportRoom) enter(ctx context.Context, whole bool) (_ *pace.Throttle, leave func(), _ error) {
 	throttle, wholeSlots := r.changes, int64(0)
 	if whole {
-		if throttle = r.whole; r.scheduled.Load() {
+		throttle = r.whole
+		if r.scheduled.Load() {
 			wholeSlots = 1
 			if err := r.wholeSlots.Acquire(ctx, wholeSlots); err != nil {
 				return nil, nil, err

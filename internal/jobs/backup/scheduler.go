@@ -55,7 +55,8 @@ func (s *Service) startDue(ctx context.Context) (due time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
 	rows, now, err := s.schedules(ctx)
-	if due = wakeWithin; err == nil {
+	due = wakeWithin
+	if err == nil {
 		s.exports.scheduled.Store(len(rows) > 0)
 	}
 	for _, row := range rows {

@@ -118,7 +118,8 @@ func TestSlowNodeIsGivenOneTask(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var atSlowNode atomic.Int32
 		task := Task{Do: func(_ context.Context, c grpc.ClientConnInterface) error {
-			if time.Sleep(time.Second); c.(conn).store == 2 {
+			time.Sleep(time.Second)
+			if c.(conn).store == 2 {
 				atSlowNode.Add(1)
 				time.Sleep(time.Minute)
 			}

@@ -112,7 +112,8 @@ func (in *intake) add(sorter *extsort.Sorter, batch *api.ImportRows) error {
 }
 
 func count(input *wire.RunSet_Input, key []byte) {
-	if input.Rows++; input.Rows == 1 {
+	input.Rows++
+	if input.Rows == 1 {
 		input.Span = &wire.Span{Start: bytes.Clone(key)}
 	}
 	s := input.Span

@@ -134,7 +134,8 @@ func (t *task) sortMissing(ctx context.Context, have *inventory) error {
 		req := &wire.SortBlobRequest{Job: t.job.ID(), Input: uint32(i), Url: in.Name, Format: t.spec.Format}
 		tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 			store, err := sortBlob(ctx, conn, req, progress)
-			if mu.Lock(); err == nil {
+			mu.Lock()
+			if err == nil {
 				t.sorters[store] = true
 			}
 			mu.Unlock()

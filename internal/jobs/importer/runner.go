@@ -71,7 +71,8 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if result == nil {
 		h.SetSoleCopy(streamed(t.spec) && !h.Inherited())
 		result, err = t.load(ctx)
-		if h.SetSoleCopy(false); err != nil {
+		h.SetSoleCopy(false)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -186,7 +187,8 @@ func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
 			return t.saved.Ingested, err
 		}
 		probeSetback.Hit()
-		if setbacks++; accounted(t.saved.SoFar) > before {
+		setbacks++
+		if accounted(t.saved.SoFar) > before {
 			setbacks = 0
 		}
 		if setbacks == maxSetbacks {

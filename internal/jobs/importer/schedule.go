@@ -106,7 +106,8 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 			continue
 		}
 		// The node that decided on a job may not have submitted it.
-		if schedule.Last, err = s.cfg.Jobs.Get(ctx, schedule.Last.Id); err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
+		schedule.Last, err = s.cfg.Jobs.Get(ctx, schedule.Last.Id)
+		if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
 			return nil, err
 		}
 		if state := schedule.Last.GetState(); state == api.Job_FAILED || state == api.Job_SUCCEEDED {

@@ -50,7 +50,8 @@ func (o *offer) send(to func([]byte) error) error {
 	defer rows.Recycle(piece)
 	for sent, size := 0, 1; sent < size; sent += len(piece) {
 		o.mu.RLock()
-		if size = len(o.block); size > 0 {
+		size = len(o.block)
+		if size > 0 {
 			piece = piece[:copy(piece[:cap(piece)], o.block[sent:])]
 		}
 		o.mu.RUnlock()

@@ -132,7 +132,8 @@ func (p *Protocol) awaitReview(ctx context.Context, h *job.Handle) (*wire.Import
 			h.SetBlocked(nil)
 			return entry, err
 		}
-		if h.SetBlocked(err); !pace.Sleep(ctx, reviewEvery) {
+		h.SetBlocked(err)
+		if !pace.Sleep(ctx, reviewEvery) {
 			return nil, api.AsError(ctx.Err())
 		}
 	}
@@ -183,7 +184,8 @@ func (p *Protocol) confirm(ctx context.Context, entry *wire.ImportEntry, e evide
 		return entry, err
 	}
 	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
-	if entry, err = decodeEntry(row, err); err != nil || !revocable(entry) {
+	entry, err = decodeEntry(row, err)
+	if err != nil || !revocable(entry) {
 		return entry, err
 	}
 	e.decided = row.Timestamp

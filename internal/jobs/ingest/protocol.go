@@ -142,7 +142,8 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) e
 			})
 			return err
 		}
-		if err = begin(keys.Users, t.rule, t.rowsAsOf); err == nil {
+		err = begin(keys.Users, t.rule, t.rowsAsOf)
+		if err == nil {
 			err = begin(keys.Txns, wire.ImportStep_REPLACE, t.ownIDsAsOf)
 		}
 		// A range has forgotten some import that was decided since, so the status table must say that it was not this one (I5).

@@ -179,7 +179,8 @@ func (l statusTable) update(ctx context.Context, id uint64, allowed func(*wire.I
 			return nil
 		}
 		wasCommitting := entry.Committing && entry.Outcome == wire.ImportEntry_UNDECIDED
-		if edit(entry); wasCommitting && entry.Outcome != wire.ImportEntry_UNDECIDED {
+		edit(entry)
+		if wasCommitting && entry.Outcome != wire.ImportEntry_UNDECIDED {
 			if err := endCommit(tx, id); err != nil {
 				return err
 			}

@@ -173,7 +173,8 @@ func (m *Manager) claim(ctx context.Context, id uint64, edit func(*kv.Tx, *state
 	s, err := m.table.change(ctx, id, func(tx *kv.Tx, s *state) error { return edit(tx, s, me) })
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if delete(m.claiming, me.token); err != nil {
+	delete(m.claiming, me.token)
+	if err != nil {
 		return nil, err
 	}
 	if s.claim.GetToken() == me.token {
@@ -281,7 +282,8 @@ func adopt(tx *kv.Tx, s *state, by owner) error {
 	if err != nil {
 		return err
 	}
-	if s.adopt(by, from); s.claim.Token == by.token {
+	s.adopt(by, from)
+	if s.claim.Token == by.token {
 		probeAdopted.Hit()
 	}
 	return nil

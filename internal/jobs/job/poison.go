@@ -38,7 +38,8 @@ func (t execution) guarded(call func() error) (err error) {
 
 // loseOwner counts an owner that has gone. It fails a job that has lost too many, and parks one that cannot fail any more.
 func (s *state) loseOwner() {
-	if s.record.OwnersLost++; s.record.OwnersLost < maxOwnersLost {
+	s.record.OwnersLost++
+	if s.record.OwnersLost < maxOwnersLost {
 		return
 	}
 	if s.fail(api.Errorf(api.Code_INTERNAL, "%d nodes in a row ended while they ran job %d, so it was given up: see their logs", maxOwnersLost, s.claim.Job)) {

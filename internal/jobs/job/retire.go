@@ -99,7 +99,8 @@ func (m *Manager) Retire(ctx context.Context, keep Retention) error {
 		if _, ok := m.runners[job.Kind].(Retirer); !ok {
 			continue
 		}
-		if keep.Newest--; keep.Newest < 0 && job.State.Finished() && hlc.Add(job.Finished, keep.Time) < now && hasTimelyID(job) {
+		keep.Newest--
+		if keep.Newest < 0 && job.State.Finished() && hlc.Add(job.Finished, keep.Time) < now && hasTimelyID(job) {
 			old = append(old, &api.Job{Id: job.Id, Kind: job.Kind})
 		}
 	}

@@ -60,8 +60,11 @@ func (s *state) adopt(by owner, from *wire.JobOwner) {
 func (s *state) inherit(by owner) {
 	if s.held() {
 		s.fail(api.Errorf(api.Code_ABORTED, "job %d was held for too long without a decision; run it again", s.claim.Job))
-	} else if s.loseOwner(); s.record.Job.Parked {
-		return
+	} else {
+		s.loseOwner()
+		if s.record.Job.Parked {
+			return
+		}
 	}
 	s.take(by)
 }

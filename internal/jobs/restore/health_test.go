@@ -143,7 +143,8 @@ func TestBackupsFindALostOrChangedObjectAndAScheduleReplacesItsChain(t *testing.
 			object := c.catalog()[0].Last().Root[0].Object
 			data, err := c.store(chainURL).Get(t.Context(), object)
 			require.NoError(t, err)
-			if c.remove(object); spoil(data) != nil {
+			c.remove(object)
+			if spoil(data) != nil {
 				require.NoError(t, c.store(chainURL).Put(t.Context(), object, spoil(data)))
 			}
 

@@ -201,7 +201,8 @@ func TestBackupThatIsRefusedAfterItSentItsManifestHasAnUnknownOutcome(t *testing
 			})
 			id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
 			require.NoError(t, err)
-			if c.eventually("the first try", sent.Load); restart {
+			c.eventually("the first try", sent.Load)
+			if restart {
 				c.putBack(c.copyDisks(0))
 			}
 			_, err = c.db.WaitBackup(c.patience(), id, nil)

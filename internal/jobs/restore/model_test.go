@@ -155,9 +155,11 @@ func spanOf(wide bool) waybill.Span {
 func (w *chains) launch(p paused, stopAt func(blobtest.Call) bool, begin func() (waybill.JobID, error), end func(waybill.JobID)) {
 	reached, over := make(chan struct{}), make(chan struct{})
 	var left, seen atomic.Int32
-	if left.Store(1 + w.random.Int32N(pick(w.random, []int32{1, 3, 30}))); stopAt != nil {
+	left.Store(1 + w.random.Int32N(pick(w.random, []int32{1, 3, 30})))
+	if stopAt != nil {
 		w.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
-			if seen.Add(1); stopAt(call) && left.Add(-1) == 0 {
+			seen.Add(1)
+			if stopAt(call) && left.Add(-1) == 0 {
 				p.merges = strings.HasSuffix(call.Name, ".pack")
 				close(reached)
 				select {
@@ -255,7 +257,8 @@ func (w *chains) addLink(s *site, stopAt func(blobtest.Call) bool, begin func() 
 	w.launch(paused{site: s, isLink: true}, stopAt, begin, func(id waybill.JobID) {
 		link, err := w.db.WaitBackup(w.t.Context(), id, nil)
 		require.NotContains(w.t, fmt.Sprint(err), "lacks the record")
-		if check(err); err == nil {
+		check(err)
+		if err == nil {
 			require.NotContains(w.t, link.Reason, "lost writes")
 			s.links, w.asked = append(s.links, link), append(w.asked, link.End)
 		}
@@ -315,7 +318,8 @@ func (w *chains) restore(s *site) {
 	check := w.excuse(s, false)
 	w.launch(paused{site: s}, calls(blobtest.OpGetRange, "", false), func() (waybill.JobID, error) { return w.db.StartRestore(w.t.Context(), s.url, o) }, func(id waybill.JobID) {
 		_, err := w.db.WaitRestore(w.t.Context(), id, nil)
-		if check(err); err == nil {
+		check(err)
+		if err == nil {
 			require.Equal(w.t, w.stateAt(o.AsOf, wide), w.scan(prefix))
 		}
 	})

@@ -20,7 +20,8 @@ func (r *run) recount(ctx context.Context) error {
 		original.Add(bytes.TrimPrefix(keys.Bare(row.Key), r.req.IntoPrefix), row.Value)
 	}
 	r.saved.Sum = encodeSum(sum)
-	if r.saved.Sum.Original = chainpb.NewFingerprint(original); original != r.saved.Expected.Sum() {
+	r.saved.Sum.Original = chainpb.NewFingerprint(original)
+	if original != r.saved.Expected.Sum() {
 		r.saved.Expected = nil // It is too late to fail. The commit tells of rows that ranges have lost.
 	}
 	return nil

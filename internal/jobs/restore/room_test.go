@@ -61,7 +61,8 @@ func TestRestoreFitsThoughOneDiskLacksRoomForAnEvenShare(t *testing.T) {
 	started := 0
 	c := start(t, 5, blobs, usual, func(cfg *server.Config) {
 		size := uint64(1 << 30)
-		if started++; started == 5 {
+		started++
+		if started == 5 {
 			size = rows * rowBytes / 2
 		}
 		cfg.FS = sized{cfg.FS, size}

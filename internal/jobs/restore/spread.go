@@ -53,7 +53,8 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 				return err
 			}
 			units, err := archive.Units(ctx, store, part, unitBytes)
-			if cutting.Release(1); err != nil {
+			cutting.Release(1)
+			if err != nil {
 				return err
 			}
 			if err := r.presplit(ctx, units, p.total-min(p.merged.Load(), p.total)); err != nil {

@@ -67,7 +67,8 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		}
 	}
 	for {
-		if err = s.promote(ctx); err == nil {
+		err = s.promote(ctx)
+		if err == nil {
 			return nil, nil
 		}
 		if s.note(ctx, err) != nil || !pace.Sleep(ctx, pollEvery) {
@@ -87,7 +88,8 @@ func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
 	}
 	var claimed bool
 	if err := r.EditPolicy(ctx, func(p *wire.Policy) error {
-		if claimed = p.GetStandby().GetJob() == h.ID() && Following(p); s.mayClaim(p) {
+		claimed = p.GetStandby().GetJob() == h.ID() && Following(p)
+		if s.mayClaim(p) {
 			p.Standby = &wire.StandbyPolicy{Job: h.ID(), Created: h.Created(), Ended: true} // A claim may still be on its way.
 		}
 		return nil
@@ -262,7 +264,8 @@ func (s *standby) checkHeads(ctx context.Context, heads []string) error {
 func (s *standby) refuse(ctx context.Context, order *api.PromoteStandbyRequest, why error) {
 	_ = s.EditPolicy(ctx, func(p *wire.Policy) error {
 		if p.GetStandby().GetOrder().GetOrder() == order.Order {
-			if p.Standby.Refusal = storable(why); p.Standby.Refusal.Code != api.Code_DAMAGED {
+			p.Standby.Refusal = storable(why)
+			if p.Standby.Refusal.Code != api.Code_DAMAGED {
 				p.Standby.Refusal.Code = api.Code_REFUSED // A caller would take UNAVAILABLE for no answer.
 			}
 		}

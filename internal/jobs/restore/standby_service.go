@@ -54,7 +54,8 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 	p, err := s.cfg.ReadPolicy(ctx)
 	var record *wire.JobRecord
 	if err == nil && Following(p) {
-		if record, err = job.Record(ctx, s.cfg.DB, p.Standby.Job); err == nil && record.Job.State.Finished() {
+		record, err = job.Record(ctx, s.cfg.DB, p.Standby.Job)
+		if err == nil && record.Job.State.Finished() {
 			p, err = s.cfg.ReadPolicy(ctx)
 		}
 	}
@@ -64,7 +65,8 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 	named := p.GetStandby()
 	status := &api.StandbyStatus{Job: named.GetJob(), Url: named.GetUrl()}
 	if !Following(p) {
-		if status.State, status.Applied = api.StandbyStatus_PROMOTED, named.GetPromoted(); status.Applied == 0 {
+		status.State, status.Applied = api.StandbyStatus_PROMOTED, named.GetPromoted()
+		if status.Applied == 0 {
 			return nil, nil, errNoStandby
 		}
 		return status, named, nil
@@ -74,7 +76,8 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 		return nil, nil, err
 	}
 	at := saved.Standby
-	switch status.Applied, status.Problem = at.GetApplied(), at.GetProblem(); {
+	status.Applied, status.Problem = at.GetApplied(), at.GetProblem()
+	switch {
 	case at.GetPromoting():
 		status.State = api.StandbyStatus_PROMOTING
 	case status.Applied != 0:

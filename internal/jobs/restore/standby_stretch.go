@@ -84,7 +84,8 @@ func (s *standby) advance(ctx context.Context) (moved bool, err error) {
 	if err := s.apply(ctx, store, next); err != nil {
 		archive.TraceFlaws(ctx, store, next.Link.Chain, err)
 		again := !s.careful && next.Since != 0 && len(next.Plan.Layers) > 1 && api.HasCode(err, api.Code_DAMAGED)
-		if s.careful = s.careful || again; again {
+		s.careful = s.careful || again
+		if again {
 			return s.advance(ctx)
 		}
 		return false, err

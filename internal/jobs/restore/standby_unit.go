@@ -39,7 +39,8 @@ func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.Res
 	store := func(versions iter.Seq2[rows.Entry, error]) (err error) {
 		w := s.cfg.Protocol.NewMirror(ctx, req.Import, req.Plan.AsOf)
 		for v, failure := range versions {
-			if err = failure; err == nil {
+			err = failure
+			if err == nil {
 				err = w.Mirror(v)
 			}
 			if err != nil {
@@ -92,7 +93,8 @@ func corrections(own iter.Seq2[*wire.Row, error], wanted iter.Seq2[rows.Entry, e
 					yield(rows.Entry{}, ownErr)
 					return false
 				}
-				if probeIntroductionDeleted.Hit(); !yield(rows.Entry{Key: row.Key, Timestamp: at, Deleted: true}, nil) {
+				probeIntroductionDeleted.Hit()
+				if !yield(rows.Entry{Key: row.Key, Timestamp: at, Deleted: true}, nil) {
 					return false
 				}
 			}
@@ -107,7 +109,8 @@ func corrections(own iter.Seq2[*wire.Row, error], wanted iter.Seq2[rows.Entry, e
 				return
 			}
 			has := more && bytes.Equal(row.Key, e.Key)
-			if e.Timestamp = at; (!has || !bytes.Equal(row.Value, e.Value)) && !yield(e, nil) {
+			e.Timestamp = at
+			if (!has || !bytes.Equal(row.Value, e.Value)) && !yield(e, nil) {
 				return
 			}
 			if has {

@@ -61,7 +61,8 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 			return nil, api.Errorf(api.Code_INVALID, "with the prefix, the key %.60q has %d bytes, and the limit is %d: use a shorter prefix",
 				keys.Bare(e.Key), len(keys.Bare(key)), api.MaxKeyBytes)
 		}
-		if sum.Add(keys.Bare(key), e.Value); req.SumOriginal {
+		sum.Add(keys.Bare(key), e.Value)
+		if req.SumOriginal {
 			original.Add(keys.Bare(e.Key), e.Value)
 		}
 		if err := add(key, e.Value, e.Author); err != nil {

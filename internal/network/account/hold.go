@@ -116,7 +116,8 @@ func (h *Hold) Send(bytes int) {
 		if h.unsent == nil {
 			h.unsent, h.since = a.unsent.PushBack(h), a.book.now()
 		}
-		if h.set(r, int64(bytes)); grows && r.overdrawn() && a.held[h.kind] > ownBytes {
+		h.set(r, int64(bytes))
+		if grows && r.overdrawn() && a.held[h.kind] > ownBytes {
 			r.closeWhile(r.overdrawn, anyUnsent)
 		}
 		return true
@@ -153,11 +154,13 @@ func (h *Hold) Wait(ctx context.Context, bytes int) error {
 	open := h.change(func(r *room) bool {
 		h.sent()
 		h.set(r, 0)
-		if w.bytes = min(int64(bytes), r.largest()); r.allows(h, w.bytes) {
+		w.bytes = min(int64(bytes), r.largest())
+		if r.allows(h, w.bytes) {
 			w.admit(r)
 			return true
 		}
-		if place = a.waiters.PushBack(w); a.turn == nil {
+		place = a.waiters.PushBack(w)
+		if a.turn == nil {
 			a.turn = r.queue.PushBack(a)
 		}
 		return true

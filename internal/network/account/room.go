@@ -79,7 +79,8 @@ func (r *room) grant() {
 			w.admit(r)
 			a.waiters.Remove(a.waiters.Front())
 			r.queue.MoveToBack(a.turn)
-			if passed = 0; a.waiters.Len() == 0 {
+			passed = 0
+			if a.waiters.Len() == 0 {
 				a.leaveQueue()
 			}
 		}

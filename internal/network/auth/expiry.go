@@ -96,7 +96,8 @@ func (c *Certs) remember(cert *x509.Certificate) {
 	holder := fmt.Sprintf("%s:%s", role, cmp.Or(cert.Subject.CommonName, role.String()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if delete(c.ending, holder); time.Until(cert.NotAfter) < ExpiryNotice && len(c.ending) < maxRemembered {
+	delete(c.ending, holder)
+	if time.Until(cert.NotAfter) < ExpiryNotice && len(c.ending) < maxRemembered {
 		c.ending[holder] = cert
 	}
 }

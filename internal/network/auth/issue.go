@@ -62,7 +62,8 @@ func Issue(dir, out string, s Subject) (string, error) {
 		Subject:  pkix.Name{CommonName: s.Name, OrganizationalUnit: []string{s.Role.String()}},
 		NotAfter: time.Now().Add(s.Lifetime), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if template.URIs = slices.Concat(prefixURIs(prefixName, s.Prefixes), prefixURIs(readPrefixName, s.ReadPrefixes)); len(template.URIs) > 0 {
+	template.URIs = slices.Concat(prefixURIs(prefixName, s.Prefixes), prefixURIs(readPrefixName, s.ReadPrefixes))
+	if len(template.URIs) > 0 {
 		template.Subject.OrganizationalUnit = []string{limitedUnit + s.Role.String()}
 	}
 	switch s.Role {

@@ -49,7 +49,8 @@ func remitIn(cert *x509.Certificate, name string) *Remit {
 			continue
 		}
 		under := span.Prefix(keys.User([]byte(prefix)))
-		if readable = append(readable, under); kind == prefixName {
+		readable = append(readable, under)
+		if kind == prefixName {
 			writable = append(writable, under)
 		}
 	}

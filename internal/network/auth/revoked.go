@@ -38,7 +38,8 @@ func HolderOf(path string) (Caller, error) {
 	data, err := os.ReadFile(path)
 	if block, _ := pem.Decode(data); block != nil {
 		var cert *x509.Certificate
-		if cert, err = x509.ParseCertificate(block.Bytes); err == nil && !cert.IsCA {
+		cert, err = x509.ParseCertificate(block.Bytes)
+		if err == nil && !cert.IsCA {
 			return holderOf(cert), nil
 		}
 	}

@@ -86,7 +86,8 @@ func (r *Reactor) register(c *Conn, tcp *net.TCPConn) (err error) {
 			return err
 		}
 	}
-	if c.fd, err = r.poller.take(tcp); err == nil {
+	c.fd, err = r.poller.take(tcp)
+	if err == nil {
 		c.reactor, c.readable, c.writable = r, make(chan struct{}, 1), make(chan struct{}, 1)
 		r.sockets[int32(c.fd)] = c
 	}
@@ -113,7 +114,8 @@ func (c *Conn) notify(e event, now time.Duration) {
 func (c *Conn) Close() error {
 	c.life.Lock()
 	r, again := c.reactor, c.closed
-	if c.closed = true; r == nil || again {
+	c.closed = true
+	if r == nil || again {
 		defer c.life.Unlock()
 		return c.Conn.Close()
 	}
@@ -143,7 +145,8 @@ func (c *Conn) Lend(class Class, take func() bool) {
 		}
 		c.lent, c.allowance, c.exhausted = true, turnBytes, false
 		over = !take()
-		if c.lent = false; over {
+		c.lent = false
+		if over {
 			c.setReader(nil)
 			close(back)
 		} else if c.allowance <= 0 {

@@ -79,7 +79,8 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 	case patience <= 0:
 		n = look(p.fd, into)
 	case p.quiet || !mayNap:
-		if n = look(p.fd, into); n == 0 {
+		n = look(p.fd, into)
+		if n == 0 {
 			n = p.park(w, patience)
 		}
 		p.quiet = time.Since(began) >= longestNap

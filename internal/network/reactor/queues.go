@@ -36,7 +36,8 @@ func (q *queues) since() time.Duration {
 
 func (q *queues) push(t *Task, now time.Duration) {
 	class := t.class
-	if t.queuedAt = now; q.first[class] == nil {
+	t.queuedAt = now
+	if q.first[class] == nil {
 		q.first[class] = t
 	} else {
 		q.last[class].next = t

@@ -121,14 +121,16 @@ func (r *Reactor) run(w *runner) {
 		w.yield(w.since)
 		t.run()
 		r.mu.Lock()
-		if w.since, t.running = never, false; t.woken {
+		w.since, t.running = never, false
+		if t.woken {
 			r.ready.push(t, r.now())
 		}
 	}
 	r.runners = slices.DeleteFunc(r.runners, func(other *runner) bool { return other == w })
 	if len(r.runners) == 0 {
 		r.wait.Store(0)
-		if r.setAlarm(r.timers.next()); r.poller != nil {
+		r.setAlarm(r.timers.next())
+		if r.poller != nil {
 			r.poller.close()
 			r.poller = nil
 		}
@@ -140,7 +142,8 @@ func (r *Reactor) run(w *runner) {
 
 func (w *runner) yield(now time.Duration) {
 	if now-w.yielded > yieldEvery {
-		if w.yielded = now; !w.parked {
+		w.yielded = now
+		if !w.parked {
 			runtime.Gosched()
 		}
 	}
@@ -182,7 +185,8 @@ func (r *Reactor) poll(w *runner, patience time.Duration) {
 	r.mu.Unlock()
 	ready := p.wait(w, patience, r.cores >= napCores)
 	r.mu.Lock()
-	if r.looked = r.now(); r.sleeper == w {
+	r.looked = r.now()
+	if r.sleeper == w {
 		r.sleeper = nil
 	}
 	for _, e := range ready {
@@ -216,7 +220,8 @@ func (r *Reactor) setAlarm(at time.Duration) {
 	if at >= r.alarmAt {
 		return
 	}
-	if r.alarmAt = at; r.alarm == nil {
+	r.alarmAt = at
+	if r.alarm == nil {
 		r.alarm = time.AfterFunc(at-r.now(), r.watch)
 	} else {
 		r.alarm.Reset(at - r.now())

@@ -34,7 +34,8 @@ func (t *Task) Wake() {
 		return
 	}
 	now := r.now()
-	if t.wake(now); !t.running && !r.attended(now) {
+	t.wake(now)
+	if !t.running && !r.attended(now) {
 		r.call(now, r.cores)
 	}
 }

@@ -23,7 +23,8 @@ type busyFeed struct {
 
 func (f busyFeed) Idle(stream grpc.BidiStreamingServer[wire.IdleRequest, wire.IdleResponse]) error {
 	_, err := stream.Recv()
-	if f.got <- err; err != nil {
+	f.got <- err
+	if err != nil {
 		return err
 	}
 	select {

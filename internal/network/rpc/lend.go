@@ -40,7 +40,8 @@ func (s *Stream) Lend(class reactor.Class, take func(payload []byte) (more bool)
 				return errors.Is(err, reactor.ErrEmpty)
 			}
 			_, _ = s.in.Discard(len(frame))
-			if s.heard.Store(true); !take(frame[headerBytes:]) {
+			s.heard.Store(true)
+			if !take(frame[headerBytes:]) {
 				return false
 			}
 		}

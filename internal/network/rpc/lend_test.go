@@ -48,8 +48,11 @@ func echoOnReactor(stream *rpc.Stream, taken *atomic.Int64) (err error) {
 		var payload []byte
 		if !whole {
 			err = stream.Drain()
-		} else if payload, err = stream.RecvFrame(); err == nil {
-			err = stream.SendFrame(frameWith(payload))
+		} else {
+			payload, err = stream.RecvFrame()
+			if err == nil {
+				err = stream.SendFrame(frameWith(payload))
+			}
 		}
 	}
 	return err

@@ -21,7 +21,8 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 		c.intake.Wait()
 	}
 	n, err := c.Conn.Read(p)
-	if c.taken, c.waits = c.taken+n, false; n < len(p) {
+	c.taken, c.waits = c.taken+n, false
+	if n < len(p) {
 		// A sender that has used much of its window may be waiting for more.
 		c.taken, c.waits = 0, c.taken < UnreadBytes/2
 	}

@@ -133,7 +133,8 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	s, own := c.server, raw.(*account.Account)
 	defer context.AfterFunc(s.ctx, func() { _ = own.Close() })()
 	paced := &pacedConn{Conn: own}
-	if raw = paced; c.Info().SecurityProtocol == "tls" {
+	raw = paced
+	if c.Info().SecurityProtocol == "tls" {
 		raw = auth.NewConn(paced)
 	}
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)

@@ -67,7 +67,8 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 		return nil, broken(err)
 	}
 	socket := reactor.NewConn(raw)
-	if raw = socket; o.TLS != nil {
+	raw = socket
+	if o.TLS != nil {
 		raw = auth.NewConn(raw)
 	}
 	conn, _, err := o.credentials().ClientHandshake(ctx, addr, raw)

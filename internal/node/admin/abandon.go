@@ -48,7 +48,8 @@ func (s *Service) AbandonNode(ctx context.Context, req *api.AbandonNodeRequest) 
 	}
 	for slices.Contains(awaitedBy(nodes), req.Node) {
 		// A disk that was put back may only come to light now.
-		if s.cfg.Members.GiveUpAgain(req.Node); !pace.Sleep(ctx, pollTime) {
+		s.cfg.Members.GiveUpAgain(req.Node)
+		if !pace.Sleep(ctx, pollTime) {
 			break
 		}
 		nodes = s.nodes(ctx)

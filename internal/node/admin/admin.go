@@ -92,7 +92,8 @@ func voters(d *wire.Descriptor) []wire.StoreID {
 // LiveVoters counts a range's voters that are live, and all of them.
 func LiveVoters(d *wire.Descriptor, live map[wire.StoreID]bool) (working, all int) {
 	for _, store := range voters(d) {
-		if all++; live[store] {
+		all++
+		if live[store] {
 			working++
 		}
 	}

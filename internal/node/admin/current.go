@@ -196,7 +196,8 @@ func (s *Service) awaitCurrent(ctx context.Context, hint *wire.Descriptor, endTu
 		for !rest.Empty() {
 			slow := time.AfterFunc(catchUpAnswerTime, endTurn)
 			r := s.describeOr(ctx, rest.Start, hint)
-			if slow.Stop(); r.Holder != 0 && s.votesIn(r.Range) && (!holderCounts(r, s.cfg.Members.Self()) || !s.cfg.Vouched(r.Range.Id)) {
+			slow.Stop()
+			if r.Holder != 0 && s.votesIn(r.Range) && (!holderCounts(r, s.cfg.Members.Self()) || !s.cfg.Vouched(r.Range.Id)) {
 				return api.Errorf(api.Code_UNAVAILABLE, "the replica of range %d has not caught up", r.Range.Id)
 			}
 			rest.Start = r.Range.End

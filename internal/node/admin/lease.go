@@ -82,7 +82,8 @@ func (s *Service) connectedFirst(ctx context.Context, stores []wire.StoreID) []w
 	for i, store := range stores[:len(stores)-1] {
 		brief, cancel := context.WithTimeout(ctx, pollTime)
 		_, err := s.router.Conn(brief, store)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return slices.Concat(stores[i:], stores[:i])
 		}
 	}

@@ -128,7 +128,8 @@ func (s *Service) inquire(ctx context.Context, rest span.Span, known func(*wire.
 		q := &inquiry{hints: s.hints(ctx, rest)}
 		q.routes = make([]*wire.Route, len(q.hints))
 		for i, hint := range q.hints {
-			if q.routes[i] = known(hint); q.routes[i] == nil {
+			q.routes[i] = known(hint)
+			if q.routes[i] == nil {
 				key := rest.Start
 				q.open.Add(1)
 				asked.Go(func() error {

@@ -33,7 +33,8 @@ func (s *Service) Run(ctx context.Context) {
 				due = append(due, d.Span())
 			}
 		}
-		if last, due = now, span.NewSet(due...); !s.cfg.Members.Has(protocol.Checks) {
+		last, due = now, span.NewSet(due...)
+		if !s.cfg.Members.Has(protocol.Checks) {
 			continue
 		}
 		if looks%looksPerReview == 0 {

@@ -58,11 +58,13 @@ func (s *Service) CheckRanges(ctx context.Context, req *api.CheckRangesRequest) 
 	}
 	out := &api.CheckRangesResponse{}
 	return out, s.check(ctx, within, 0, func(c comparison) (err error) {
-		if out.Versions += c.versions; c.mismatch == nil {
+		out.Versions += c.versions
+		if c.mismatch == nil {
 			return nil
 		}
 		d := &api.Difference{Range: c.mismatch.Range, OddNodes: oddNodes(c.mismatch)}
-		if out.Differences = append(out.Differences, d); req.Repair && !c.mismatch.NoMajority {
+		out.Differences = append(out.Differences, d)
+		if req.Repair && !c.mismatch.NoMajority {
 			d.Repaired, err = s.repair(ctx, c)
 		}
 		return err

@@ -22,7 +22,8 @@ func older(records []*wire.JobRecord) func(context.Context, uint64, int) iter.Se
 				if r.Job.Id >= before {
 					continue
 				}
-				if limit--; limit < 0 || !yield(r, nil) {
+				limit--
+				if limit < 0 || !yield(r, nil) {
 					return
 				}
 			}

@@ -36,7 +36,8 @@ func TestDiskThatIsNeverIdleHasNoFault(t *testing.T) {
 	d := &judgedDisk{health: NewHealth()}
 	var reads []read
 	for range 1000 {
-		if reads = append(reads, d.begin()); len(reads) > int(HungRead/slowness.Look) {
+		reads = append(reads, d.begin())
+		if len(reads) > int(HungRead/slowness.Look) {
 			d.end(reads[0])
 			reads = reads[1:]
 		}

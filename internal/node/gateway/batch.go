@@ -89,7 +89,8 @@ func (b *batchStream) read() error {
 			b.intake.Count(len(calls))
 			err = b.serve(calls, m)
 		}
-		if m.done(); err != nil {
+		m.done()
+		if err != nil {
 			return err
 		}
 	}
@@ -173,11 +174,13 @@ func (b *batchStream) refuse(call *api.Call, err error) {
 // answer keeps the room of a large answer until that has been written.
 func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err error) {
 	defer h.releaseRoom()
-	if h.release(); err != nil {
+	h.release()
+	if err != nil {
 		b.refuse(call, err)
 		return
 	}
-	if answer.Id = call.Id; call.Hint {
+	answer.Id = call.Id
+	if call.Hint {
 		answer.Hint = b.hint(firstKey(call))
 	}
 	written := b.out.add(answer)

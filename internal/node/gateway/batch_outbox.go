@@ -120,7 +120,8 @@ func (o *outbox) awaitRoom() error {
 func (o *outbox) next(sent int) (p *parcel, unsent int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.unsent -= sent; len(o.queue) > 0 {
+	o.unsent -= sent
+	if len(o.queue) > 0 {
 		p, o.queue[0], o.queue = o.queue[0], nil, o.queue[1:]
 	}
 	return p, o.unsent

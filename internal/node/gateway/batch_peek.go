@@ -68,7 +68,8 @@ func (b *batchStream) peek(calls []*api.Call, found *rpc.Frame) (rest []*api.Cal
 
 func (p *peeker) encode(into *rpc.Frame, call *api.Call, v rows.Entry, at hlc.Timestamp) {
 	p.answer.Id, p.answer.Timestamp = call.Id, at
-	if p.row.Key, p.row.Absent = call.Get.Key, v.Deleted; !v.Deleted {
+	p.row.Key, p.row.Absent = call.Get.Key, v.Deleted
+	if !v.Deleted {
 		p.row.Value, p.row.Timestamp = v.Value, v.Timestamp
 	}
 	into.Append(&p.message, p.message.SizeVT())

@@ -133,7 +133,8 @@ func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
 
 // run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.
 func (t *transaction) run(tx *kv.Tx) error {
-	if t.kept = 0; t.current.call != nil {
+	t.kept = 0
+	if t.current.call != nil {
 		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
 	}
 	for {
@@ -171,7 +172,8 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 	}
 	// What a commit brings is covered by its message to the end.
 	if !s.Commit {
-		if t.kept += s.SizeVT() + rowBytes*(1+len(s.Writes)+len(s.Keys)); t.kept > account.CallBytes && !t.held.Try(openBytes+t.kept) {
+		t.kept += s.SizeVT() + rowBytes*(1+len(s.Writes)+len(s.Keys))
+		if t.kept > account.CallBytes && !t.held.Try(openBytes+t.kept) {
 			return nil, errNoAccount
 		}
 	}
@@ -183,7 +185,8 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 	answer = &api.Answer{}
 	switch {
 	case len(s.Keys) > 0:
-		if err = t.get(tx, s, h, answer); err == nil && s.ForUpdate {
+		err = t.get(tx, s, h, answer)
+		if err == nil && s.ForUpdate {
 			answer.TxnId, err = tx.Name(keys.User(s.Keys[0]))
 		}
 	case s.Scan != nil:
@@ -258,7 +261,8 @@ func (t *transaction) scan(tx *kv.Tx, req *api.ScanRequest, h *holding, answer *
 			return err
 		}
 		answer.Rows = append(answer.Rows, kv.PublicRow(row))
-		if size += len(row.Key) + len(row.Value) + rowOverhead; size < stepBytes || len(answer.Rows) == int(req.Limit) {
+		size += len(row.Key) + len(row.Value) + rowOverhead
+		if size < stepBytes || len(answer.Rows) == int(req.Limit) {
 			continue
 		}
 		if req.Reverse {

@@ -36,7 +36,8 @@ func (w *workers) run(work func()) {
 		work()
 		return
 	}
-	if w.count++; w.dismissing == nil {
+	w.count++
+	if w.dismissing == nil {
 		w.dismissing = time.AfterFunc(dismissEvery, w.dismiss)
 	}
 	w.running.Go(func() {

@@ -14,7 +14,8 @@ import (
 
 // inspect sees every request once it is decoded. It refuses one that names keys outside its caller's remit (W2).
 func (s *service) inspect(ctx context.Context, caller auth.Caller, req proto.Message) error {
-	if s.sample(ctx, req); caller.Remit == nil {
+	s.sample(ctx, req)
+	if caller.Remit == nil {
 		return nil
 	}
 	return auth.Report(ctx, visitKeys(req.ProtoReflect(), caller.May))

@@ -114,7 +114,8 @@ func (sc *scan) sendPages(ctx context.Context) error {
 	defer h.release()
 	giveBack := time.AfterFunc(keepRoom, sc.room.Release)
 	err := h.takePages(ctx)
-	if giveBack.Stop(); err != nil {
+	giveBack.Stop()
+	if err != nil {
 		return err
 	}
 	options, read := sc.options, 0
@@ -134,7 +135,8 @@ func (sc *scan) sendPages(ctx context.Context) error {
 				return err
 			}
 		}
-		if read += len(page.Rows); len(page.Rows) > 0 && !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) {
+		read += len(page.Rows)
+		if len(page.Rows) > 0 && !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) {
 			return nil
 		}
 	}

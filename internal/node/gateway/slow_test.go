@@ -61,7 +61,8 @@ func TestSlowReaderGetsTheSameRowsAndHoldsNoPage(t *testing.T) {
 	} {
 		writes, intruder := 0, keys.User([]byte("0300+"))
 		w := hookedWriter{httptest.NewRecorder(), func() {
-			if writes++; writes%30 == 1 && writes < len(want)/8+1 {
+			writes++
+			if writes%30 == 1 && writes < len(want)/8+1 {
 				_, _ = db.Put(t.Context(), intruder, nil)
 				for deadline := time.Now().Add(time.Minute); budget.Usage()[admission.New].Held.Bytes > 100<<10; time.Sleep(10 * time.Millisecond) {
 					if time.Now().After(deadline) {

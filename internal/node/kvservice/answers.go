@@ -57,7 +57,8 @@ func (st *stream) readWithRoom(req *wire.Request, size int, room *account.Hold, 
 		if resp == nil {
 			return wire.Failure(errNotServing)
 		}
-		if size = resp.SizeVT(); size <= allowed {
+		size = resp.SizeVT()
+		if size <= allowed {
 			return resp
 		}
 	}
@@ -100,7 +101,8 @@ func (st *stream) sendWithRoom(req *wire.Request, resp *wire.Response, resend su
 	defer hold.Release()
 	err := hold.MakeRoom(ctx, resp.Err(), func(room uint32) error {
 		req.Commit.Txn.Room = room
-		if resp = st.ask(req, resend); resp == nil {
+		resp = st.ask(req, resend)
+		if resp == nil {
 			return errNotServing
 		}
 		return resp.Err()

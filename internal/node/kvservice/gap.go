@@ -38,7 +38,8 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int) {
 		m.gap.Store(int64(gap))
 		m.crowded.Store(gap > 0 && streams > crowdedStreams)
 	}
-	if m.requests.Add(int64(requests)); *lastPeriod != period {
+	m.requests.Add(int64(requests))
+	if *lastPeriod != period {
 		*lastPeriod = period
 		m.streams.Add(1)
 	}

@@ -68,7 +68,8 @@ func (j *job) startInline() {
 	for _, req := range all {
 		st.serve(req, 0, try)
 	}
-	if j.left.Store(int64(len(j.requests))); len(j.requests) > 0 {
+	j.left.Store(int64(len(j.requests)))
+	if len(j.requests) > 0 {
 		j.start()
 	} else {
 		j.end()

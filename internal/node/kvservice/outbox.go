@@ -121,7 +121,8 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) bool {
 		held, o.freed = o.freed, held
 	}
 	o.mu.Unlock()
-	if held.release(o.budget); now {
+	held.release(o.budget)
+	if now {
 		o.hurry()
 	}
 	return true
@@ -181,7 +182,8 @@ func (o *outbox) addPassed(id uint64, found wire.Found) bool {
 	before := len(f.Bytes)
 	f.Bytes = found.AppendTo(f.Bytes, id)
 	o.grow(len(f.Bytes) - before)
-	if o.count++; len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last) {
+	o.count++
+	if len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last) {
 		o.hurry()
 	}
 	return true
@@ -203,7 +205,8 @@ func (o *outbox) grow(bytes int) {
 }
 
 func (o *outbox) charge(bytes int64) {
-	if o.charged.Store(bytes); bytes == 0 {
+	o.charged.Store(bytes)
+	if bytes == 0 {
 		o.unsent.Release()
 	} else {
 		o.unsent.Send(int(bytes))
@@ -212,7 +215,8 @@ func (o *outbox) charge(bytes int64) {
 
 // shrink counts bytes that have been written or dropped.
 func (o *outbox) shrink(bytes int64) {
-	if o.bytes.Add(-bytes); o.charged.Load() == 0 {
+	o.bytes.Add(-bytes)
+	if o.charged.Load() == 0 {
 		return
 	}
 	o.mu.Lock()

@@ -425,7 +425,8 @@ func TestBulkGivesWayToClientsButGoesOn(t *testing.T) {
 		exporters := max(4, runtime.GOMAXPROCS(0))
 		var pages atomic.Int64
 		c.intercept(1, func(req *wire.Request, _ func() *wire.Response, done func(*wire.Response)) {
-			if time.Sleep(pageTime); req.Export != nil {
+			time.Sleep(pageTime)
+			if req.Export != nil {
 				pages.Add(1)
 			}
 			done(&wire.Response{})

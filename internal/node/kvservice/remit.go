@@ -85,8 +85,10 @@ func (st *stream) veil(resp *wire.Response) {
 	routes := resp.Routes
 	resp.Routes, resp.Bound = nil, remit.Veil(resp.Bound)
 	for _, route := range routes {
-		if route = route.CloneVT(); route.GetRange() != nil {
-			if route.Range.Start, route.Range.End = remit.Veil(route.Range.Start), remit.Veil(route.Range.End); !route.Range.Span().Empty() {
+		route = route.CloneVT()
+		if route.GetRange() != nil {
+			route.Range.Start, route.Range.End = remit.Veil(route.Range.Start), remit.Veil(route.Range.End)
+			if !route.Range.Span().Empty() {
 				resp.Routes = append(resp.Routes, route)
 			}
 		}

@@ -172,7 +172,8 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 		in.Requests = slices.DeleteFunc(in.Requests, st.startedAsBulk)
 	}
 	j := st.admit(st.peek(in.Gets, in.Requests))
-	if frame.release(st.server.admission); j != nil {
+	frame.release(st.server.admission)
+	if j != nil {
 		j.startInline()
 	}
 	if st.out.uncork() || in.Ping {

@@ -27,7 +27,8 @@ func (s *slowest) note(k kind, req *wire.Request, resp *wire.Response, queued, h
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.count += weight; queued+held <= s.took {
+	s.count += weight
+	if queued+held <= s.took {
 		return
 	}
 	key, txn := req.Key, req.Commit.GetTxn()

@@ -59,7 +59,8 @@ type busiest struct {
 // Pick chooses at most one of n requests that have come together. Its weight is how many it stands for, or zero if none was chosen.
 func (m *Meter) Pick(n int) (index, weight int) {
 	weight = max(n, int(m.busiest.skip.Load())+1)
-	if index = rand.IntN(weight); index >= n {
+	index = rand.IntN(weight)
+	if index >= n {
 		return 0, 0
 	}
 	return index, weight
@@ -93,7 +94,8 @@ func (b *busiest) countWait(req *wire.Request, resp *wire.Response, weight float
 	if !keys.Users.Contains(key) {
 		return
 	}
-	if a.waited = weight * float64(resp.QueuedUs) / 1e6; resp.Error.GetCode() == api.Code_CONFLICT {
+	a.waited = weight * float64(resp.QueuedUs) / 1e6
+	if resp.Error.GetCode() == api.Code_CONFLICT {
 		a.conflicts = weight
 	}
 	b.mu.Lock()
@@ -181,7 +183,8 @@ func addTops(answers []*api.TopResponse) *api.TopResponse {
 		for _, k := range answer.Keys {
 			key, sum := string(k.Key), entryOf(byKey, string(k.Key))
 			sum.Key, sum.ReadsPerS, sum.WritesPerS = k.Key, sum.ReadsPerS+k.ReadsPerS, sum.WritesPerS+k.WritesPerS
-			if shares[use{key, k.Caller}] += k.ReadsPerS + k.WritesPerS; shares[use{key, k.Caller}] > shares[use{key, sum.Caller}] {
+			shares[use{key, k.Caller}] += k.ReadsPerS + k.WritesPerS
+			if shares[use{key, k.Caller}] > shares[use{key, sum.Caller}] {
 				sum.Caller = k.Caller
 			}
 		}

@@ -27,7 +27,8 @@ func (p *Plan) leavesEmpty() bool {
 
 // order returns what is left for the survivors to do once they run.
 func (p *Plan) order() (order rewind.Order) {
-	if order.Doubt = p.Whole; p.reverts {
+	order.Doubt = p.Whole
+	if p.reverts {
 		order.To = p.Whole
 	}
 	for _, c := range p.Admitted() {

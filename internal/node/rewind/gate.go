@@ -153,7 +153,8 @@ func (g *Gate) agree(ctx context.Context, n Node) (r record, err error) {
 		_, err = n.DB.Update(ctx, func(tx *kv.Tx) (err error) {
 			r, err = readRecord(tx)
 			earlier := r.written <= g.order.Stopped
-			if changed = earlier || !r.Done && !n.Members.Live(r.Owner); err != nil || !changed {
+			changed = earlier || !r.Done && !n.Members.Live(r.Owner)
+			if err != nil || !changed {
 				return err
 			}
 			if earlier {

@@ -16,7 +16,8 @@ func TestAReplicaThatDiffersIsFoundNamedAndRepaired(t *testing.T) {
 	var written waybill.Timestamp
 	for i := range 200 {
 		at, err := c.db.Put(c.ctx, rowKey(i), make([]byte, 100))
-		if require.NoError(t, err); i == 150 {
+		require.NoError(t, err)
+		if i == 150 {
 			written = at
 		}
 	}

@@ -87,7 +87,8 @@ func (inc *incarnation) healDamage(ctx context.Context) {
 		if damage := inc.storage.damage(); damage != nil {
 			inc.log.Error("the store is damaged", "error", damage)
 			inc.faults.mending.Store(&damage)
-			if inc.publish(); !inc.outlastDamage(ctx) {
+			inc.publish()
+			if !inc.outlastDamage(ctx) {
 				return
 			}
 			if e := inc.faults.extent.Swap(nil); len(e.ranges) > 0 {
@@ -109,10 +110,12 @@ func (inc *incarnation) outlastDamage(ctx context.Context) bool {
 		if inc.storage.sectors.readable() {
 			inc.storage.raft.ForgetFailedReads()
 		}
-		if inc.mend(time.Since(began) > mendTime); inc.storage.damage() == nil && inc.safeToRestart() {
+		inc.mend(time.Since(began) > mendTime)
+		if inc.storage.damage() == nil && inc.safeToRestart() {
 			return true
 		}
-		if inc.publish(); failures == 0 || !inc.extent().whole {
+		inc.publish()
+		if failures == 0 || !inc.extent().whole {
 			continue
 		}
 		err := inc.admin.ClearToGiveUp(ctx)

@@ -36,14 +36,16 @@ func startFailing(t *testing.T, nodes int, fault syscall.Errno, affects func(err
 	d, started := &failingDisk{}, 0
 	d.cluster = connect(t, servertest.Start(t, nodes, func(cfg *server.Config) {
 		cfg.Limits.MemTableBytes, cfg.Limits.BulkBytes = 1<<20, 16<<10
-		if started++; started > 1 {
+		started++
+		if started > 1 {
 			return
 		}
 		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if !d.on.Load() || !affects(op) {
 				return nil
 			}
-			if d.met.Add(1); fault != hang {
+			d.met.Add(1)
+			if fault != hang {
 				return fault
 			}
 			for d.on.Load() {
@@ -216,7 +218,8 @@ func TestHolderThatWaitsForItsDiskInBulkWorkLeavesItsRange(t *testing.T) {
 			defer cancel()
 			held, err := d.db.ImportRows(ctx, bulkRows, waybill.ImportOptions{Hold: true})
 			require.NoError(t, err)
-			if d.on.Store(true); abort {
+			d.on.Store(true)
+			if abort {
 				require.NoError(t, d.db.AbortImport(ctx, held.Job))
 			}
 			d.put("during")

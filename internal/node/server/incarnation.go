@@ -104,7 +104,8 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	}
 	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
 	inc.members.Now = n.clock.Trusted
-	if inc.members.Merge(saved); inc.members.Removed(identity.Store) {
+	inc.members.Merge(saved)
+	if inc.members.Removed(identity.Store) {
 		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
 	}
 	if err := enrol.CheckVersion(inc.members.Policy(), n.cfg.Protocol.Newest); err != nil {

@@ -27,7 +27,8 @@ func (inc *incarnation) measure() *wire.Member {
 		m.DiskUsedBytes, m.DiskTotalBytes, m.DiskFull = own.DiskUsedBytes, own.DiskTotalBytes, true
 	}
 	for r := range inc.store.EachRange() {
-		if m.Replicas++; r.Held {
+		m.Replicas++
+		if r.Held {
 			m.Leases++
 		}
 	}

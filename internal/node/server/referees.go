@@ -98,7 +98,8 @@ func (inc *incarnation) readClock(ctx context.Context, store wire.StoreID) {
 		call, cancel := context.WithTimeout(ctx, 2*liveness.Period)
 		sent := inc.liveness.Mono()
 		reading, err := client.Read(call, req)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return
 		}
 		inc.liveness.HearReferee(store, sent, reading)

@@ -64,7 +64,8 @@ func (s *sectors) readable() bool {
 }
 
 func (s *sectors) watch(path string, file vfs.File, err error) (vfs.File, error) {
-	if s.note(err, place{path: path}); err != nil {
+	s.note(err, place{path: path})
+	if err != nil {
 		return nil, err
 	}
 	return watchedFile{file, s, path}, nil

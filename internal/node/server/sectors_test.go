@@ -39,7 +39,8 @@ func startSectors(t *testing.T) *sectors {
 	var once sync.Once
 	var first string
 	s.cluster = connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
-		if once.Do(func() { first = cfg.Listener.Addr().String() }); first == cfg.Listener.Addr().String() {
+		once.Do(func() { first = cfg.Listener.Addr().String() })
+		if first == cfg.Listener.Addr().String() {
 			cfg.FS = errorfs.Wrap(cfg.FS, inject)
 		}
 	}))

@@ -22,7 +22,8 @@ const lookAtMembers, lookAtRanges = 2 * time.Second, 5 * time.Second
 // tell logs a fault or its end, which is one line whatever the number of ranges, and makes it an event if asked.
 func (inc *incarnation) tell(record bool, cause, format string, args ...any) {
 	message := fmt.Sprintf(format, args...)
-	if inc.log.Info(message); record {
+	inc.log.Info(message)
+	if record {
 		inc.events.Count(eventlog.Node, "", cause, message)
 	}
 }
@@ -73,7 +74,8 @@ func (inc *incarnation) tellOfRanges(ctx context.Context) {
 		if short == 0 && shortLooks >= 2 {
 			inc.tell(true, "repaired", "the ranges that this node serves have all their replicas again")
 		}
-		if shortLooks++; short == 0 {
+		shortLooks++
+		if short == 0 {
 			shortLooks = 0
 		} else if shortLooks == 2 {
 			inc.tell(true, "short", "%d ranges that this node serves lack a replica, until its node is back or it is rebuilt", short)

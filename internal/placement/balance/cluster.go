@@ -152,7 +152,8 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 		func(s *store) (float64, int) { return s.Writes, s.Replicas })
 	replicas, strength := 0.0, 0.0
 	for _, cell := range c.cells {
-		if cell.measure(); len(c.cells) > 1 {
+		cell.measure()
+		if len(c.cells) > 1 {
 			cell.allowForZones()
 		}
 		replicas, strength = replicas+cell.mean*cell.strength, strength+cell.strength
@@ -261,7 +262,8 @@ func remaining(stores []*store) (count, zones int) {
 		if s.Gone || s.Leaving {
 			continue
 		}
-		if count++; len(distinct) < Replicas && inZone(distinct, s.Zone) == 0 {
+		count++
+		if len(distinct) < Replicas && inZone(distinct, s.Zone) == 0 {
 			distinct = append(distinct, s)
 		}
 	}

@@ -69,7 +69,8 @@ func repairsInASecond(nodes int, load float64, late time.Duration) (moves int) {
 	for now := time.Duration(0); now < 3*time.Second; now += 20 * time.Millisecond {
 		for _, m := range p.Plan(now, c, ranges, false) {
 			p.Began(late)
-			if p.Done(now, m, true); now >= 2*time.Second {
+			p.Done(now, m, true)
+			if now >= 2*time.Second {
 				moves++
 			}
 		}

@@ -140,7 +140,8 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 		r.eachHeld(r.tidy)
 	}
 	r.shedWork()
-	if r.shedWrites(); p.growing(now, c) || !calm {
+	r.shedWrites()
+	if p.growing(now, c) || !calm {
 		return r.moves
 	}
 	// While its ranges multiply or fill, a store cannot tell where its count will end, nor what a range will become.

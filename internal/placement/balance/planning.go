@@ -156,7 +156,8 @@ func (r *planning) countGift(m Move) {
 }
 
 func (r *planning) countMove(m Move) {
-	if r.countGift(m); m.ChangesReplicas() {
+	r.countGift(m)
+	if m.ChangesReplicas() {
 		r.replicaMoves++
 	} else {
 		r.leaseMoves++

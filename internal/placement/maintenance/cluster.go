@@ -54,8 +54,9 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		case order.GetKind() == wire.Order_REMOVED:
 			s.Live, s.Gone = false, true
 		case s.Live:
+			live++
 			// A store whose disk hangs, or that this one cannot reach, goes on gossiping.
-			if live++; slices.Contains(unheard, s.ID) {
+			if slices.Contains(unheard, s.ID) {
 				silent[s.ID] = cmp.Or(since, time.Now())
 				s.Gone = time.Since(silent[s.ID]) >= settings.DeadAfter
 				s.Live = !s.Gone

@@ -206,7 +206,8 @@ func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster, 
 		}
 		m.list[count], u.RangeInfo, u.round, count = u, info, m.round, count+1
 	}
-	if m.taken, m.list = now, slices.Delete(m.list, count, len(m.list)); count < len(m.byID) {
+	m.taken, m.list = now, slices.Delete(m.list, count, len(m.list))
+	if count < len(m.byID) {
 		maps.DeleteFunc(m.byID, func(_ uint64, u *usage) bool { return u.round != m.round })
 	}
 	return requests, surcharge
@@ -225,7 +226,8 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, surcharge float
 	share := min(max(1/float64(u.readings), elapsed.Seconds()/loadTime.Seconds()), 1)
 	u.load += (load - u.load) * share
 	u.surcharge += (surcharge - u.surcharge) * share
-	if u.busy++; cluster.Overload(load, u.writes) <= 1 {
+	u.busy++
+	if cluster.Overload(load, u.writes) <= 1 {
 		u.busy = 0
 	}
 	if u.overload = cluster.Overload(u.load, u.writes); u.overload*quietShare > 1 {

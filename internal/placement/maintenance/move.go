@@ -161,7 +161,8 @@ func (m *mover) start(ctx context.Context, move balance.Move) {
 		defer cancel()
 		due := time.Now().Add(move.Delay)
 		ended := endedMove{Move: move, err: pace.Wait(ctx, move.Delay)}
-		if ended.late = time.Since(due); ended.err == nil {
+		ended.late = time.Since(due)
+		if ended.err == nil {
 			ended.err = m.carryOut(ctx, move)
 		}
 		m.ended <- ended
@@ -201,7 +202,8 @@ func (m *mover) lend(ctx context.Context, d *wire.Descriptor, to wire.StoreID) (
 }
 
 func (m *mover) end(move endedMove) {
-	if delete(m.running, move.Range.Id); move.Delay > 0 {
+	delete(m.running, move.Range.Id)
+	if move.Delay > 0 {
 		m.planner.Began(move.late)
 	}
 	m.planner.Done(time.Since(m.started), move.Move, move.err == nil)

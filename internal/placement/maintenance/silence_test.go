@@ -20,13 +20,15 @@ func TestLastStoreOfAReturningZoneIsAwaitedOnce(t *testing.T) {
 		q.since = map[wire.StoreID]time.Time{}
 		for id := wire.StoreID(1); id <= 9; id++ {
 			away := slices.Contains(silent, id)
-			if stores = append(stores, balance.Store{ID: id, Zone: string(rune('a' + id%3)), Live: !away, Gone: away}); away {
+			stores = append(stores, balance.Store{ID: id, Zone: string(rune('a' + id%3)), Live: !away, Gone: away})
+			if away {
 				q.since[id] = longAgo
 			}
 		}
 		q.awaitStragglers(stores)
 		for _, s := range stores {
-			if require.Equal(t, s.Gone, q.since[s.ID].Equal(longAgo)); s.Gone {
+			require.Equal(t, s.Gone, q.since[s.ID].Equal(longAgo))
+			if s.Gone {
 				gone = append(gone, s.ID)
 			}
 		}

@@ -90,7 +90,8 @@ func (k *Maintainer) cutUp(ctx context.Context, u usage) error {
 		if err := k.split(ctx, key); err != nil {
 			return err
 		}
-		if probeBusySplit.Hit(); tail {
+		probeBusySplit.Hit()
+		if tail {
 			probeTailSplit.Hit()
 		}
 	}

@@ -13,7 +13,8 @@ type Theft struct {
 // Look is told the time since the last look, and how many cores the process has used in it.
 func (t *Theft) Look(took time.Duration, cores float64) time.Duration {
 	before := t.last
-	if t.last = 0; t.Sum != nil && cores >= busyCores {
+	t.last = 0
+	if t.Sum != nil && cores >= busyCores {
 		t.last = t.Sum()
 	}
 	if before == 0 || t.last < before {

@@ -40,7 +40,8 @@ func pursue(ctx context.Context, router Router, next func() (req *wire.Request, 
 			if _, err = router.Do(ctx, req); err == nil {
 				continue
 			}
-			if refusals++; refusals == maxRefusals || !api.HasCode(err, api.Code_REFUSED) {
+			refusals++
+			if refusals == maxRefusals || !api.HasCode(err, api.Code_REFUSED) {
 				return err
 			}
 		}

@@ -83,7 +83,8 @@ func archiveScanCommand(a *app) *cobra.Command {
 		return a.printScan(func(yield func(waybill.Row, error) bool) {
 			var count uint64
 			for row, err := range archive.Scan(ctx, asOf(), keys()) {
-				if count++; !yield(row, err) || count == *limit {
+				count++
+				if !yield(row, err) || count == *limit {
 					return
 				}
 			}

@@ -51,7 +51,8 @@ If the cluster has lost writes that the chain holds, a new chain starts.`,
 		}
 		watch, done := a.jobProgress()
 		link, err := db.WaitBackup(ctx, id, watch)
-		if done(); err != nil {
+		done()
+		if err != nil {
 			return err
 		}
 		if !a.json {

@@ -164,7 +164,8 @@ func backupCompactCommand(a *app) *cobra.Command {
 		}
 		watch, done := a.jobProgress()
 		c, err := db.WaitCompaction(ctx, id, watch)
-		if done(); err != nil {
+		done()
+		if err != nil {
 			return err
 		}
 		return a.print(apijson.Object{}.With("job", id).With("chain", c.Chain).With("merged", c.Merged).With("bytes", c.Bytes).With("reads", c.Reads).With("joined", c.Joined),
@@ -197,7 +198,8 @@ Without --yes, only show what would go.`,
 		}
 		watch, done := a.jobProgress()
 		x, err := db.WaitExpiry(ctx, id, watch)
-		if done(); err != nil {
+		done()
+		if err != nil {
 			return err
 		}
 		return a.printExpired(x, *yes)

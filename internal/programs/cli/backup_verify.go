@@ -42,7 +42,8 @@ link's end use, whenever that was added. Where an earlier release began a chain,
 		bar := a.progress("verifying", "bytes")
 		o.Watch = func(read uint64) { bar.set(int64(read), int64(max(total, read))) }
 		v, err := archive.VerifyWith(ctx, o)
-		if bar.finish(); err != nil {
+		bar.finish()
+		if err != nil {
 			return err
 		}
 		unproven := strings.Fields(v.Unproven)

@@ -26,7 +26,8 @@ A difference makes 'waybill status' unhealthy until a later check finds none the
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		shown := a.progress("comparing", "ranges")
 		report, err := db.CheckRanges(ctx, keys.span(), waybill.CheckOptions{Repair: *repair, Progress: func(done, total int) { shown.set(int64(done), int64(total)) }})
-		if shown.finish(); err != nil {
+		shown.finish()
+		if err != nil {
 			return err
 		}
 		return a.printCheck(report)

@@ -42,7 +42,8 @@ The restore shows the settings and backup schedules that the cluster had. It app
 		}
 		watch, done := a.jobProgress()
 		r, err := db.WaitRestore(ctx, id, watch)
-		if done(); err != nil {
+		done()
+		if err != nil {
 			return err
 		}
 		verb := "restored"

@@ -99,7 +99,8 @@ func (r *run) writeFiles(ctx context.Context, step string, rows iter.Seq2[[]byte
 	text := []byte(csvHeader)
 	for key, value := range rows {
 		if len(text) >= importFileBytes {
-			if upload(text); ctx.Err() != nil {
+			upload(text)
+			if ctx.Err() != nil {
 				break
 			}
 			text = append(make([]byte, 0, cap(text)), csvHeader...)

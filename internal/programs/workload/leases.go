@@ -80,7 +80,8 @@ func (m *mover) move(ctx context.Context, starts [][]byte) error {
 			continue
 		}
 		err := m.db.MoveLease(ctx, key)
-		if m.moving.Delete(i); !errors.Is(err, waybill.ErrRefused) {
+		m.moving.Delete(i)
+		if !errors.Is(err, waybill.ErrRefused) {
 			return err
 		}
 		m.refused.Add(1) // the other replicas are down or draining

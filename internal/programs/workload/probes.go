@@ -36,7 +36,8 @@ func probe(ctx context.Context, db *waybill.DB, starts [][]byte, perSecond float
 		took, second := ms(time.Since(due)), int(due.Sub(began)/time.Second)
 		mu.Lock()
 		defer mu.Unlock()
-		if p.Count++; err != nil {
+		p.Count++
+		if err != nil {
 			p.Failed++
 		}
 		for len(p.Slowest) <= second {

@@ -162,7 +162,8 @@ func (r *run) settle(ctx context.Context) (int, error) {
 
 // salvage saves the record of traffic that was broken off, so that its rows need not be loaded again.
 func (r *run) salvage(ctx context.Context, cause error) error {
-	if r.team.Leave(cause); r.Record == "" {
+	r.team.Leave(cause)
+	if r.Record == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleLimit)

@@ -141,7 +141,8 @@ func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
 	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.Mono) >= majorityLeap || !far || !b.bridged {
 		if agreed = max(agreed, ofAll); ofAll != 0 {
-			if b.confirmed = hlc.Add(ofAll, -now.Mono); !k.referees.partial {
+			b.confirmed = hlc.Add(ofAll, -now.Mono)
+			if !k.referees.partial {
 				b.vetted = b.confirmed
 			}
 		}

@@ -105,7 +105,8 @@ func (k *Keeper) doubtsSample(now Instant) bool {
 			return true
 		}
 		if !c.extra && c.sample.recent(now) {
-			if heard++; c.sample.disagrees(now) {
+			heard++
+			if c.sample.disagrees(now) {
 				against++
 			}
 		}

@@ -17,7 +17,8 @@ func (p *Part) Divide(key []byte, now hlc.Timestamp) [2]*Part {
 		near, far = far, near
 	}
 	kept, piece := p.Clip(near), p.Clip(far)
-	if piece.Results, piece.Pieces = nil, nil; len(piece.Writes) > 0 {
+	piece.Results, piece.Pieces = nil, nil
+	if len(piece.Writes) > 0 {
 		piece.Key = piece.Writes[0].Key
 	} else {
 		piece.Key = piece.Reads[0].Start

@@ -29,7 +29,8 @@ func (g *Group) SetAside(absent uint32) {
 
 // Recall has the follower that is set aside catch up.
 func (g *Group) Recall() {
-	if g.absent = 0; g.node == nil && !g.resend() {
+	g.absent = 0
+	if g.node == nil && !g.resend() {
 		g.unsettle(true)
 	}
 }

@@ -119,7 +119,8 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
 		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.elect(m) || s.step(m) {
-			if g.carryOut(); m.Reject && s.resent.blind && s.resent.to.serial == s.aside {
+			g.carryOut()
+			if m.Reject && s.resent.blind && s.resent.to.serial == s.aside {
 				g.Recall()
 			}
 			return

@@ -65,8 +65,11 @@ func (g *Group) unsettle(keepsLead bool) {
 	if resumes {
 		leaderUnsettled.Hit()
 		g.replayElection()
-	} else if followerUnsettled.Hit(); s.role == following && s.leader != 0 {
-		g.step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgHeartbeat), From: s.leader, To: g.id.Serial, Term: state.Term}))
+	} else {
+		followerUnsettled.Hit()
+		if s.role == following && s.leader != 0 {
+			g.step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgHeartbeat), From: s.leader, To: g.id.Serial, Term: state.Term}))
+		}
 	}
 	g.steady = steady{}
 }
@@ -136,7 +139,8 @@ func (g *Group) takeTail(s *steady) bool {
 	}
 	s.tail = slices.Clone(g.written[len(g.written)-int(n):])
 	for _, e := range s.tail {
-		if s.unappliedBytes += sizeOf(e); e.Type != raftpb.EntryNormal {
+		s.unappliedBytes += sizeOf(e)
+		if e.Type != raftpb.EntryNormal {
 			return false
 		}
 	}

@@ -171,7 +171,8 @@ func (g *Group) write(state raftlog.HardState, entries []raftlog.Entry) bool {
 func (g *Group) Stored(held *Held, send func(*wire.RangeMessage)) {
 	g.unsynced--
 	if held.term != 0 {
-		if g.unsyncedSteady--; g.node == nil {
+		g.unsyncedSteady--
+		if g.node == nil {
 			g.steady.stored(held.term, held.index)
 			g.carryOut()
 		}

@@ -212,7 +212,8 @@ func (s *steady) appendTo(follower uint32, after raftlog.Position, entries []*wi
 func (s *steady) propose(entries []raftlog.Entry, announce bool) bool {
 	size := 0
 	for _, e := range entries {
-		if size += entryOverhead + len(e.Data); e.Type != raftpb.EntryNormal {
+		size += entryOverhead + len(e.Data)
+		if e.Type != raftpb.EntryNormal {
 			return false
 		}
 	}

@@ -29,7 +29,8 @@ func (h *committer) book(c *Call, plan *txn.Plan) verdict {
 // awaitBooked lets a booking go on once its turn has come.
 func (h *committer) awaitBooked(c *Call, plan *txn.Plan, now hlc.Timestamp) verdict {
 	req, mono := c.Request.Prepare, h.env.Mono()
-	switch h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, req.Attempt.Priority); {
+	h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, req.Attempt.Priority)
+	switch {
 	case len(plan.Reads)+len(plan.Writes) == 0:
 		h.txns.EndBookings(c.party.ID)
 		h.txns.Depart(req.Attempt.Nonce, mono)

@@ -107,7 +107,8 @@ func (h *collector) collect(c *Call) Wait {
 func (h *collector) settle(state *command.State, page span.Span, before hlc.Timestamp) {
 	for _, imp := range state.Imports {
 		if imp.Phase == command.Import_COMMITTED && max(imp.Timestamp, imp.Learnt) < before {
-			if imp.Uncover(page); imp.Restores() {
+			imp.Uncover(page)
+			if imp.Restores() {
 				h.noteRestore(state, imp.Timestamp)
 			}
 		}

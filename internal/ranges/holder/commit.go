@@ -70,7 +70,8 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		}
 		ts := max(h.highWater.Next(now), req.MinTimestamp)
 		if req.Slotted {
-			if ts = txn.InSlot(req.Id.Anchor, ts); !h.covered(h.env.Mono(), ts) {
+			ts = txn.InSlot(req.Id.Anchor, ts)
+			if !h.covered(h.env.Mono(), ts) {
 				return waitFor(soon)
 			}
 		}

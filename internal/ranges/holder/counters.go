@@ -40,7 +40,8 @@ func (h *committer) endPart(c *Call) Wait {
 		}
 		found.before[i] = &wire.Row{Key: add.Key, Value: stored.Value, Deleted: stored.Deleted}
 	}
-	if v = h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict { return h.resolve(c, &found) }); !v.stops() {
+	v = h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict { return h.resolve(c, &found) })
+	if !v.stops() {
 		return again
 	}
 	return c.conclude(v)

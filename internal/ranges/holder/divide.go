@@ -43,7 +43,8 @@ func (h *reshaper) clearCut(c *Call, left, right *wire.Descriptor) verdict {
 		if !crosses(in) {
 			return false
 		}
-		if size += in.Part.SizeVT(); size > divideBytes && cmd.Records != nil {
+		size += in.Part.SizeVT()
+		if size > divideBytes && cmd.Records != nil {
 			return true
 		}
 		for _, half := range in.Part.Divide(right.Start, cmd.Timestamp) {
@@ -103,7 +104,8 @@ func (h *committer) resolvePieces(in *txn.Intent) Task {
 		})
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if in.PiecesAsked, in.PiecesWritten = !failed, !failed; !failed {
+		in.PiecesAsked, in.PiecesWritten = !failed, !failed
+		if !failed {
 			piecesResolved.Hit()
 		}
 	}

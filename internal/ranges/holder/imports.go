@@ -100,7 +100,8 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 	}
 	ts := h.highWater.Next(now)
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
-		if imp.Cover(s); imp.Opened == 0 {
+		imp.Cover(s)
+		if imp.Opened == 0 {
 			imp.OnExisting, imp.AsOf, imp.UnchangedSince = step.OnExisting, step.Timestamp, step.UnchangedSince
 			imp.Enter(command.Import_OPEN, ts)
 		}

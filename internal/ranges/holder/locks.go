@@ -47,7 +47,8 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	if h.txns.Departed.Has(get.LockOwner, mono) {
 		return false, refuse(errDeparted)
 	}
-	if c.unlocked = c.unlocked || h.refuses(c, mono); c.unlocked {
+	c.unlocked = c.unlocked || h.refuses(c, mono)
+	if c.unlocked {
 		lockRefused.Hit()
 		h.meet(c, mono)
 		c.heat = h.txns.Locks.Heat(key, mono)
@@ -65,16 +66,19 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 		c.queued = mono - c.Began
 	}
 	row, wait := h.txns.LockingRead(key, get.Early && get.Timestamp == 0 && !h.promised, mono)
-	if c.heat = h.txns.Locks.Heat(key, mono); c.met || row != nil || wait != nil {
+	c.heat = h.txns.Locks.Heat(key, mono)
+	if c.met || row != nil || wait != nil {
 		h.meet(c, mono)
 	}
 	if wait != nil {
 		return hot, await(wait)
 	}
-	if v = h.agree(c, now); v.stops() || row == nil {
+	v = h.agree(c, now)
+	if v.stops() || row == nil {
 		return hot, v
 	}
-	if readEarly.Hit(); get.Beside != nil {
+	readEarly.Hit()
+	if get.Beside != nil {
 		readEarlyBeside.Hit()
 	}
 	resp := &wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}}
@@ -99,7 +103,8 @@ func (h *reader) refuses(c *Call, mono time.Duration) bool {
 // meet adds a read to its key's heat, once it has left the lock's queue. If those counted that give up there, the key that
 // is locked first would soon seem the hottest.
 func (h *reader) meet(c *Call, mono time.Duration) {
-	if c.met = true; !c.counted {
+	c.met = true
+	if !c.counted {
 		c.counted = true
 		h.txns.Locks.Meet(c.Request.Key, mono)
 	}

@@ -197,7 +197,8 @@ func (h *committer) takeTurn(c *Call, plan *txn.Plan, contested []byte, now hlc.
 	if req.Since != 0 {
 		underWay = &wire.Attempt{Nonce: underWay.Nonce, Owner: underWay.Owner, Priority: req.Since}
 	}
-	if h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, underWay.Priority); req.Alone {
+	h.identifyCommit(c, req.Id, req.Attempt, plan.Txn, underWay.Priority)
+	if req.Alone {
 		underWay = nil
 	}
 	h.txns.EndBookings(c.party.ID)

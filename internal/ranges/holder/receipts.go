@@ -19,7 +19,8 @@ func (h *collector) receipts(c *Call, r reading, after hlc.Timestamp) Wait {
 		err = h.env.Engine.Records(kind, r.span, func(_, id, anchor []byte) error {
 			// The outcomes under generated IDs have these kinds too, and are a day younger.
 			if at, _ := command.ParseRecordID(id); command.ReceiptKind(at) == kind && after < at && at <= cmp.Or(page.Timestamp, hlc.Max) {
-				if page.Rows = append(page.Rows, &wire.Row{Key: bytes.Clone(anchor), Timestamp: at}); len(page.Rows) > 2*limit {
+				page.Rows = append(page.Rows, &wire.Row{Key: bytes.Clone(anchor), Timestamp: at})
+				if len(page.Rows) > 2*limit {
 					keepEarliest(page, limit)
 				}
 			}

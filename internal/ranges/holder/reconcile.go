@@ -56,7 +56,8 @@ func (h *importer) reconcile(c *Call) Wait {
 			return respond(response)
 		}
 		cmd := &command.Command{Timestamp: imp.Closed, Ingest: ingest}
-		if rowsMoved.Hit(); imp.Promised() {
+		rowsMoved.Hit()
+		if imp.Promised() {
 			rowsMovedLate.Hit()
 			cmd.Timestamp, cmd.Fresh = response.Timestamp, true
 		}

@@ -13,7 +13,8 @@ var mirroredAsTable = probe.New("standby_stored_versions_as_a_table")
 // state serves no time as late as their versions, and collects none.
 func (h *importer) packVersions(step *wire.ImportStep, s span.Span, block []byte) (cmd *command.Command, err error) {
 	cmd = &command.Command{Timestamp: step.Timestamp, Ingest: &command.Ingest{Import: step.Import, Span: wire.NewSpan(s)}}
-	if cmd.Table, err = h.env.Engine.MirrorTable(block); cmd.Table == nil {
+	cmd.Table, err = h.env.Engine.MirrorTable(block)
+	if cmd.Table == nil {
 		cmd.Ingest = command.NewIngest(step.Import, s, block)
 	} else {
 		mirroredAsTable.Hit()

@@ -66,7 +66,8 @@ func (h *importer) sweep(c *Call) Wait {
 		}}
 		if !committed {
 			cmd.State = h.state.WithImport(step.Import, func(imp *command.Import) {
-				if imp.Uncover(page); cheapToIntroduce(left) {
+				imp.Uncover(page)
+				if cheapToIntroduce(left) {
 					imp.Stamp(page, cmd.Timestamp)
 				}
 			})

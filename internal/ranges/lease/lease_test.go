@@ -182,7 +182,8 @@ func TestFloorWaitsForAMajorityOfReportsOrASummary(t *testing.T) {
 
 			tenure.Reported(1, Report{Lease: prior, Ceiling: 7, Exact: true})
 			floor, about, again := tenure.Floor(c.d)
-			if require.Equal(t, !ok, again, "a floor is given once"); again {
+			require.Equal(t, !ok, again, "a floor is given once")
+			if again {
 				require.EqualValues(t, 7, floor)
 				require.Equal(t, prior, about)
 			}

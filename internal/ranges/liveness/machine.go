@@ -224,7 +224,8 @@ func (m *machine) receive(now instant, from wire.StoreID, h *wire.Heartbeat) {
 	if m.stale || p == m.self || h.Incarnation == 0 {
 		return
 	}
-	if m.heedEcho(now, p, h.Echo); m.stale {
+	m.heedEcho(now, p, h.Echo)
+	if m.stale {
 		return
 	}
 	p.unanswered = 0

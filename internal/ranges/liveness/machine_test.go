@@ -99,7 +99,8 @@ func TestIdleStoresSendHalfThePacketsAndBusyOnesAnswerAtOnce(t *testing.T) {
 	w.run(Tick)
 	packets := func(eachTick func()) (n int) {
 		for tick := -4; tick < ticks; tick++ {
-			if eachTick(); tick == 0 {
+			eachTick()
+			if tick == 0 {
 				n = 0
 			}
 			w.route = func(_, _ *store) []time.Duration { n++; return []time.Duration{0} }

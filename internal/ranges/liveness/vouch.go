@@ -52,7 +52,8 @@ func (v *vouching) voucherID() wire.StoreID {
 // passedBy takes note of a peer that has checked and stored this incarnation.
 func (m *machine) passedBy(p *peer) {
 	if v := &m.vouching; p == v.voucher {
-		if v.resumed = v.named; v.resumed {
+		v.resumed = v.named
+		if v.resumed {
 			probeResumed.Hit()
 		}
 		v.voucher, m.out.changed = nil, true

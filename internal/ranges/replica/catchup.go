@@ -85,7 +85,8 @@ func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 	case !r.inTouch(r.member(aside).Store):
 	case absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.mayRecall(r.member(aside).Store, lacks, now):
 		r.lead.probes.due, poll = now+retryTime, true
-		if r.group.Recall(); lacks >= mostCatchUp {
+		r.group.Recall()
+		if lacks >= mostCatchUp {
 			r.lead.longCatchUp = longCatchUp{aside, r.lead.last, now + longestCatchUp}
 		}
 	}

@@ -47,7 +47,8 @@ func (f *failedCopies) note(err error, now time.Duration) {
 		*f = failedCopies{}
 		return
 	}
-	if f.count++; f.count == 1 {
+	f.count++
+	if f.count == 1 {
 		f.first = now
 	}
 	f.last = now
@@ -122,7 +123,8 @@ func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 				index = 0
 			}
 			f := r.lead.follower(to.Serial)
-			if f.applied = max(f.applied, index); index != 0 {
+			f.applied = max(f.applied, index)
+			if index != 0 {
 				f.damagedUntil = 0
 			}
 			r.group.Copied(to.Serial, term, index)

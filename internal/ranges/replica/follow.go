@@ -131,7 +131,8 @@ func (r *Replica) joinHandoff(target lease.ID) bool {
 
 // claimed answers a leader that asks for backing.
 func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
-	if r.heedVoucher(leader, m); !r.follows(m.Term) {
+	r.heedVoucher(leader, m)
+	if !r.follows(m.Term) {
 		return
 	}
 	if m.Handoff {
@@ -158,12 +159,14 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
 	r.election.successor = 0
 	r.turn.end()
-	if r.setHint(id); r.Unsound() {
+	r.setHint(id)
+	if r.Unsound() {
 		r.askForCopy() // Or the leader's first act may be to hand the lease back.
 	}
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	answer.RejectHint = r.group.LastIndex()
-	if answer.Index = r.machine.Progress.Index; prior.Term == 0 {
+	answer.Index = r.machine.Progress.Index
+	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return
 	}
@@ -220,7 +223,8 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
 		r.dropHolder(false)
 	}
-	if due = Never; r.holder != nil {
+	due = Never
+	if r.holder != nil {
 		due = now
 	}
 	if _, bound := r.backing.Bound(); bound {

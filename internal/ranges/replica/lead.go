@@ -111,7 +111,8 @@ func (r *Replica) elected(term uint64) {
 		r.lead.Sealed(r.ballot.partner)
 	}
 	r.lead.Backed(id.Holder, r.backing.Back(id))
-	if r.setHint(id); r.lastHolderIsLost() {
+	r.setHint(id)
+	if r.lastHolderIsLost() {
 		r.askAbout(r.machine)
 		return
 	}
@@ -175,7 +176,8 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 			continue
 		}
 		asked, active = true, active || to.Serial != aside
-		if due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now)); due {
+		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now))
+		if due {
 			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
 			if to.Serial == aside {
 				claim.Context = r.desc().Start
@@ -313,8 +315,10 @@ func (r *Replica) covers(c lease.Cover, now time.Duration) bool {
 func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	lead := r.lead
 	h := r.Holder()
-	if lead.calm.until = 0; h != nil && !lead.handingOff {
-		if lead.calm.cover = r.quorum().Cover(); r.covers(lead.calm.cover, now) {
+	lead.calm.until = 0
+	if h != nil && !lead.handingOff {
+		lead.calm.cover = r.quorum().Cover()
+		if r.covers(lead.calm.cover, now) {
 			lead.deadline = 0
 		} else if lead.deadline == 0 {
 			lead.deadline = now + lapseTime
@@ -331,18 +335,21 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		r.auditIfLonely(now)
 	}
 	poll := r.paceFollowers(now)
-	if due = Never; r.claim(now) {
+	due = Never
+	if r.claim(now) {
 		due = r.nextRepeat(lead.claims)
 	}
 	if h != nil {
 		upkeep := cmp.Or(r.tickHolder(h, now), Never)
-		if due = min(due, r.offerSeal(h, now)); due == Never && !poll {
+		due = min(due, r.offerSeal(h, now))
+		if due == Never && !poll {
 			r.noteCalm(now)
 		}
 		due = min(due, upkeep)
 	}
 	probeDue := r.awaitFollowers(now)
-	switch due = min(due, probeDue); {
+	due = min(due, probeDue)
+	switch {
 	case probeDue <= now || lead.deadline != 0 || poll:
 		return now
 	case !r.group.OwesCommit():
@@ -405,8 +412,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		if known.failed.persistent() {
 			followers.Failing = append(followers.Failing, store)
 		}
+		known.note(f.Match, last, now)
 		// A follower backs its leader anew after each restart, and says then whether it is vouched for.
-		if known.note(f.Match, last, now); !r.lead.Backs(store, now) || known.doubtful {
+		if !r.lead.Backs(store, now) || known.doubtful {
 			return
 		}
 		if known.caughtUp {

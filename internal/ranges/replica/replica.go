@@ -254,9 +254,12 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		if !wait.Unserved {
 			return wait
 		}
-	} else if r.want(v.route.Holder); v.route.Holder != 0 && v.route.Holder != r.env.Store {
-		c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
-		return holder.Wait{}
+	} else {
+		r.want(v.route.Holder)
+		if v.route.Holder != 0 && v.route.Holder != r.env.Store {
+			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
+			return holder.Wait{}
+		}
 	}
 	if (v.route.Holder == r.env.Store || v.leaving) && c.Request.TransferLease == nil && !r.Urgent() {
 		// A handoff keeps to the beat until somebody waits for it.

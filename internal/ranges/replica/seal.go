@@ -130,7 +130,8 @@ func (r *Replica) wantedSeal() *wire.Seal {
 func (r *Replica) offerSeal(h *holder.Holder, now time.Duration) (due time.Duration) {
 	o, s := &r.lead.offer, r.wantedSeal()
 	if s != o.seal {
-		if *o = (offer{}); s == nil || !r.env.Seals.Undertake(s) {
+		*o = (offer{})
+		if s == nil || !r.env.Seals.Undertake(s) {
 			return Never
 		}
 		// From here on the absent store adds nothing, so what it has added can be read.
@@ -177,7 +178,8 @@ func (r *Replica) rely(s *wire.Seal) bool {
 	if !r.fits(s) {
 		return false
 	}
-	if s = r.env.Seals.Rely(s); s != nil {
+	s = r.env.Seals.Rely(s)
+	if s != nil {
 		sealTaken.Hit()
 		r.sealing.relied.Store(s)
 	}
@@ -186,7 +188,8 @@ func (r *Replica) rely(s *wire.Seal) bool {
 
 // standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it endorses.
 func (r *Replica) standingSeal(partner wire.StoreID) (s *wire.Seal, endorsed uint64) {
-	if s = r.sealing.relied.Load(); s == nil || r.env.Seals.Partner(s).Store != partner {
+	s = r.sealing.relied.Load()
+	if s == nil || r.env.Seals.Partner(s).Store != partner {
 		return nil, 0
 	}
 	stands, endorsed := r.env.Seals.Standing(s)
@@ -233,7 +236,8 @@ func (r *Replica) carrySeal(to wire.StoreID, m *wire.RangeMessage) {
 }
 
 func (r *Replica) heedSeal(from wire.StoreID, note *wire.SealNote) {
-	if r.env.Seals.Inherit(note); r.endorsesThisRun(note) {
+	r.env.Seals.Inherit(note)
+	if r.endorsesThisRun(note) {
 		r.sealing.endorsedBy = from
 	}
 }

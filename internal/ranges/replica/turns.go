@@ -85,7 +85,8 @@ func (r *Replica) takeTurn(t *turn, of *Turns) bool {
 func (r *Replica) offerTurn(t *turn, giveBack func()) {
 	t.end()
 	t.queued, t.offered, t.giveBack = false, true, giveBack
-	if r.Tick(r.env.Mono()); t.offered {
+	r.Tick(r.env.Mono())
+	if t.offered {
 		t.offered = false
 		t.end()
 	}

@@ -47,7 +47,8 @@ func (b *Book) publishShunned() {
 		}
 	}
 	old := b.shunned.Load()
-	if b.shunned.Store(&shunned); len(shunned) == 0 {
+	b.shunned.Store(&shunned)
+	if len(shunned) == 0 {
 		b.shunned.Store(nil)
 	}
 	if old != nil && len(shunned) < len(*old) {
@@ -97,7 +98,8 @@ func (b *Book) askToLift(r round, d *duty) {
 	for _, ticket := range s.Tickets {
 		keeper := ticket.Keeper.GetStore()
 		req := r.ask(keeper, func(*wire.SealAnswer) {
-			if d.forgotten[keeper] = true; len(s.Tickets)-len(d.forgotten) < confirmations && b.release(d) {
+			d.forgotten[keeper] = true
+			if len(s.Tickets)-len(d.forgotten) < confirmations && b.release(d) {
 				liftedByKeepers.Hit()
 			}
 		})
@@ -106,7 +108,8 @@ func (b *Book) askToLift(r round, d *duty) {
 }
 
 func (b *Book) release(d *duty) (news bool) {
-	if news = !d.lifted; news {
+	news = !d.lifted
+	if news {
 		d.lifted, d.due = true, b.live.Mono()+liftedTime
 		b.publishShunned()
 	}
@@ -124,7 +127,8 @@ func (b *Book) endorse(r round, now time.Duration) {
 		relied.due = now + retryTime
 		confirmed := 0
 		r.confirm(relied.seal, func() {
-			if confirmed++; confirmed == confirmations && present > relied.endorsed {
+			confirmed++
+			if confirmed == confirmations && present > relied.endorsed {
 				keepersEndorsed.Hit()
 				relied.endorsed, relied.due = present, 0
 			}

@@ -34,7 +34,8 @@ func (b *Book) Offer(taker, absent wire.StoreID) *wire.Seal {
 	defer b.mu.Unlock()
 	key, farewell := pair{taker, absent}, b.farewellOf(absent)
 	if !farewell.Covers(b.self.Store, taker) {
-		if farewell = nil; b.heard(absent) || b.gone(absent) || !b.neighbours.Sealing() {
+		farewell = nil
+		if b.heard(absent) || b.gone(absent) || !b.neighbours.Sealing() {
 			return nil
 		}
 	}
@@ -83,7 +84,8 @@ func (b *Book) keepOffers(ctx context.Context, now time.Duration) {
 	}
 	looks, offers := round{}, map[pair]*offer{}
 	for key := range due {
-		if offers[key] = b.offers[key]; b.current(offers[key].seal) {
+		offers[key] = b.offers[key]
+		if b.current(offers[key].seal) {
 			looks.confirm(offers[key].seal, func() { due[key]++ })
 		}
 	}
@@ -98,7 +100,8 @@ func (b *Book) renew(ctx context.Context, offers map[pair]*offer, has map[pair]i
 	candidates, issues, tickets := b.candidates(), round{}, map[pair][]*wire.Ticket{}
 	for key := range offers {
 		chosen := slices.DeleteFunc(slices.Clone(candidates), func(store wire.StoreID) bool { return store == key.taker || store == key.absent })
-		if chosen = chosen[:min(len(chosen), keepers)]; len(chosen) < max(has[key]+1, confirmations) {
+		chosen = chosen[:min(len(chosen), keepers)]
+		if len(chosen) < max(has[key]+1, confirmations) {
 			continue
 		}
 		for _, keeper := range chosen {

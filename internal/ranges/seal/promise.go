@@ -117,7 +117,8 @@ func (b *Book) keepsOut(store wire.StoreID, d *wire.Descriptor) bool {
 			if r.Role != wire.Replica_VOTER && r.Role != half {
 				continue
 			}
-			if votes = votes || r.Store == store; slices.Contains(p.Promised, r.Store) {
+			votes = votes || r.Store == store
+			if slices.Contains(p.Promised, r.Store) {
 				promised = append(promised, r.Store)
 			}
 		}
@@ -151,7 +152,8 @@ func (b *Book) askLeave(ctx context.Context, now time.Duration) (promised bool) 
 	if slices.Equal(asked, b.leave.heard) && now < b.leave.due {
 		return true
 	}
-	if b.leave.heard, b.leave.due = asked, now+retryTime; gaveLeave(p, asked...) || len(asked) < 2 {
+	b.leave.heard, b.leave.due = asked, now+retryTime
+	if gaveLeave(p, asked...) || len(asked) < 2 {
 		live := b.neighbours.Live()
 		asked = slices.DeleteFunc(slices.Clone(p.Promised), func(store wire.StoreID) bool { return !b.heard(store) && !slices.Contains(live, store) })
 	}

@@ -84,7 +84,8 @@ func (b *beat) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.Stor
 			return l.To == to
 		})
 		b.store.cfg.Network.Queue(to, *packet...)
-		if *packet = slices.Delete(*packet, 0, len(*packet)); !slices.Contains(stores, to) {
+		*packet = slices.Delete(*packet, 0, len(*packet))
+		if !slices.Contains(stores, to) {
 			stores = append(stores, to)
 		}
 	}
@@ -94,7 +95,8 @@ func (b *beat) queue(mail []replica.Envelope, stores []wire.StoreID) []wire.Stor
 // sendLater needs b.mu.
 func (b *beat) sendLater(stores ...wire.StoreID) {
 	for _, to := range stores {
-		if b.wantMail(); !slices.Contains(b.queued, to) {
+		b.wantMail()
+		if !slices.Contains(b.queued, to) {
 			b.queued = append(b.queued, to)
 		}
 	}
@@ -152,7 +154,8 @@ func (b *beat) run() {
 }
 
 func (b *beat) setTimer(now time.Duration) {
-	if b.task.StopTimer(); b.wantsSync {
+	b.task.StopTimer()
+	if b.wantsSync {
 		b.task.WakeAfter(b.synced + b.syncGap - now)
 	}
 	if b.wantsMail {
@@ -187,7 +190,8 @@ func (b *beat) finish(number uint64, acks []replica.Envelope, urgent bool) {
 	b.mu.Lock()
 	all := (b.wantsMail || len(addressed) > 0) && (!urgent || b.mailGap == 0)
 	b.spareAcks, b.wantsMail = acks[:0], b.wantsMail || all
-	if b.sendLater(addressed...); all && len(b.queued) > fewStores {
+	b.sendLater(addressed...)
+	if all && len(b.queued) > fewStores {
 		all, b.sent = false, s.env.Mono()-b.mailGap
 		b.task.Wake()
 	}

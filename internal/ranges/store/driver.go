@@ -58,7 +58,8 @@ func (d *driver) step(limit int, prompt bool) (more bool) {
 		prompt, more = prompt || urgent, more || left
 	}
 	for rest := d.handle(d.events); len(rest) > 0 && d.store.ctx.Err() == nil; {
-		if d.settle(true); d.store.ctx.Err() == nil {
+		d.settle(true)
+		if d.store.ctx.Err() == nil {
 			rest = d.handle(rest)
 		}
 	}

@@ -128,7 +128,8 @@ func (e *earlyMessages) take(r *replica.Replica, live *liveness.Table) (taken []
 		if early.message.GetRange() != r.ID().Range {
 			return false
 		}
-		if early.replica = r; early.epoch != 0 && early.epoch == live.Peer(early.from).Supported() {
+		early.replica = r
+		if early.epoch != 0 && early.epoch == live.Peer(early.from).Supported() {
 			taken = append(taken, early.event)
 		}
 		return true

@@ -47,7 +47,8 @@ func TestOnlyAHandoffThatARequestMeetsPassesTheBeat(t *testing.T) {
 				rest(60 + phase)
 				began := time.Now()
 				moved := c.Start(from, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: to}})
-				if pass(step); readMeanwhile {
+				pass(step)
+				if readMeanwhile {
 					c.Start(from, Get("k", 0))
 				}
 				require.Equal(c.T, to, await(moved).Routes[0].Holder)

@@ -57,7 +57,8 @@ func (s *Store) await(c *holder.Call, wait holder.Wait) {
 	}
 	waitedInLobby.Hit()
 	l.guests = append(l.guests, g)
-	if l.occupied.Store(true); g.called() {
+	l.occupied.Store(true)
+	if g.called() {
 		left = 0
 	}
 	l.task.WakeAfter(left)

@@ -63,7 +63,8 @@ func (l *loop) live() {
 	l.wake()
 	<-l.store.ctx.Done()
 	<-l.driver
-	if l.ticker.StopTimer(); l.failed {
+	l.ticker.StopTimer()
+	if l.failed {
 		return
 	}
 	if _, err := l.save(); err != nil {
@@ -85,8 +86,9 @@ func (l *loop) release(d *driver) {
 		l.ticking = true
 		l.ticker.WakeAfter(tickTime)
 	}
+	l.driver <- d
 	// Another task may have come for new events, and found no driver.
-	if l.driver <- d; l.inbox.waiting() {
+	if l.inbox.waiting() {
 		l.wake()
 	}
 }

@@ -104,7 +104,8 @@ func (s *Store) saveAppliedBriefly() {
 // cutLog lets the log forget only entries whose effects the engine has since made durable (R1).
 func (s *Store) cutLog() {
 	s.cfg.Log.CheckpointIfDue()
-	if s.cfg.Log.Retain(append(s.retention.wants(s.env.Mono()), s.wantsOfAbsent()...)); !s.cfg.Log.NeedsCut() {
+	s.cfg.Log.Retain(append(s.retention.wants(s.env.Mono()), s.wantsOfAbsent()...))
+	if !s.cfg.Log.NeedsCut() {
 		if s.cfg.Log.SideFilesSettled() {
 			s.flushApplied()
 		}

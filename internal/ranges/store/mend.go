@@ -32,7 +32,8 @@ func (s *Store) Mend(sound func(wire.StoreID) bool) (ranges []uint64, err error)
 	s.sound.Store(&sound)
 	var held []span.Span
 	for _, r := range s.index.all() {
-		if held = append(held, r.Route().Range.Span()); r.Unsound() {
+		held = append(held, r.Route().Range.Span())
+		if r.Unsound() {
 			ranges = append(ranges, r.ID().Range)
 			host{s}.Post(r, func() { r.Mend(sound, true) })
 		}

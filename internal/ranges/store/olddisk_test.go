@@ -69,7 +69,8 @@ func TestOldDiskBesideAnAbsenteeMakesNoMajority(t *testing.T) {
 				c.Restart(2)
 				c.Cut(3, false)
 				requireWait(c, 2)
-				if c.Restart(1); awaitOld(c, 2) {
+				c.Restart(1)
+				if awaitOld(c, 2) {
 					c.Abandon(2)
 				}
 				requireAcknowledged(c)

@@ -41,7 +41,8 @@ func (s *Store) lostGeneration(d *wire.Descriptor) (highest uint64) {
 			break
 		}
 		same := known.Id == d.Id && slices.EqualFunc(known.Replicas, d.Replicas, func(a, b *wire.Replica) bool { return a.Store == b.Store })
-		if key = known.End; known.Generation < d.Generation || known.Generation == d.Generation && same {
+		key = known.End
+		if known.Generation < d.Generation || known.Generation == d.Generation && same {
 			continue
 		}
 		if lease.Majority(known, mayServe) {

@@ -40,7 +40,8 @@ func TestFollowersLearnOfCommitsInClumpsThatAreSmallAndRecent(t *testing.T) {
 				id := c.Route("k").Range.Id
 				c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
 					if to == 2 && m.Range == id && m.Kind == wire.RangeMessage_RAFT {
-						if last.Store(m.Index + uint64(len(m.Entries))); commit.Swap(m.Commit) != m.Commit {
+						last.Store(m.Index + uint64(len(m.Entries)))
+						if commit.Swap(m.Commit) != m.Commit {
 							news.Add(1)
 						}
 					}

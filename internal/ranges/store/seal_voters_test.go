@@ -84,7 +84,8 @@ func TestNoSealIsOfferedWhileTheOutgoingVoterCanBeElected(t *testing.T) {
 			if m.Range != id {
 				return true
 			}
-			if w.see(m); m.Kind == wire.RangeMessage_SEAL && to == 4 {
+			w.see(m)
+			if m.Kind == wire.RangeMessage_SEAL && to == 4 {
 				offered.CompareAndSwap(0, m.Index)
 			}
 			return true

@@ -59,7 +59,8 @@ func (s *Store) wantsOfAbsent() (wants []raftlog.Want) {
 			absent[peer] = a
 		}
 	}
-	if s.retention.absent = absent; len(absent) == 0 {
+	s.retention.absent = absent
+	if len(absent) == 0 {
 		return nil
 	}
 	for _, r := range s.index.all() {
@@ -100,7 +101,8 @@ func (h host) sendShelved(ctx context.Context, r *replica.Replica, to *wire.Repl
 			if last == 0 {
 				err = begin(&wire.SnapshotHeader{Range: d, From: from.Serial, To: to.Serial, LeaderTerm: term, Body: wire.SnapshotHeader_ENTRIES})
 			}
-			if last = block.Last(); err == nil {
+			last = block.Last()
+			if err == nil {
 				_, err = body.Write(block)
 			}
 			if err != nil {
@@ -166,7 +168,8 @@ func (s *Store) giveShelved(ctx context.Context, r *replica.Replica, index uint6
 			return ctx.Err()
 		}
 		m, busy := s.atRest(r, func() {})
-		if err = busy; m.Progress.GetIndex() > applied {
+		err = busy
+		if m.Progress.GetIndex() > applied {
 			applied, moved = m.Progress.Index, time.Now()
 		}
 	}
@@ -175,7 +178,8 @@ func (s *Store) giveShelved(ctx context.Context, r *replica.Replica, index uint6
 
 // awaitDurable is AwaitLogged that says whether it has waited to the end.
 func (s *Store) awaitDurable(ctx context.Context, r *replica.Replica) error {
-	if s.AwaitLogged(ctx, r.ID().Range); ctx.Err() != nil || s.ctx.Err() != nil || s.index.get(r.ID().Range) != r {
+	s.AwaitLogged(ctx, r.ID().Range)
+	if ctx.Err() != nil || s.ctx.Err() != nil || s.index.get(r.ID().Range) != r {
 		return errClosed
 	}
 	return nil

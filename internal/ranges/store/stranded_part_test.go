@@ -48,7 +48,8 @@ func TestImportDoesNotWaitForAPartOfOtherKeys(t *testing.T) {
 					func() { l.step(wire.ImportStep_RECONCILE); c.Must(Put("m", "to be replaced too")) },
 					func() { l.commit(l.promise()) },
 				} {
-					if step(); i == commitsAfter {
+					step()
+					if i == commitsAfter {
 						resolveAt(c, part, phaseTime(c, l))
 					}
 				}

@@ -77,7 +77,8 @@ func amongParts(c *Cluster, part func() *wire.Request, req func() *wire.Request)
 	served := make(chan error, 1)
 	for i := 0; i < 2000 && len(served) == 0; i++ {
 		go commit()
-		if time.Sleep(5 * time.Millisecond); i == 10 {
+		time.Sleep(5 * time.Millisecond)
+		if i == 10 {
 			go func() {
 				_, err := c.Do(req())
 				served <- err

@@ -28,7 +28,8 @@ func (s *Store) WakeAll() {
 
 func (l *loop) wakeAll() {
 	l.waking.Store(false)
-	if l.round.again = len(l.round.left) > 0; !l.round.again {
+	l.round.again = len(l.round.left) > 0
+	if !l.round.again {
 		l.beginRound()
 		l.wakeSome()
 	}
@@ -42,12 +43,14 @@ func (l *loop) wakeSome() {
 	now, n := l.store.env.Mono(), min(len(l.round.left), wakeAtOnce)
 	for _, r := range l.round.left[:n] {
 		due := r.Tick(now)
-		if l.scheduleTick(r, due); due <= now || r.HasMail() {
+		l.scheduleTick(r, due)
+		if due <= now || r.HasMail() {
 			l.setDirty(r)
 		}
 	}
 	clear(l.round.left[:n])
-	if l.round.left = l.round.left[n:]; len(l.round.left) == 0 && l.round.again {
+	l.round.left = l.round.left[n:]
+	if len(l.round.left) == 0 && l.round.again {
 		l.beginRound()
 	}
 	if len(l.round.left) > 0 {

@@ -90,7 +90,8 @@ type held struct {
 
 // add takes a span or, without an end, a key.
 func (h *held) add(start, end []byte) {
-	if h.count++; h.count <= carriedSpans {
+	h.count++
+	if h.count <= carriedSpans {
 		h.spans = append(h.spans, &wire.Span{Start: start, End: end})
 	}
 	if h.count == 1 || bytes.Compare(start, h.first) < 0 {

@@ -167,7 +167,8 @@ func (l *Locks) current(key []byte, now time.Duration) *lock {
 	if k == nil {
 		return nil
 	}
-	if l.takeUpRenewal(k); k.expires <= now && !l.pass(k, now) {
+	l.takeUpRenewal(k)
+	if k.expires <= now && !l.pass(k, now) {
 		return nil
 	}
 	return k
@@ -201,7 +202,8 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 			next = k.passer(k.next(now), now)
 		}
 		k.waiters = without(k.waiters, next)
-		if next.granted.fire(); next.expires > now {
+		next.granted.fire()
+		if next.expires > now {
 			l.contended = l.contended || !next.Early && len(k.waiters)+1 >= hotWaiters
 			k.turns.Begin(now)
 			k.grant(next.Owner, next.Until(now, LockTime))

@@ -41,7 +41,8 @@ func (k *lock) letsPass(o Owner) bool {
 // noteRead notes whether the read of a lock's owner has been served, or waits for the key's commits.
 func (l *Locks) noteRead(key []byte, served bool) {
 	if k := l.find(key); k != nil {
-		if k.idle = !served; served && k.owner.Climbs {
+		k.idle = !served
+		if served && k.owner.Climbs {
 			k.passes = 0
 		}
 	}

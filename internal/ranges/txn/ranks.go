@@ -60,7 +60,8 @@ func (hs heats) of(key []byte, now time.Duration) uint32 {
 
 // cooled returns the heats without those of keys that have gone cold.
 func (hs heats) cooled(now time.Duration) heats {
-	if maps.DeleteFunc(hs, func(_ uint64, h heat) bool { return h.after(0, now).count < 1 }); len(hs) == 0 {
+	maps.DeleteFunc(hs, func(_ uint64, h heat) bool { return h.after(0, now).count < 1 })
+	if len(hs) == 0 {
 		return nil
 	}
 	return hs
@@ -103,7 +104,8 @@ func (o Owner) takesFrom(other Owner) bool {
 // rerank follows a change of owner, and wakes the waiters that may not wait for the new one.
 func (k *lock) rerank(heat uint32) {
 	fell := heat < k.heat
-	if k.heat = heat; !fell && !k.owner.Climbs {
+	k.heat = heat
+	if !fell && !k.owner.Climbs {
 		return
 	}
 	for _, w := range k.waiters {

@@ -43,7 +43,8 @@ func (s *sharers) remove(in *Intent) {
 		hash := hashOf(add.Key)
 		line := s.lines[hash]
 		i := sort.Search(len(line), func(i int) bool { return line[i].position() >= in.position() })
-		if i += slices.Index(line[i:], in); len(line) == 1 {
+		i += slices.Index(line[i:], in)
+		if len(line) == 1 {
 			delete(s.lines, hash)
 		} else {
 			s.lines[hash] = slices.Delete(line, i, i+1)

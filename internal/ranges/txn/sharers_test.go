@@ -60,7 +60,8 @@ func TestIndexesOfSharedCountersMissNothing(t *testing.T) {
 		}
 		p := sharingPlan(t, []string{"a", twin, "c", "d", "e", "f"}[r.IntN(6)], list...)
 		free := table.Find(func(in *Intent) bool { return in.blocks(p) }) == nil
-		if require.Equal(t, free, table.Blocker(p) == nil); free && len(table.all) < 20 {
+		require.Equal(t, free, table.Blocker(p) == nil)
+		if free && len(table.all) < 20 {
 			table.Add(partFor(p, clock))
 		}
 
@@ -77,7 +78,8 @@ func TestIndexesOfSharedCountersMissNothing(t *testing.T) {
 			due := table.Find(func(other *Intent) bool {
 				return other != in && !other.Resolving && other.position() <= in.Commit && shareKey(other.Writes, in.Writes)
 			}) == nil
-			if require.Equal(t, due, table.Before(in) == nil); due {
+			require.Equal(t, due, table.Before(in) == nil)
+			if due {
 				table.Resolve(in)
 				log, clock, writes = append(log, in), max(clock, in.Commit/100*100), writes+1
 			}

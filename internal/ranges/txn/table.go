@@ -113,7 +113,8 @@ func (t *Table) unindex(in *Intent) {
 	if !t.byKey.drop(in) {
 		in.eachKey(t.byKey.remove)
 	}
-	if t.sharers.remove(in); in.Resolving && in.Commit != 0 && !t.written.drop(in) {
+	t.sharers.remove(in)
+	if in.Resolving && in.Commit != 0 && !t.written.drop(in) {
 		for _, w := range in.Writes {
 			t.written.remove(hashOf(w.Key), in)
 		}
@@ -137,7 +138,8 @@ func (t *Table) Decide(part *Intent, ts hlc.Timestamp) {
 
 // Resolve notes that the removal of one of the table's parts has been proposed.
 func (t *Table) Resolve(part *Intent) {
-	if part.Resolving = true; part.Commit != 0 && !part.wide {
+	part.Resolving = true
+	if part.Commit != 0 && !part.wide {
 		for _, w := range part.Writes {
 			t.written.add(hashOf(w.Key), part)
 		}
@@ -179,7 +181,8 @@ func (t *Table) writers(start, end []byte, visit func(*Intent)) {
 	for _, list := range lists {
 		for _, in := range list {
 			if find(in.Writes, start, end) != nil {
-				if visit(in); t.parts == 0 && len(end) == 0 {
+				visit(in)
+				if t.parts == 0 && len(end) == 0 {
 					break
 				}
 			}

@@ -63,7 +63,8 @@ func TestRunChecksConditionsAndCounts(t *testing.T) {
 				require.True(t, api.HasCode(err, c.failure), err)
 				return
 			}
-			if require.NoError(t, err); c.result != "" {
+			require.NoError(t, err)
+			if c.result != "" {
 				require.Equal(t, c.result, string(rows[0].Value))
 				require.Equal(t, c.result, string(p.Writes[0].Value))
 			}

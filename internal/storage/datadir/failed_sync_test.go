@@ -68,7 +68,8 @@ var parts = map[string]part{
 			}
 			defer db.Close()
 			var b lsm.Batch
-			if b.Set([]byte("key"), 1, []byte("value")); db.Commit(&b) == nil {
+			b.Set([]byte("key"), 1, []byte("value"))
+			if db.Commit(&b) == nil {
 				_ = db.Flush()
 			}
 		},
@@ -91,7 +92,8 @@ var parts = map[string]part{
 				return
 			}
 			defer d.Close()
-			if _, err = d.Replace(&wire.Identity{}, func(datadir.Paths) error { return nil }); err == nil {
+			_, err = d.Replace(&wire.Identity{}, func(datadir.Paths) error { return nil })
+			if err == nil {
 				err = statefile.Write(disk, d.Store().Members, 1, []byte("members"))
 			}
 			if err == nil {
@@ -117,7 +119,8 @@ func TestWhatARestartFindsAfterAFailedSyncSurvivesPowerLoss(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				for n := 1; ; n++ {
 					disk := crashfs.NewLossy(n)
-					if p.write(disk); !disk.Heal() {
+					p.write(disk)
+					if !disk.Heal() {
 						require.Greater(t, n, 5)
 						return
 					}

@@ -91,7 +91,8 @@ func (db *DB) Commit(b *Batch) error {
 	}
 	active := db.state.Load().active
 	wasSmall := active.Bytes() < db.idleBytes()
-	if active.Add(b.entries); wasSmall && active.Bytes() >= db.idleBytes() {
+	active.Add(b.entries)
+	if wasSmall && active.Bytes() >= db.idleBytes() {
 		db.wakeFlusher.send()
 	}
 	db.noteErasures(b)

@@ -56,7 +56,8 @@ func (db *DB) keepCompacting() {
 		}
 		if err != nil {
 			db.complainOfCompaction(err)
-			if failures++; isFull(err) && db.makeRoom() {
+			failures++
+			if isFull(err) && db.makeRoom() {
 				failures = 1
 			}
 			_ = afterFailure.Wait(db.closing, failures) // the loop looks at db.closing
@@ -155,7 +156,8 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	db.editing.Unlock()
 	giveBack := func() {}
 	defer func() {
-		if v.Close(); worked {
+		v.Close()
+		if worked {
 			db.sweep() // the next may need the space
 		}
 		giveBack()

@@ -66,7 +66,8 @@ func (db *DB) Assess() (err error) {
 		if findings.Entries && !unneeded {
 			continue
 		}
-		switch _, failure = db.compact(func(t *tree) (compaction, error) { return t.rewrite(f, false), nil }); {
+		_, failure = db.compact(func(t *tree) (compaction, error) { return t.rewrite(f, false), nil })
+		switch {
 		case failure == nil:
 			probeRewroteDamaged.Hit()
 		case !errors.Is(failure, ErrDamaged):

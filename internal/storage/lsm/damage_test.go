@@ -51,7 +51,8 @@ func TestAnyBadByteIsFoundAndEndsWithItsKeysReplacement(t *testing.T) {
 			if round%8 < 2 {
 				offset = f.DataBytes - 1 - rand.N(int64(200))
 			}
-			if flipAt(t, db, f, offset); round%2 == 0 {
+			flipAt(t, db, f, offset)
+			if round%2 == 0 {
 				f.Close() // which forgets its index
 			}
 			scrubFor(db, 2*time.Minute, time.Minute)

@@ -152,7 +152,8 @@ func TestLargeTreeHasFewRunsAndRewritesLittle(t *testing.T) {
 		for i := range n {
 			b.Reset()
 			b.Set(numbered(i*7919%n), 1, fmt.Appendf(nil, "%x%x%x%x", rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()))
-			if require.NoError(t, db.Commit(&b)); i%100 == 0 {
+			require.NoError(t, db.Commit(&b))
+			if i%100 == 0 {
 				synctest.Wait()
 			}
 		}
@@ -412,7 +413,8 @@ func TestIngestedTablesAreRewrittenOnlyOnceTheyAreMany(t *testing.T) {
 			w.Add(entry.Append(nil, numbered(i*7919%10_007), 1))
 			_, err := w.Finish()
 			require.NoError(t, errors.Join(err, db.Ingest(file.Bytes(), "")))
-			if synctest.Wait(); i < db.manySlices() {
+			synctest.Wait()
+			if i < db.manySlices() {
 				require.Zero(t, db.Metrics().CompactedBytes)
 			}
 		}

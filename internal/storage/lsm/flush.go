@@ -167,7 +167,8 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 
 // replace empties some spans, and fills them in the lowest level.
 func (e *edit) replace(spans []span.Span, with []slice) {
-	if e.adopt(with); len(with) > 0 {
+	e.adopt(with)
+	if len(with) > 0 {
 		e.db.ingests.Add(1)
 	}
 	bottom := len(e.runs) - 1

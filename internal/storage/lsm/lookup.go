@@ -62,7 +62,8 @@ func (it *Iterator) searchOn(found bool, at uint64) bool {
 			return false
 		}
 		s, mayHold := l.slices[l.next], true
-		if l.next++; s != l.unfiltered {
+		l.next++
+		if s != l.unfiltered {
 			mayHold, it.err = s.file.MayHold(l.hash, l.brief)
 		}
 		if !mayHold {
@@ -70,7 +71,8 @@ func (it *Iterator) searchOn(found bool, at uint64) bool {
 		}
 		over := it.overRun(nil)
 		over.Brief = l.brief
-		if over.Reset(&s.file.Table, s.Span); over.Find(it.key) {
+		over.Reset(&s.file.Table, s.Span)
+		if over.Find(it.key) {
 			it.addHere(over)
 			return true
 		}

@@ -182,7 +182,8 @@ func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs
 		for size := int64(0); err == nil; {
 			j.merged.End = t.stretch(first, target, it.Key())
 			size, err = sizeOf(t.runs[first:target+1], j.merged)
-			if found = it.SeekGE(j.merged.End); !found || size >= 4*db.tableBytes(t, lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
+			found = it.SeekGE(j.merged.End)
+			if !found || size >= 4*db.tableBytes(t, lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
 				break
 			}
 		}

@@ -166,7 +166,8 @@ func (db *DB) sample(v View, one *slice, above []run, samples int64) (byRuns, by
 	var breaks pace.Breaks
 	for i := int64(0); i < samples && (byAll > 0 || i < samples/4); i++ {
 		key, ts, err := one.file.EntryAt(start + int64(evenShare(i)*float64(one.bytes)))
-		if breaks.Did(32); cmp.Or(err, db.closing.Err()) != nil {
+		breaks.Did(32)
+		if cmp.Or(err, db.closing.Err()) != nil {
 			return 0, 0, cmp.Or(err, db.closing.Err())
 		}
 		if key == nil || !one.Contains(key) {

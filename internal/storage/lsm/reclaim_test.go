@@ -403,7 +403,8 @@ func TestSteadyCollectionAddsLittleWork(t *testing.T) {
 		for i := range writes {
 			var b Batch
 			_, _ = noise.Read(value)
-			if b.Set(key(i), 1, value); i >= kept {
+			b.Set(key(i), 1, value)
+			if i >= kept {
 				b.Erase(key(i-kept), 1)
 			}
 			require.NoError(t, db.Commit(&b))

@@ -52,10 +52,12 @@ func (v View) Sample(within span.Span, n int, visit func(key []byte, ts uint64) 
 		}
 		start, err := rest[0].file.Offset(rest[0].Start)
 		key, ts, readErr := rest[0].file.EntryAt(start + at)
-		if err = cmp.Or(err, readErr); err == nil && key != nil && rest[0].Contains(key) {
+		err = cmp.Or(err, readErr)
+		if err == nil && key != nil && rest[0].Contains(key) {
 			err = visit(key, ts)
 		}
-		if breaks.Did(32); err != nil {
+		breaks.Did(32)
+		if err != nil {
 			return err
 		}
 	}

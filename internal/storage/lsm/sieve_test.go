@@ -62,7 +62,8 @@ func TestAnErasedEntryMakesNoGarbage(t *testing.T) {
 					e := it.Version(entry.Latest)
 					require.NotNil(t, e, "key %d", i)
 					require.Equal(t, numbered(i), e.Key())
-					if require.EqualValues(t, 2+i%2, e.Timestamp()); i%2 == 1 {
+					require.EqualValues(t, 2+i%2, e.Timestamp())
+					if i%2 == 1 {
 						require.Nil(t, it.Version(2), "garbage still goes")
 					}
 				}

@@ -29,7 +29,8 @@ func (db *DB) sliversToGather(t *tree) (n int) {
 	if !db.gathered && len(t.young()) >= urgentBacklog {
 		var size int64
 		for i, r := range t.young() {
-			if size += r.bytes; i+1 >= youngRuns && size < int64(i+1)*db.sliverBytes() {
+			size += r.bytes
+			if i+1 >= youngRuns && size < int64(i+1)*db.sliverBytes() {
 				n = i + 1
 			}
 		}

@@ -87,8 +87,9 @@ func (db *DB) descend(t *tree, tier, workers int) (jobs []job, err error) {
 	if tier > 0 {
 		return db.divide(t, t.level((tier-1)*tierRuns), t.level(d.level), &d.resume, workers)
 	}
+	jobs, err = db.divide(t, 0, t.level(d.level), &d.resume, mostWorkers)
 	// Flushes keep adding young runs, so theirs ends after one pass.
-	if jobs, err = db.divide(t, 0, t.level(d.level), &d.resume, mostWorkers); slices.Equal(d.resume, Everything.End) {
+	if slices.Equal(d.resume, Everything.End) {
 		*d = descent{}
 	}
 	return jobs, err

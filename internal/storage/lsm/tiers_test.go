@@ -48,11 +48,13 @@ func TestTiersRewriteLittleAndStaySmall(t *testing.T) {
 		written, compacted, deepest := int64(n/2*len(value)), -db.Metrics().CompactedBytes, 0
 		for i := range n / 2 {
 			_, _ = noise.Read(value)
-			if b.Set(numbered(i*7919%n), 2, value); i%5 < 4 {
+			b.Set(numbered(i*7919%n), 2, value)
+			if i%5 < 4 {
 				continue
 			}
 			require.NoError(t, errors.Join(db.Commit(&b), db.Flush()))
-			if b.Reset(); i%115 == 4 {
+			b.Reset()
+			if i%115 == 4 {
 				require.NoError(t, db.Close())
 				compacted += db.Metrics().CompactedBytes
 				db = openOn(t, fs, bufferBytes)
@@ -135,7 +137,8 @@ func siftThroughTiers(t *testing.T, random *rand.Rand) {
 		if now <= oldLevels {
 			require.NoError(t, db.CompactRuns(func(runs int) (first, target int) { return 0, runs - int(now) }))
 		}
-		switch db.SetSieves(siftBeforeOldest); random.IntN(20) {
+		db.SetSieves(siftBeforeOldest)
+		switch random.IntN(20) {
 		case 0:
 			require.NoError(t, db.Close())
 			db = openOn(t, fs, bufferBytes)
@@ -164,7 +167,8 @@ func checkTimes(t *testing.T, db *DB, times [][]uint64, oldest uint64) {
 		require.LessOrEqual(t, len(got), len(all))
 		for j, ts := range slices.Backward(all) {
 			at := len(all) - 1 - j
-			if require.True(t, at < len(got) && got[at].ts == ts, "key %d lacks its entry of %d", i, ts); ts <= oldest {
+			require.True(t, at < len(got) && got[at].ts == ts, "key %d lacks its entry of %d", i, ts)
+			if ts <= oldest {
 				break
 			}
 		}

@@ -34,7 +34,8 @@ func (t *trouble) gaveUp() bool {
 }
 
 func (db *DB) flushEnded(err error) {
-	if db.trouble.moved.Store(nil); err == nil {
+	db.trouble.moved.Store(nil)
+	if err == nil {
 		db.trouble.failure.Store(nil)
 	} else {
 		db.trouble.failure.Store(&err)

@@ -121,7 +121,8 @@ func (b *Batch) Commit() error { return b.commitBy(b.e.db.Commit) }
 func (b *Batch) commitBulk(locals []Local) error {
 	// The entries of a block of tiny rows take so many times its size.
 	const mostGrowth = 4
-	if b.setLocals(locals); b.b.Len() < mostGrowth*b.e.opts.BulkBytes {
+	b.setLocals(locals)
+	if b.b.Len() < mostGrowth*b.e.opts.BulkBytes {
 		return b.Commit()
 	}
 	return b.commitBy(b.e.db.CommitApart)
@@ -158,10 +159,12 @@ func (e *Engine) announce(written *lsm.Batch) error {
 		if err := decodeVersion(v, stored); err != nil {
 			return err
 		}
-		if e.dead.wrote(v.Key); v.Deleted && v.Import == 0 && e.deletions.sample() {
+		e.dead.wrote(v.Key)
+		if v.Deleted && v.Import == 0 && e.deletions.sample() {
 			samples = append(samples, bytes.Clone(v.Key))
 		}
-		if n++; n == len(group) {
+		n++
+		if n == len(group) {
 			e.newest.wrote(group[:]...)
 			n = 0
 		}

@@ -154,13 +154,15 @@ func BenchmarkLedger(b *testing.B) {
 	l := newLedger(b)
 	get := func(i int) {
 		v, err := l.Get(l.header(i), l.now, loaded)
-		if must(b, err); v.Deleted {
+		must(b, err)
+		if v.Deleted {
 			b.Fatal("a header is missing")
 		}
 	}
 	timeline := func(i int) {
 		page, err := l.Scan(span.Prefix(shipmentKey(nil, i, "/e/")), ScanOptions{At: l.now, Limit: 5, Reverse: true, Outcomes: loaded})
-		if must(b, err); len(page.Rows) != 5 {
+		must(b, err)
+		if len(page.Rows) != 5 {
 			b.Fatal("an event is missing")
 		}
 	}
@@ -216,7 +218,8 @@ func BenchmarkQueue(b *testing.B) {
 	l := newLedger(b)
 	write := func(n int, add func(key []byte)) {
 		for i := range n {
-			if l.now++; i%1000 == 0 {
+			l.now++
+			if i%1000 == 0 {
 				must(b, l.batch.Commit())
 			}
 			add(l.header(i))
@@ -226,7 +229,8 @@ func BenchmarkQueue(b *testing.B) {
 	head := func() {
 		for s := shipmentSpan(0, 2*deleted); ; {
 			page, err := l.Scan(s, ScanOptions{At: l.now, Limit: 1})
-			if must(b, err); len(page.Rows) > 0 {
+			must(b, err)
+			if len(page.Rows) > 0 {
 				return
 			}
 			s.Start = page.Resume

@@ -25,7 +25,8 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	const slicesInBlock = 8
 	sliced := len(block) <= e.opts.BulkBytes
 	for row := range checkedRows(block) {
-		if sliced = sliced && row.Timestamp == 0; sliced && b.b.Len() >= e.SmallBytes()/slicesInBlock {
+		sliced = sliced && row.Timestamp == 0
+		if sliced && b.b.Len() >= e.SmallBytes()/slicesInBlock {
 			if err := b.Commit(); err != nil {
 				return err
 			}

@@ -54,7 +54,8 @@ func (p *planner) full() bool {
 // plan finds no step if it was to go on within a key, of which nothing is left below.
 func (p *planner) plan(s span.Span) (step Collection, found bool) {
 	c := p.c
-	if c.first(); c.valid && bytes.Equal(c.Key, s.Start) {
+	c.first()
+	if c.valid && bytes.Equal(c.Key, s.Start) {
 		if step = p.planKey(); step.Below != 0 || p.Below != 0 || p.full() {
 			return step, step.Below != 0 || p.Below == 0
 		}
@@ -132,7 +133,8 @@ func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outc
 			decides := !found && outcomes.visible(&c.Entry, threshold) != 0
 			switch {
 			case decides && c.Deleted:
-				if deletion = c.Timestamp; step.Below == 0 {
+				deletion = c.Timestamp
+				if step.Below == 0 {
 					downTo = 0
 				}
 			case found && !outcomes.hides(&c.Entry):

@@ -34,7 +34,8 @@ func collectInSteps(t tester, e *Engine, s span.Span, o CollectOptions, after fu
 func writeHistory(t tester, e *Engine, key []byte, versions hlc.Timestamp, value []byte) {
 	b := e.NewBatch()
 	for ts := hlc.Timestamp(1); ts <= versions; ts++ {
-		if b.Put(key, ts, value); ts%1000 == 0 || ts == versions {
+		b.Put(key, ts, value)
+		if ts%1000 == 0 || ts == versions {
 			require.NoError(t, b.Commit())
 		}
 	}

@@ -116,7 +116,8 @@ func TestScansAcrossDeletedRowsMatchModel(t *testing.T) {
 			from, to, _ := stretch(longest)
 			commit(t, e, func(b *Batch) {
 				for i := from; i < to; i++ {
-					if m.add(version{Key: string(numbered(i)), Timestamp: now, Deleted: deleted}); deleted {
+					m.add(version{Key: string(numbered(i)), Timestamp: now, Deleted: deleted})
+					if deleted {
 						b.Delete(numbered(i), now)
 					} else {
 						b.Put(numbered(i), now, nil)

@@ -76,7 +76,8 @@ func (e *Engine) searchFrom(key []byte, reverse bool, breaks *pace.Breaks) {
 	for !e.deletions.closing.Load() {
 		var moves int
 		var err error
-		if rest, moves, err = e.searchDead(rest, reverse, sight{at: latest}, movesPerStep); err != nil || moves < movesPerStep {
+		rest, moves, err = e.searchDead(rest, reverse, sight{at: latest}, movesPerStep)
+		if err != nil || moves < movesPerStep {
 			return
 		}
 		breaks.Did(moves)

@@ -22,7 +22,8 @@ func (v *View) Digest(page *wire.DigestPage, outcomes Outcomes, maxBytes int) (*
 	}
 	c := &cursor{bounds: versionBounds(keys)}
 	c.it = v.view.Scan(c.bounds, 0)
-	if c.first(); page.StartBelow != 0 {
+	c.first()
+	if page.StartBelow != 0 {
 		// The oldest time may have risen since the page before, and only the version that decides there shows where garbage begins.
 		c.seek(page.Start, max(page.StartBelow-1, page.Oldest))
 	}
@@ -42,7 +43,8 @@ func (v *View) Digest(page *wire.DigestPage, outcomes Outcomes, maxBytes int) (*
 			break
 		}
 		if maxBytes > 0 && read >= maxBytes && (begins || c.Timestamp > page.Oldest) {
-			if out.Page.End, out.Page.EndBelow = bytes.Clone(c.Key), 0; !begins {
+			out.Page.End, out.Page.EndBelow = bytes.Clone(c.Key), 0
+			if !begins {
 				out.Page.EndBelow = c.Timestamp + 1
 			}
 			break
@@ -52,7 +54,8 @@ func (v *View) Digest(page *wire.DigestPage, outcomes Outcomes, maxBytes int) (*
 		decides := at != 0 && at <= page.Oldest
 		if at != 0 && (!decides || !c.Deleted) {
 			head = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(head[:0], at), uint16(len(c.Key)))
-			if head = append(head, c.Key...); c.Deleted {
+			head = append(head, c.Key...)
+			if c.Deleted {
 				head = append(head, 0)
 			} else {
 				head = append(binary.AppendUvarint(head, uint64(len(c.Value))+1), c.Value...)
@@ -60,7 +63,8 @@ func (v *View) Digest(page *wire.DigestPage, outcomes Outcomes, maxBytes int) (*
 			_, _ = hash.Write(append(head, c.Author...))
 			out.Versions++
 		}
-		if breaks.Did(1); decides {
+		breaks.Did(1)
+		if decides {
 			c.leaveHeld()
 		} else {
 			c.next()

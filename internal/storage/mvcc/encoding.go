@@ -32,7 +32,8 @@ const (
 )
 
 func validFlags(flags byte) bool {
-	switch flags &^= authorFlag; flags {
+	flags &^= authorFlag
+	switch flags {
 	case taggedFlag | committedFlag, importsDeletion, importsDeletion | originFlag, importsDeletion | committedFlag:
 		return true
 	}

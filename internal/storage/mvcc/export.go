@@ -59,7 +59,8 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	if o.Below != 0 {
 		x.span = s.Intersect(span.Key(s.Start))
 	}
-	switch x.StoredAbove = min(o.StoredAbove, o.Start); {
+	x.StoredAbove = min(o.StoredAbove, o.Start)
+	switch {
 	case o.Introduce:
 		x.StoredAbove = 0
 	case o.OnlyWrites:
@@ -146,7 +147,8 @@ func (x *exporter) exportHeld() (finished bool) {
 			return false
 		}
 		x.add(v)
-		if added++; old {
+		added++
+		if old {
 			break
 		}
 	}

@@ -21,7 +21,8 @@ func (h *hint) skip(full func() bool) {
 		h.it = c.view.Scan(c.bounds, h.above)
 	}
 	for found := h.it.SeekGE(c.it.Key()); found; found = h.it.Next() {
-		if c.moves++; h.it.Version(latest) != nil || full() {
+		c.moves++
+		if h.it.Version(latest) != nil || full() {
 			if !bytes.Equal(h.it.Key(), c.it.Key()) {
 				c.seek(h.it.Key()[1:], latest)
 			}

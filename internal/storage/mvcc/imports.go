@@ -26,7 +26,8 @@ func (c *cursor) findRow(u Undecided) bool {
 		}
 	}
 	for _, position := range u.Positions {
-		if c.descend(position); c.onHeld() && c.Import == u.Import {
+		c.descend(position)
+		if c.onHeld() && c.Import == u.Import {
 			return true
 		}
 	}
@@ -38,10 +39,12 @@ func (c *cursor) findRow(u Undecided) bool {
 func (e *Engine) MayHaveRow(s span.Span, u Undecided, maxScanned int) (bool, error) {
 	c := e.spanCursor(s)
 	for c.first(); c.valid; {
-		if c.hold(); c.findRow(u) {
+		c.hold()
+		if c.findRow(u) {
 			return true, c.close()
 		}
-		if c.leaveHeld(); c.valid && c.moves >= maxScanned {
+		c.leaveHeld()
+		if c.valid && c.moves >= maxScanned {
 			return true, c.close()
 		}
 	}
@@ -86,7 +89,8 @@ func (e *Engine) Contests(s span.Span, o ContestOptions) (contests []Contest, re
 			contest := c.contest(o.Outcomes)
 			contests, room = append(contests, contest), room-rowBytes(contest.Row.Key, contest.Row.Value)
 		}
-		if c.leaveHeld(); !changed && c.valid {
+		c.leaveHeld()
+		if !changed && c.valid {
 			h.skip(full)
 		}
 		if c.valid && full() {
@@ -104,7 +108,8 @@ func (c *cursor) contest(outcomes Outcomes) Contest {
 	contest.Row.Key, contest.Row.Value, contest.Row.Author = bytes.Clone(c.Key), cloneValue(c.Value), bytes.Clone(c.Author)
 	contest.Origin = originOf(c.stored.Value())
 	c.seek(c.held, latest)
-	if contest.Written = c.findVisible(latest, outcomes); contest.Written != 0 {
+	contest.Written = c.findVisible(latest, outcomes)
+	if contest.Written != 0 {
 		contest.Shown, contest.Live = c.Timestamp, !c.Deleted
 	}
 	return contest

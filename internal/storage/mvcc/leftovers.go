@@ -120,11 +120,13 @@ func (o *LeftoverOptions) searchKey(c *cursor) Leftovers {
 		from = o.Searched.Below - 1
 	}
 	left := Leftovers{End: span.Next(key)}
-	if c.seek(key, latest); c.findVisible(latest, o.Outcomes) != 0 && !c.Deleted {
+	c.seek(key, latest)
+	if c.findVisible(latest, o.Outcomes) != 0 && !c.Deleted {
 		left.LiveBytes = uint64(rowBytes(c.Key, c.Value))
 	}
 	// Most rows stay where they were first stored.
-	if c.seek(key, o.StoredAbove+1); !c.onHeld() || !o.wants(&c.Entry) {
+	c.seek(key, o.StoredAbove+1)
+	if !c.onHeld() || !o.wants(&c.Entry) {
 		c.seek(key, from)
 	}
 	for limit := c.moves + o.MaxScanned; c.onHeld() && c.Timestamp > o.StoredAbove; c.next() {

@@ -80,7 +80,8 @@ func TestMirroredTablesAmongRowsLeaveNoReadStale(t *testing.T) {
 			got, err := e.Get(want.Key, at, nil)
 			require.NoError(t, err)
 			require.Equal(t, want.Timestamp, got.Timestamp)
-			if require.Equal(t, want.Deleted, got.Deleted); !want.Deleted {
+			require.Equal(t, want.Deleted, got.Deleted)
+			if !want.Deleted {
 				live++
 			}
 		}

@@ -95,7 +95,8 @@ func exportAll(t tester, e *Engine, s span.Span, o ExportOptions) (all []version
 			require.NoError(t, err)
 			all = append(all, fromEntry(entry))
 		}
-		if pages++; page.Resume == nil {
+		pages++
+		if page.Resume == nil {
 			return all, pages
 		}
 		advanced := string(page.Resume) != string(s.Start) || page.ResumeBelow-1 < o.Below-1

@@ -67,7 +67,8 @@ func (e *Engine) PlanPurge(s span.Span, o PurgeOptions) (PurgePage, error) {
 // lastWrite moves to the held key's newest visible version, unless it meets the import's row first.
 func (o *PurgeOptions) lastWrite(c *cursor) (written hlc.Timestamp, live bool) {
 	for ; c.onHeld() && c.Import != o.Import; c.next() {
-		if written = o.Outcomes.visible(&c.Entry, latest); written != 0 {
+		written = o.Outcomes.visible(&c.Entry, latest)
+		if written != 0 {
 			return written, !c.Deleted
 		}
 	}

@@ -169,7 +169,8 @@ func (e *Engine) keysWhere(block []byte, outcomes Outcomes, match func(written h
 	c.first()
 	for row := range checkedRows(block) {
 		if c.valid && bytes.Compare(c.Key, row.Key) < 0 {
-			if c.target = appendVersionKey(c.target[:0], row.Key); !c.view.MayHold(c.target) {
+			c.target = appendVersionKey(c.target[:0], row.Key)
+			if !c.view.MayHold(c.target) {
 				continue
 			}
 			c.seek(row.Key, latest)

@@ -101,7 +101,8 @@ func (e *Engine) WorthCollecting(s span.Span, threshold hlc.Timestamp) (bool, er
 	view, tried, garbage := e.db.Pin(), 0, 0
 	defer view.Close()
 	err = view.Sample(versionBounds(s), samples, func(key []byte, ts uint64) error {
-		if tried++; ts > threshold {
+		tried++
+		if ts > threshold {
 			return nil
 		}
 		// For an estimate, all imports may count as committed.

@@ -76,7 +76,8 @@ func (p *sievedPair) settle(t *rapid.T) {
 	}
 	settling := func(other uint64) hlc.Timestamp { return map[uint64]hlc.Timestamp{id: p.m.committed[id]}[other] }
 	require.NoError(t, p.e.CollectAndSettle(Collection{Span: everything}, p.oldest, p.remembered, settling))
-	if p.m.collect(everything, p.oldest); settling(id) != 0 {
+	p.m.collect(everything, p.oldest)
+	if settling(id) != 0 {
 		p.m.clear(everything, id)
 	}
 	p.forgotten = id

@@ -43,7 +43,8 @@ func (st *Staged) applySmall(replaced span.Span, stored []span.Span, locals []Lo
 	probeSmallReplacement.Hit()
 	// Batch.Commit would tell the cache that each of these versions is its key's newest.
 	err := e.db.Commit(&b.setLocals(locals).b)
-	if e.forget(replaced); err != nil {
+	e.forget(replaced)
+	if err != nil {
 		return err
 	}
 	return e.db.Flush()

@@ -101,7 +101,8 @@ func (st *Staged) add(stored entry.Entry) error {
 		st.kinds = append(st.kinds, recordBounds(recordKind(stored.Key()), st.span))
 	}
 	if stored.Timestamp() != 0 && stored.Value()[0]&^authorFlag == deletedFlag {
-		if st.deletions++; st.deletions%deletionsPerSample == 0 && len(st.deleted) < maxSamples {
+		st.deletions++
+		if st.deletions%deletionsPerSample == 0 && len(st.deleted) < maxSamples {
 			st.deleted = append(st.deleted, bytes.Clone(key))
 		}
 	}

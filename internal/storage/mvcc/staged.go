@@ -16,11 +16,13 @@ var probeCountedWhole = probe.New("import_table_counted_unread")
 // those alone. It returns where that part of s ends, or nil if there is none.
 func (e *Engine) CountStaged(s span.Span, importID uint64, position hlc.Timestamp) (count uint64, end []byte, err error) {
 	c := e.spanCursor(s)
-	if c.first(); !c.valid || c.Import != importID {
+	c.first()
+	if !c.valid || c.Import != importID {
 		return 0, nil, c.close()
 	}
 	info, end, err := c.view.Alone(c.bounds)
-	if err = cmp.Or(c.close(), diskError("counting an import's rows", err)); err != nil || end == nil || info.Oldest != position || info.Newest != position || info.Erasures > 0 {
+	err = cmp.Or(c.close(), diskError("counting an import's rows", err))
+	if err != nil || end == nil || info.Oldest != position || info.Newest != position || info.Erasures > 0 {
 		return 0, nil, err
 	}
 	probeCountedWhole.Hit()
@@ -31,10 +33,12 @@ func (e *Engine) CountStaged(s span.Span, importID uint64, position hlc.Timestam
 func (e *Engine) CountRows(s span.Span, u Undecided, maxScanned int, breaks *pace.Breaks) (count uint64, end []byte, err error) {
 	c := e.cursorAbove(s, max(u.Positions[len(u.Positions)-1], 1)-1, false)
 	for c.first(); c.valid; breaks.Did(1) {
-		if c.hold(); c.findRow(u) {
+		c.hold()
+		if c.findRow(u) {
 			count++
 		}
-		if c.leaveHeld(); c.valid && c.moves >= maxScanned {
+		c.leaveHeld()
+		if c.valid && c.moves >= maxScanned {
 			s.End = bytes.Clone(c.Key)
 			break
 		}

@@ -61,7 +61,8 @@ func (e *Engine) IngestTable(content []byte, path string, s span.Span, locals ..
 	if err := e.db.Ingest(content, path); err != nil {
 		return diskError("ingesting a table", err)
 	}
-	if e.dead.forget(s); mayBeCached {
+	e.dead.forget(s)
+	if mayBeCached {
 		e.newest.forget(s)
 	}
 	return b.commitBulk(locals)

@@ -44,7 +44,8 @@ func amongLiveRows(t *testing.T) (*Engine, []byte, *atomic.Int64) {
 	t.Cleanup(func() { _ = e.Close() })
 	b, block := e.NewBatch(), []byte(nil)
 	for i := range thinLive {
-		if b.Put(fmt.Appendf(nil, "k%06d", i), 1, []byte(rand.Text())); i%thinApart == 0 {
+		b.Put(fmt.Appendf(nil, "k%06d", i), 1, []byte(rand.Text()))
+		if i%thinApart == 0 {
 			block = rows.Append(block, rows.Entry{Key: fmt.Appendf(nil, "k%06di", i)})
 		}
 	}

@@ -64,7 +64,8 @@ func (w *keyWalk) arrive(found bool) bool {
 		if len(w.deadFrom) == 0 {
 			w.deadFrom = append(w.deadFrom, c.key()...)
 		}
-		if w.dead++; w.dead > 1 {
+		w.dead++
+		if w.dead > 1 {
 			return true
 		}
 		known, ok := w.e.dead.around(c.key(), w.reverse, w.at)
@@ -93,7 +94,8 @@ func beyond(s, part span.Span, reverse, with bool) span.Span {
 
 // enter moves the iterator to the first key of the end of its span that s is or, in reverse, to the last of such a start.
 func (c *cursor) enter(s span.Span, reverse bool) bool {
-	if c.moves++; reverse {
+	c.moves++
+	if reverse {
 		c.target = appendVersionKey(c.target[:0], s.End)
 		return c.err == nil && c.it.SeekLT(c.target)
 	}
@@ -102,7 +104,8 @@ func (c *cursor) enter(s span.Span, reverse bool) bool {
 }
 
 func (c *cursor) step(reverse bool) bool {
-	if c.moves++; reverse {
+	c.moves++
+	if reverse {
 		return c.err == nil && c.it.Prev()
 	}
 	return c.err == nil && c.it.Next()
@@ -147,8 +150,10 @@ func (e *Engine) walkDead(c *cursor, s span.Span, reverse bool, by sight, maxMov
 		if c.held = append(c.held[:0], c.key()...); c.valid {
 			stretch.since = max(stretch.since, by.outcomes.visible(&c.Entry, by.at))
 		}
-		if stretch.keys++; stretch.keys%keysPerLook == 1 {
-			if known, ok = e.dead.around(c.held, reverse, by.at); ok {
+		stretch.keys++
+		if stretch.keys%keysPerLook == 1 {
+			known, ok = e.dead.around(c.held, reverse, by.at)
+			if ok {
 				break
 			}
 		}

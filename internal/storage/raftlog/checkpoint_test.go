@@ -20,7 +20,8 @@ func TestBadFramesCostNothingThatIsStillNeeded(t *testing.T) {
 		l, m := open(t, withSideFiles(tiny(fs), 1500)), model{groups: map[GroupID]modelGroup{}}
 		for range 100 {
 			m, _ = m.change(rng, l)
-			if commit(l); rng.IntN(10) == 0 {
+			commit(l)
+			if rng.IntN(10) == 0 {
 				l.Checkpoint()
 			} else if rng.IntN(20) == 0 {
 				require.NoError(t, l.Cut(m.flushed(rng)))

@@ -48,7 +48,8 @@ func (c *contents) apply(address uint64, b []byte) error {
 		if err != nil {
 			return err
 		}
-		if address, b = address+uint64(n), b[n:]; passed {
+		address, b = address+uint64(n), b[n:]
+		if passed {
 			continue
 		}
 		if r.flags == flagNote {

@@ -160,7 +160,8 @@ func (l *Log) Close() error {
 	if first {
 		close(l.closing)
 	}
-	if <-l.stopped; first {
+	<-l.stopped
+	if first {
 		l.releaseSegments(len(l.segments))
 	}
 	l.sideWriters.Wait()
@@ -257,7 +258,8 @@ func (l *Log) add(r *record, entries []Entry, force bool) {
 
 // await arranges for the forced frames to be synced, and for done to run after that.
 func (l *Log) await(done func()) {
-	if l.tail.asked = l.tail.forced; done != nil {
+	l.tail.asked = l.tail.forced
+	if done != nil {
 		l.waiters = append(l.waiters, waiter{position: l.tail.forced, done: done})
 	} else if l.tail.forced <= l.synced.Load() {
 		return

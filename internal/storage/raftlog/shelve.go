@@ -102,7 +102,8 @@ func (l *Log) shelve(below uint64, flushed, carried map[GroupID]uint64) {
 			after, last := max(g.base.Index, wanted[g]), g.plan(below, min(flushed[g.id], cmp.Or(carried[g.id], flushed[g.id]))).base.Index
 			g.mu.Unlock()
 			for m := g.appendAfter(after, last); m != nil; m = g.appendAfter(m.Index+uint64(len(m.Entries)), last) {
-				if probeShelved.Hit(); !yield(m) {
+				probeShelved.Hit()
+				if !yield(m) {
 					return
 				}
 				breaks.Did(len(m.Entries))

@@ -85,7 +85,8 @@ func TestMigrationGoesOnAfterAPowerCutAtAnySync(t *testing.T) {
 	old := create(t, disk)
 	written := 0
 	want := oldRows(t, func(key, value []byte) error {
-		if written++; written%200 == 0 {
+		written++
+		if written%200 == 0 {
 			require.NoError(t, old.Flush())
 		}
 		return old.Set(key, value, pebble.NoSync)

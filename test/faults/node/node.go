@@ -80,7 +80,8 @@ func (m *machine) reload() error {
 	if err := json.Unmarshal(text, c); err != nil {
 		return err
 	}
-	if m.Store(c); c.BadSectors == "" {
+	m.Store(c)
+	if c.BadSectors == "" {
 		m.mended.Store(false)
 	}
 	return nil

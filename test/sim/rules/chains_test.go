@@ -76,7 +76,8 @@ func (s *shelf) addLink() {
 		s.note("introduced", chain.Describe(cleared))
 	}
 	m, err := s.catalog().Draft("cluster", want, s.oneIn(6))
-	if s.check(err == nil, "%v", err); m.Link == 0 {
+	s.check(err == nil, "%v", err)
+	if m.Link == 0 {
 		s.note("new chain", m.Chain)
 	}
 	outside := chain.Minus(cleared, chainpb.Set(m.Scope))
@@ -97,7 +98,8 @@ func (s *shelf) checkPlans(intact bool) {
 			return m.Start <= at && at <= m.End && len(chain.Minus(want, chainpb.Set(m.Scope))) == 0
 		})
 		plan, err := catalog.Plan(at, want)
-		if s.check(covered == (err == nil), "time %d of %s: %v", at, chain.Describe(want), err); err != nil {
+		s.check(covered == (err == nil), "time %d of %s: %v", at, chain.Describe(want), err)
+		if err != nil {
 			s.note("refused", at)
 			continue
 		}
@@ -116,7 +118,8 @@ func (s *shelf) checkKey(plan *chainpb.Plan, key int) {
 			taken = append(taken, s.links[slices.IndexFunc(s.links, func(m *chainpb.Manifest) bool { return m.Start == layer.Start })])
 		}
 	}
-	if s.check(len(taken) > 0, "no link gives key %d", key); len(taken) == 0 {
+	s.check(len(taken) > 0, "no link gives key %d", key)
+	if len(taken) == 0 {
 		return
 	}
 	s.check(taken[0].Start <= plan.AsOf && plan.AsOf <= taken[0].End, "the newest link does not hold time %d", plan.AsOf)

@@ -40,7 +40,8 @@ func newTrio(r *run, nodes int, f flaw) *trio {
 	for id := range wire.StoreID(nodes) {
 		v := &voter{trio: t, id: id, disk: disk{log: t.acknowledged}}
 		t.nodes = append(t.nodes, v)
-		if v.boot(); id < 3 {
+		v.boot()
+		if id < 3 {
 			t.desc.Replicas = append(t.desc.Replicas, &wire.Replica{Store: id})
 			r.every(beat, v.tick)
 			r.every(beat, v.checkClearances)

@@ -143,7 +143,8 @@ func (h *hotRun) arrive(u *update) {
 	party := &txn.Party{Owner: u.owner}
 	doomed := h.txns.Contested(party, u.plan, h.now) != nil || !h.holds(u, h.txns.Expected(u.plan, h.now))
 	places, _ := h.txns.Places(party, u.plan, h.now)
-	if h.txns.Release(party, u.plan, h.now); doomed {
+	h.txns.Release(party, u.plan, h.now)
+	if doomed {
 		h.begin(u)
 		return
 	}
@@ -224,7 +225,8 @@ func (h *hotRun) resolve(part *txn.Intent, at hlc.Timestamp) {
 		return
 	}
 	h.poll(func() bool {
-		if h.other.intents.Decide(part, at); at != 0 && h.other.intents.Before(part) != nil {
+		h.other.intents.Decide(part, at)
+		if at != 0 && h.other.intents.Before(part) != nil {
 			h.note("waited for an earlier part")
 			return true
 		}

@@ -116,7 +116,8 @@ func (c *cluster) fault() {
 	case 1:
 		s.jump(2 * length)
 	default:
-		if c.cut(s, length); c.oneIn(2) {
+		c.cut(s, length)
+		if c.oneIn(2) {
 			s.jump(length)
 		}
 		if c.freezing && !s.frozen && c.oneIn(2) {

@@ -89,7 +89,8 @@ func (d design) steps(s attemptState) (steps []attemptStep) {
 	next := s
 	may := func(name string, enabled bool, do func()) {
 		if enabled {
-			if do(); next != s {
+			do()
+			if next != s {
 				steps = append(steps, attemptStep{name, next})
 			}
 			next = s
@@ -124,7 +125,8 @@ func (d design) explore() (flaw string, way []string, states int) {
 	for queue := []attemptState{{}}; len(queue) > 0; queue = queue[1:] {
 		s := queue[0]
 		steps := d.steps(s)
-		if flaw = s.flaw(); len(steps) == 0 && !s.all(func(p partState) bool { return !p.held }) {
+		flaw = s.flaw()
+		if len(steps) == 0 && !s.all(func(p partState) bool { return !p.held }) {
 			flaw = neverEnds
 		}
 		if flaw != "" {

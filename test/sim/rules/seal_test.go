@@ -114,7 +114,8 @@ func (v *voter) poll(enough int, agrees func(keeper *voter) bool, then func()) {
 				return
 			}
 			keeper.send(v, func() {
-				if agreed[keeper] = true; len(agreed) == enough {
+				agreed[keeper] = true
+				if len(agreed) == enough {
 					then()
 				}
 			})
@@ -144,7 +145,8 @@ func (v *voter) plan(absent *voter) {
 		return
 	}
 	v.poll(2, func(keeper *voter) bool {
-		if keeper.recorded[s] = true; v.flaw == keepersUseDisks {
+		keeper.recorded[s] = true
+		if v.flaw == keepersUseDisks {
 			keeper.savedRecords = append(slices.Clip(keeper.savedRecords), s)
 		}
 		return true

@@ -205,7 +205,8 @@ func (b *bank) attempt(pieces []piece, priority hlc.Timestamp) {
 			p.evaluate(p.txn, attempt, true, 0, func(in *txn.Intent, _ *txn.Plan, rows []*wire.Row) {
 				parts[i], saw = in, append(saw, rows...)
 				p.replicate(func() {
-					if waiting--; waiting == 0 {
+					waiting--
+					if waiting == 0 {
 						b.hop(func() { b.decide(pieces, attempt, parts, saw) })
 					}
 				})

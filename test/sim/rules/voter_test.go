@@ -120,7 +120,8 @@ func (v *voter) tell(to *voter, deliver func()) {
 	}
 	carried := v.carried()
 	v.send(to, func() {
-		if to.inherit(carried); !to.shuns(v) {
+		to.inherit(carried)
+		if !to.shuns(v) {
 			deliver()
 		}
 	})

@@ -222,7 +222,8 @@ func (r *changeRules) search() (history []string, states int) {
 	at := 0
 	for ; at < len(visits) && !visits[at].lost; at++ {
 		r.moves(func(move func(*change) bool, what string, by, with int) {
-			if *next = visits[at].change; move(next) && !seen[*next] {
+			*next = visits[at].change
+			if move(next) && !seen[*next] {
 				seen[*next], visits = true, append(visits, visit{*next, at, by, with, what})
 			}
 		})

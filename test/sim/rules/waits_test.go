@@ -132,7 +132,8 @@ func (w *walker) lock(i int, holds uint64) {
 
 func (w *walker) refused() {
 	w.note("refused")
-	if w.manner, w.refusals = byRank, w.refusals+1; w.refusals > 2 {
+	w.manner, w.refusals = byRank, w.refusals+1
+	if w.refusals > 2 {
 		w.note("fell back on its age")
 		w.manner = byAge
 	}
@@ -177,7 +178,8 @@ func (w *walker) book() {
 			} else if !come {
 				refused = i
 			}
-			if left--; left == 0 && refused < 0 {
+			left--
+			if left == 0 && refused < 0 {
 				w.attempt(false)
 			} else if left == 0 {
 				w.waitAlone(refused)
@@ -210,7 +212,8 @@ func (w *walker) prepare(i int, attempt *wire.Attempt, alone bool) {
 		s.EndBookings(party.ID)
 		yields, turn := s.GivesWay(party, plan, alone, still)
 		if in := s.Intents.Blocker(plan); !yields && in != nil {
-			if yields = !alone && txn.Yields(attempt, in); !yields {
+			yields = !alone && txn.Yields(attempt, in)
+			if !yields {
 				w.note("waited for a part")
 				turn = s.AwaitPart(party, plan, in, still)
 			}
@@ -218,7 +221,8 @@ func (w *walker) prepare(i int, attempt *wire.Attempt, alone bool) {
 		if turn != nil {
 			return turn
 		}
-		if s.Withdraw(party); yields {
+		s.Withdraw(party)
+		if yields {
 			w.note("yielded")
 			w.resolve()
 			if w.books {

@@ -139,7 +139,8 @@ func (s *faultyStore) Delete(ctx context.Context, names ...string) (failure erro
 		return s.server.inject(ctx, Call{Op: OpDelete, Path: s.root + name, Name: name, Applied: applied})
 	}
 	for i, name := range names {
-		if failure = blob.CheckName(name); failure == nil {
+		failure = blob.CheckName(name)
+		if failure == nil {
 			failure = show(name, false)
 		}
 		if failure != nil {

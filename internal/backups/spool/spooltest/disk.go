@@ -46,7 +46,8 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.data = append(f.data, make([]byte, max(int(offset)+len(p)-len(f.data), 0))...)
-	if copy(f.data[offset:], p); isDue(write, f.disk.CorruptEvery) {
+	copy(f.data[offset:], p)
+	if isDue(write, f.disk.CorruptEvery) {
 		f.data[offset]++
 	}
 	f.disk.Written.Add(int64(len(p)))

@@ -9,7 +9,8 @@ func MoveBounds(data []byte, move func([]byte) []byte) []byte {
 	for in := (decoder{data: data}); len(in.data) > 0 && !in.failed; {
 		e := in.entry()
 		e.start = move(e.start)
-		if last.end = e.start; !bytes.Equal(last.start, last.end) {
+		last.end = e.start
+		if !bytes.Equal(last.start, last.end) {
 			w.add(last)
 		}
 		last = e

@@ -72,7 +72,8 @@ func (t *Table) merge(news []entry, trusted trust) {
 		wins := false
 		for p, i := range rest.overlapping(e.start, e.end) {
 			r := &p.rows[i]
-			if wins = wins || c.prefers(&e, r.id, r.generation); r.id == e.id && wire.SameEra(r.generation, e.generation) {
+			wins = wins || c.prefers(&e, r.id, r.generation)
+			if r.id == e.id && wire.SameEra(r.generation, e.generation) {
 				c.setLease(p, i, e.lease)
 				e.lease = lease(r.lease.Load())
 			}

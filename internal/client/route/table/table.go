@@ -143,7 +143,8 @@ type changes struct {
 }
 
 func (c *changes) note(sequence uint64) {
-	if c.last.Store(sequence); c.next != nil {
+	c.last.Store(sequence)
+	if c.next != nil {
 		close(c.next)
 		c.next = nil
 	}

@@ -95,7 +95,8 @@ func TestTablesConvergeOnTheNewestRoutes(t *testing.T) {
 		tables, since := [2]*Table{New(), New()}, [2]uint64{}
 		follow := func(i int) { since[i] = copyChanges(t, tables[1-i], tables[i], since[i], 1+dice.IntN(8000)) }
 		for batch := range slices.Chunk(all, 1+dice.IntN(20)) {
-			if tables[dice.IntN(2)].Learn(batch...); dice.IntN(4) == 0 {
+			tables[dice.IntN(2)].Learn(batch...)
+			if dice.IntN(4) == 0 {
 				follow(dice.IntN(2))
 			}
 		}

@@ -91,7 +91,8 @@ func (w *runWriter) add(row *Row) error {
 		}
 	}
 	w.last, w.records = len(w.records), appendRecord(w.records, row)
-	if w.rows++; len(w.records) < w.limit {
+	w.rows++
+	if len(w.records) < w.limit {
 		return nil
 	}
 	return w.endFrame(writeBytes)

@@ -52,7 +52,8 @@ func (b *buffer) radixSort(slots []slot, from int, breaks *pace.Breaks) {
 			}
 			return
 		}
-		if from += 8; !b.abbreviateAll(slots, from, breaks) {
+		from += 8
+		if !b.abbreviateAll(slots, from, breaks) {
 			break
 		}
 	}

@@ -46,7 +46,8 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	err := c.parseAll(func(chunk []byte, line uint64) error {
 		p := &csvParser{rowMaker: newRowMaker(in, m), header: h}
 		err := p.parse(chunk, line)
-		if mu.Lock(); p.last.line > last.line {
+		mu.Lock()
+		if p.last.line > last.line {
 			last = p.last
 		}
 		if p.numbers.line != 0 {

@@ -15,7 +15,8 @@ type condition struct{ column, value string }
 
 func (m *mapping) setDeleteIf(text string) error {
 	column, value, found := strings.Cut(text, "=")
-	if column = strings.TrimSpace(column); !found || column == "" || strings.HasPrefix(value, "=") {
+	column = strings.TrimSpace(column)
+	if !found || column == "" || strings.HasPrefix(value, "=") {
 		return api.Errorf(api.Code_INVALID, "the condition %q for deleting is not COLUMN=VALUE, such as op=CANCEL", text)
 	}
 	m.names, m.deleteIf = append(m.names, column), &condition{column, value}

@@ -116,7 +116,8 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 		}
 	}
 	var err error
-	if f.mapping, err = newMapping(spec.GetKeyTemplate()); err == nil && spec.GetDeleteIf() != "" {
+	f.mapping, err = newMapping(spec.GetKeyTemplate())
+	if err == nil && spec.GetDeleteIf() != "" {
 		err = f.mapping.setDeleteIf(spec.DeleteIf)
 	}
 	return f, err

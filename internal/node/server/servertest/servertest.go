@@ -49,7 +49,8 @@ func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 	c := New(t, n, options...)
 	initialised := make(chan error, 1)
 	for i := range n {
-		if c.Launch(i); i == 0 {
+		c.Launch(i)
+		if i == 0 {
 			go func() { initialised <- c.init(0, &api.InitRequest{AssumeNew: true}) }()
 		}
 		c.AwaitReady(i)

@@ -31,7 +31,8 @@ func (r refusing) Scan(_ context.Context, span waybill.Span, _ ...waybill.ScanOp
 				yield(waybill.Row{}, r.err)
 				return
 			}
-			if given++; !yield(waybill.Row{Key: []byte(key)}, nil) {
+			given++
+			if !yield(waybill.Row{Key: []byte(key)}, nil) {
 				return
 			}
 		}

@@ -150,7 +150,8 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 			ln.count(ln.outcomeOf(r, errNeverSent))
 			continue
 		}
-		if sent++; sent%tallyEvery == 0 || ln.inFlight == ln.perLane {
+		sent++
+		if sent%tallyEvery == 0 || ln.inFlight == ln.perLane {
 			ln.drainTo(ln.perLane - 1)
 		}
 		ln.inFlight++
@@ -220,7 +221,8 @@ func (ln *lane) count(o outcome) {
 	if o.disturbed {
 		tally = ln.result.Disturbed
 	}
-	if tally.add(o.kind, o.latency, o.err); o.late {
+	tally.add(o.kind, o.latency, o.err)
+	if o.late {
 		ln.result.Late++
 	}
 	ln.result.Seconds.at(int(o.due/time.Second)).add(o.kind, o.latency, o.err)

@@ -116,7 +116,8 @@ func TestHighestRate(t *testing.T) {
 	for _, capacity := range []float64{700, 4000, 412_345} {
 		trials := 0
 		got := HighestRate(t.Context(), func(rate float64) Verdict {
-			switch trials++; {
+			trials++
+			switch {
 			case rate > 1.5*capacity:
 				return Swamped
 			case rate > capacity || trials == 1: // the first trial meets a stall

@@ -119,7 +119,8 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	p.live, err = liveness.Start(liveness.Config{
 		Self: n.id, Clock: clock, Disk: p.log, Send: net.heartbeat, Logger: quiet,
 		Stale: func() {
-			if n.retired.Store(true); !n.old.Load() {
+			n.retired.Store(true)
+			if !n.old.Load() {
 				c.T.Errorf("store %d was found stale", n.id)
 			}
 		},

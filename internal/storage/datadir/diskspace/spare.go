@@ -113,7 +113,8 @@ func (s *Spare) LendToRewrite(bytes uint64) (giveBack func()) {
 	unlock := s.lock()
 	size, free := s.measure()
 	fits := roomToRewrite(bytes, total) <= free+s.room(size)
-	if unlock(); !fits {
+	unlock()
+	if !fits {
 		return func() {}
 	}
 	return s.Lend(false)
@@ -136,7 +137,8 @@ func (s *Spare) Lend(refused bool) (giveBack func()) {
 	s.borrowers, s.held = s.borrowers+1, s.room(size)
 	return func() {
 		defer s.lock()()
-		if s.borrowers--; s.borrowers == 0 {
+		s.borrowers--
+		if s.borrowers == 0 {
 			s.take(s.held)
 		}
 	}

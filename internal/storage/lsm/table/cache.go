@@ -23,8 +23,9 @@ func (c *Cache) LatestDamage() *Damage { return c.latest.Load() }
 // Review ends the damage, unless remaining finds a table that matters and still has some.
 func (c *Cache) Review(remaining func() *Damage) {
 	d := remaining()
+	c.damage.Store(d)
 	// A table that was marked between those two steps may have found the old damage in its way.
-	if c.damage.Store(d); d == nil {
+	if d == nil {
 		c.damage.CompareAndSwap(nil, remaining())
 	}
 }
@@ -103,7 +104,8 @@ func (c *clock) add(t *tenant, r resident, cost int64) {
 func (c *clock) evict(one charge) {
 	one.evict()
 	c.room += one.cost
-	if one.tenant.charges--; one.tenant.left {
+	one.tenant.charges--
+	if one.tenant.left {
 		c.left--
 	}
 }

@@ -29,7 +29,8 @@ func TestClosedTablesLeaveTheCache(t *testing.T) {
 	tables := make([]Table, 20*live)
 	for i := range tables {
 		tables[i].Init(fs, "table", info, cache)
-		if read(&tables[i]); i%3 == 0 {
+		read(&tables[i])
+		if i%3 == 0 {
 			tables[i].Close()
 			read(&tables[i])
 		}

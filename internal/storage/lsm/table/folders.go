@@ -23,7 +23,8 @@ func (w *Writer) ListFolders() { w.folders = true }
 
 // addKey puts a key in the filter, with those of its folders that it does not share with the key before.
 func (w *Writer) addKey(key []byte, shared int) {
-	if w.hashes = append(w.hashes, entry.Hash(key)); !w.folders || bytes.IndexByte(key[shared:], separator) < 0 {
+	w.hashes = append(w.hashes, entry.Hash(key))
+	if !w.folders || bytes.IndexByte(key[shared:], separator) < 0 {
 		return
 	}
 	for end, n := 0, 0; n < mostFolders; n++ {
@@ -31,7 +32,8 @@ func (w *Writer) addKey(key []byte, shared int) {
 		if i < 0 {
 			return
 		}
-		if end += i + 1; end > shared {
+		end += i + 1
+		if end > shared {
 			w.hashes = append(w.hashes, entry.Hash(key[:end]))
 		}
 	}

@@ -48,7 +48,8 @@ func TestTableOfAnySizeCanBeRead(t *testing.T) {
 			w.Add(entry.Append(nil, fmt.Appendf(nil, "cold%02d", i), 1, []byte("before")))
 		}
 		for ts := uint64(versions); ts > 0; ts-- {
-			if w.Add(entry.Append(nil, []byte("hot"), ts, binary.BigEndian.AppendUint64(nil, ts))); ts == versions-1000 {
+			w.Add(entry.Append(nil, []byte("hot"), ts, binary.BigEndian.AppendUint64(nil, ts)))
+			if ts == versions-1000 {
 				w.write(len(w.unwritten))
 				fs.at, w.written = w.written, w.written+size
 			}

@@ -95,8 +95,10 @@ func (it *Iterator) SeekGE(key []byte) []byte {
 // Next moves to the following key.
 func (it *Iterator) Next() []byte {
 	for s := &it.current; ; {
-		if s.at++; s.at == s.len() {
-			if s.inPage++; !it.enterForward() {
+		s.at++
+		if s.at == s.len() {
+			s.inPage++
+			if !it.enterForward() {
 				return nil
 			}
 			s.at = 0
@@ -125,10 +127,13 @@ func (it *Iterator) SeekLT(key []byte) []byte {
 // Prev moves to the preceding key.
 func (it *Iterator) Prev() []byte {
 	s := &it.current
-	if s.at--; s.at < 0 {
+	s.at--
+	if s.at < 0 {
 		s.entered = false
-		if s.inPage--; s.inPage < 0 {
-			if s.inTop--; s.inTop < 0 || !it.openPage(s) {
+		s.inPage--
+		if s.inPage < 0 {
+			s.inTop--
+			if s.inTop < 0 || !it.openPage(s) {
 				return nil
 			}
 			s.inPage = len(s.page.items) - 1

@@ -30,7 +30,8 @@ func (b *block) pick(content, key []byte) (found, wellFormed bool) {
 		}
 		wanted := key[shared:]
 		n := entry.Shared(own, wanted)
-		switch matched = shared + uint64(n); {
+		matched = shared + uint64(n)
+		switch {
 		case n == len(own) && n == len(wanted):
 			b.keys = append(b.keys[:0], key...)
 			b.heads = append(b.heads[:0], head{ts, 0, uint32(valueStart<<flagBits | size%(1<<flagBits))}, head{0, uint32(len(key)), uint32(valueEnd << flagBits)})
@@ -46,7 +47,8 @@ func (b *block) pick(content, key []byte) (found, wellFormed bool) {
 // pickValues reports whether the block's values reach as far as its one entry's.
 func (b *block) pickValues(values []byte, compressed bool) bool {
 	var err error
-	if b.values, b.compressed, b.valueBytes = values, compressed, len(values); compressed {
+	b.values, b.compressed, b.valueBytes = values, compressed, len(values)
+	if compressed {
 		b.valueBytes, err = s2.DecodedLen(values)
 	}
 	return err == nil && b.valueStart(1) <= b.valueBytes && b.valueBytes <= entry.MaxBytes

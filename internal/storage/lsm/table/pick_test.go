@@ -42,7 +42,8 @@ func TestPickFindsWhatParseDoes(t *testing.T) {
 		i := whole.search(key, entry.Latest)
 		found, ok := one.pick(content, key)
 		require.True(t, ok)
-		if require.Equal(t, i < whole.len() && bytes.Equal(whole.key(i), key), found); found {
+		require.Equal(t, i < whole.len() && bytes.Equal(whole.key(i), key), found)
+		if found {
 			require.Equal(t, whole.entry(nil, i), one.entry(nil, 0))
 			require.Equal(t, whole.hasOlder(i), one.hasOlder(0))
 		}

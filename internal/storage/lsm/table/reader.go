@@ -29,7 +29,8 @@ func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 	if brief && at.length > briefBytes {
 		return nil, ErrWouldWait
 	}
-	if r.sequence++; r.last == 0 || offset < r.last || offset > r.last+nearBytes {
+	r.sequence++
+	if r.last == 0 || offset < r.last || offset > r.last+nearBytes {
 		r.sequence = 0
 	}
 	r.last = at.end()

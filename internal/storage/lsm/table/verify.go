@@ -63,7 +63,8 @@ func (v *verifier) index(at extent, keys span.Span, levels int) {
 	}
 	for i := 0; i < len(x.items) && v.err == nil; i++ {
 		last := slices.Concat(x.prefix, x.suffix(i))
-		switch keys.End = span.Next(last); {
+		keys.End = span.Next(last)
+		switch {
 		case !keys.Overlaps(v.within):
 		case levels > 1:
 			v.index(x.extent(i), keys, levels-1)

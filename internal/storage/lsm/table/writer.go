@@ -126,7 +126,8 @@ func (w *Writer) Copy(from *Iterator, keep func(entry.Entry) bool) bool {
 	for i, h := range s.heads[:s.len()] {
 		w.addKey(s.key(i), entry.Shared(previous, s.key(i)))
 		previous, newest = s.key(i), max(newest, h.timestamp)
-		if w.count(h.timestamp); !s.hasOlder(i) {
+		w.count(h.timestamp)
+		if !s.hasOlder(i) {
 			continue
 		}
 		s.at = i
@@ -206,7 +207,8 @@ func (w *Writer) list(s *streamWriter, level int, key []byte, ts uint64, at exte
 
 func (w *Writer) closeStream(s *streamWriter) (low Location) {
 	w.closeLevel(s, 0)
-	if w.closeLevel(s, 1); s[2].entries > 0 {
+	w.closeLevel(s, 1)
+	if s[2].entries > 0 {
 		low, _ = w.putBlock(&s[2]).split()
 	}
 	return low

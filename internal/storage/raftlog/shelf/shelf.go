@@ -97,7 +97,8 @@ func (s *Shelf) Add(appends iter.Seq[*wire.RangeMessage]) error {
 	}
 	out = vfs.NewSyncingFile(out, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	size, err := write(out, appends)
-	if err = errors.Join(err, out.SyncData(), out.Close()); err != nil || size == countBytes {
+	err = errors.Join(err, out.SyncData(), out.Close())
+	if err != nil || size == countBytes {
 		return errors.Join(err, s.fs.Remove(s.path(s.next)))
 	}
 	s.list(file{s.next, size})
@@ -152,7 +153,8 @@ func (s *Shelf) read(f file, p *Place, yield func(Block) bool) bool {
 		if err != nil || !bytes.HasPrefix(b.place(), wanted[:replicaBytes]) || b.Last() <= p.Index {
 			break
 		}
-		if p.Index = b.Last(); !yield(b) {
+		p.Index = b.Last()
+		if !yield(b) {
 			return false
 		}
 	}

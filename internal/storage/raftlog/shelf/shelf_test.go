@@ -28,7 +28,8 @@ func add(t *testing.T, s *Shelf, after uint64) {
 func reach(t *testing.T, s *Shelf, after uint64) uint64 {
 	for b := range s.After(Place{2, 1, after}) {
 		m, err := b.Unpack()
-		if require.NoError(t, err); m.Index > after {
+		require.NoError(t, err)
+		if m.Index > after {
 			break
 		}
 		for _, e := range m.Entries[after-m.Index:] {
