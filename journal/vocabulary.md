@@ -26,12 +26,13 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Checkpoint | In the manual, only the log's. A feed in Python or Java yields a `ResumePoint` |
 | Witness | What a range does with a link, as the manifest's field has it. A clock is judged by *referees*; refusals go to a *reporter*; a test's import has a *sentinel* row |
 | Vouch | Only to end a restarted replica's doubt. A head *proves* links; an authority *certifies*; an early vote has a *limit* |
+| Receipt | Only a range's record of a commit under an own ID. An export answers with *tiles*; messages wait for the log in a *deferral*; feeds of protocol 4 had *position records* |
 | Run | In the architecture, only a transaction's. A store has *incarnations* |
 | `State.KnownFrom` | `LostUntil` for a recovery, and `RestoredUntil` for a restore or a takeover |
 
 *Event* is the cluster's. Two released uses stay: Go's `Event`, which the manual calls a feed's *step*, and the shipments' events that are the workload's sample data.
 
-Old words remain where a name may not change: the manifest's fields `ledger` and `ledger_as_of`, the suffix `.annex`, and the
+Old words remain where a name may not change: the manifest's fields `ledger` and `ledger_as_of`, the suffix `.annex`, protocol 4's tables `receipts` and `receipts_swept`, and the
 names of probes, which are a metric's labels.
 
 "Import table" was the first choice for the import ledger, but an import's table is already a file of sorted rows. "Transaction status

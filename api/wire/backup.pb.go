@@ -123,7 +123,7 @@ type ExportSpansRequest struct {
 	End    uint64 `protobuf:"fixed64,4,opt,name=end,proto3" json:"end,omitempty"`
 	// In key order.
 	Spans []*ExportSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
-	// How many bytes of versions may come back in the receipts, and not be stored.
+	// How many bytes of versions may come back in the tiles, and not be stored.
 	InlineBytes uint32 `protobuf:"varint,6,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
 	// All spans are introduced, and the response is to have a fingerprint.
 	Fingerprint   bool `protobuf:"varint,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -271,8 +271,8 @@ func (x *ExportSpan) GetIntroduce() bool {
 }
 
 type ExportSpansResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Receipts []*ExportReceipt       `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tiles []*ExportTile          `protobuf:"bytes,1,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// The size of the objects.
 	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// As in the request.
@@ -315,9 +315,9 @@ func (*ExportSpansResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_backup_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ExportSpansResponse) GetReceipts() []*ExportReceipt {
+func (x *ExportSpansResponse) GetTiles() []*ExportTile {
 	if x != nil {
-		return x.Receipts
+		return x.Tiles
 	}
 	return nil
 }
@@ -759,8 +759,8 @@ func (x *ScheduleRow) GetDoubtedKeep() int64 {
 	return 0
 }
 
-// ExportReceipt holds all of a span, or says where that is stored. A span with no versions has one too.
-type ExportReceipt struct {
+// ExportTile holds all of a span, or says where that is stored. A span with no versions has one too.
+type ExportTile struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Span       *chainpb.Span          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Introduced []*chainpb.Span        `protobuf:"bytes,2,rep,name=introduced,proto3" json:"introduced,omitempty"`
@@ -771,20 +771,20 @@ type ExportReceipt struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExportReceipt) Reset() {
-	*x = ExportReceipt{}
+func (x *ExportTile) Reset() {
+	*x = ExportTile{}
 	mi := &file_api_wire_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExportReceipt) String() string {
+func (x *ExportTile) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExportReceipt) ProtoMessage() {}
+func (*ExportTile) ProtoMessage() {}
 
-func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
+func (x *ExportTile) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -796,33 +796,33 @@ func (x *ExportReceipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExportReceipt.ProtoReflect.Descriptor instead.
-func (*ExportReceipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExportTile.ProtoReflect.Descriptor instead.
+func (*ExportTile) Descriptor() ([]byte, []int) {
 	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ExportReceipt) GetSpan() *chainpb.Span {
+func (x *ExportTile) GetSpan() *chainpb.Span {
 	if x != nil {
 		return x.Span
 	}
 	return nil
 }
 
-func (x *ExportReceipt) GetIntroduced() []*chainpb.Span {
+func (x *ExportTile) GetIntroduced() []*chainpb.Span {
 	if x != nil {
 		return x.Introduced
 	}
 	return nil
 }
 
-func (x *ExportReceipt) GetRefs() []*chainpb.Ref {
+func (x *ExportTile) GetRefs() []*chainpb.Ref {
 	if x != nil {
 		return x.Refs
 	}
 	return nil
 }
 
-func (x *ExportReceipt) GetInline() []byte {
+func (x *ExportTile) GetInline() []byte {
 	if x != nil {
 		return x.Inline
 	}
@@ -1430,9 +1430,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
-	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"\xc0\x02\n" +
-	"\x13ExportSpansResponse\x127\n" +
-	"\breceipts\x18\x01 \x03(\v2\x1b.waybill.wire.ExportReceiptR\breceipts\x12\x14\n" +
+	"\tintroduce\x18\x02 \x01(\bR\tintroduce\"\xb7\x02\n" +
+	"\x13ExportSpansResponse\x12.\n" +
+	"\x05tiles\x18\x01 \x03(\v2\x18.waybill.wire.ExportTileR\x05tiles\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12H\n" +
 	"\aimports\x18\x04 \x03(\v2..waybill.wire.ExportSpansResponse.ImportsEntryR\aimports\x12<\n" +
@@ -1479,8 +1479,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06upkeep\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x06upkeep\x12\x18\n" +
 	"\aearlier\x18\a \x03(\x06R\aearlier\x12*\n" +
 	"\x11nothing_to_expire\x18\b \x01(\x06R\x0fnothingToExpire\x12!\n" +
-	"\fdoubted_keep\x18\t \x01(\x03R\vdoubtedKeep\"\xad\x01\n" +
-	"\rExportReceipt\x12'\n" +
+	"\fdoubted_keep\x18\t \x01(\x03R\vdoubtedKeep\"\xaa\x01\n" +
+	"\n" +
+	"ExportTile\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
 	"\n" +
 	"introduced\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\n" +
@@ -1576,7 +1577,7 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*CompactUnitRequest)(nil),  // 7: waybill.wire.CompactUnitRequest
 	(*CompactCheckpoint)(nil),   // 8: waybill.wire.CompactCheckpoint
 	(*ScheduleRow)(nil),         // 9: waybill.wire.ScheduleRow
-	(*ExportReceipt)(nil),       // 10: waybill.wire.ExportReceipt
+	(*ExportTile)(nil),          // 10: waybill.wire.ExportTile
 	(*RestoreUnitRequest)(nil),  // 11: waybill.wire.RestoreUnitRequest
 	(*RestoreSum)(nil),          // 12: waybill.wire.RestoreSum
 	(*RestoreCheckpoint)(nil),   // 13: waybill.wire.RestoreCheckpoint
@@ -1602,7 +1603,7 @@ var file_api_wire_backup_proto_goTypes = []any{
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
 	20, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
-	10, // 2: waybill.wire.ExportSpansResponse.receipts:type_name -> waybill.wire.ExportReceipt
+	10, // 2: waybill.wire.ExportSpansResponse.tiles:type_name -> waybill.wire.ExportTile
 	17, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
 	21, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
 	4,  // 5: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
@@ -1614,9 +1615,9 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	24, // 11: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
 	25, // 12: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
 	25, // 13: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	20, // 14: waybill.wire.ExportReceipt.span:type_name -> waybill.chain.Span
-	20, // 15: waybill.wire.ExportReceipt.introduced:type_name -> waybill.chain.Span
-	26, // 16: waybill.wire.ExportReceipt.refs:type_name -> waybill.chain.Ref
+	20, // 14: waybill.wire.ExportTile.span:type_name -> waybill.chain.Span
+	20, // 15: waybill.wire.ExportTile.introduced:type_name -> waybill.chain.Span
+	26, // 16: waybill.wire.ExportTile.refs:type_name -> waybill.chain.Ref
 	23, // 17: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
 	27, // 18: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
 	21, // 19: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint

@@ -33,7 +33,7 @@ const (
 type BackupWorkerClient interface {
 	// ExportSpans copies spans to new objects, and answers once all of those are stored.
 	ExportSpans(ctx context.Context, in *ExportSpansRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
-	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
+	// CompactUnit merges a plan into new objects, and answers with one tile once those are stored.
 	CompactUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
 	// CheckUnit reads and checks every block of a plan, and stores nothing.
 	CheckUnit(ctx context.Context, in *CompactUnitRequest, opts ...grpc.CallOption) (*ExportSpansResponse, error)
@@ -97,7 +97,7 @@ func (c *backupWorkerClient) TryStorage(ctx context.Context, in *TryStorageReque
 type BackupWorkerServer interface {
 	// ExportSpans copies spans to new objects, and answers once all of those are stored.
 	ExportSpans(context.Context, *ExportSpansRequest) (*ExportSpansResponse, error)
-	// CompactUnit merges a plan into new objects, and answers with one receipt once those are stored.
+	// CompactUnit merges a plan into new objects, and answers with one tile once those are stored.
 	CompactUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)
 	// CheckUnit reads and checks every block of a plan, and stores nothing.
 	CheckUnit(context.Context, *CompactUnitRequest) (*ExportSpansResponse, error)

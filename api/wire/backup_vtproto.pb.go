@@ -118,12 +118,12 @@ func (m *ExportSpansResponse) CloneVT() *ExportSpansResponse {
 	r := new(ExportSpansResponse)
 	r.Bytes = m.Bytes
 	r.Prefix = m.Prefix
-	if rhs := m.Receipts; rhs != nil {
-		tmpContainer := make([]*ExportReceipt, len(rhs))
+	if rhs := m.Tiles; rhs != nil {
+		tmpContainer := make([]*ExportTile, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Receipts = tmpContainer
+		r.Tiles = tmpContainer
 	}
 	if rhs := m.Imports; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
@@ -318,11 +318,11 @@ func (m *ScheduleRow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ExportReceipt) CloneVT() *ExportReceipt {
+func (m *ExportTile) CloneVT() *ExportTile {
 	if m == nil {
-		return (*ExportReceipt)(nil)
+		return (*ExportTile)(nil)
 	}
-	r := new(ExportReceipt)
+	r := new(ExportTile)
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chainpb.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -364,7 +364,7 @@ func (m *ExportReceipt) CloneVT() *ExportReceipt {
 	return r
 }
 
-func (m *ExportReceipt) CloneMessageVT() proto.Message {
+func (m *ExportTile) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -934,9 +934,9 @@ func (m *ExportSpansResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Receipts) > 0 {
-		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Tiles) > 0 {
+		for iNdEx := len(m.Tiles) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Tiles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1422,7 +1422,7 @@ func (m *ScheduleRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ExportReceipt) MarshalVT() (dAtA []byte, err error) {
+func (m *ExportTile) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1435,12 +1435,12 @@ func (m *ExportReceipt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ExportReceipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ExportTile) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ExportReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ExportTile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2258,8 +2258,8 @@ func (m *ExportSpansResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Receipts) > 0 {
-		for _, e := range m.Receipts {
+	if len(m.Tiles) > 0 {
+		for _, e := range m.Tiles {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2483,7 +2483,7 @@ func (m *ScheduleRow) SizeVT() (n int) {
 	return n
 }
 
-func (m *ExportReceipt) SizeVT() (n int) {
+func (m *ExportTile) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3333,7 +3333,7 @@ func (m *ExportSpansResponse) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tiles", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3360,8 +3360,8 @@ func (m *ExportSpansResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Receipts = append(m.Receipts, &ExportReceipt{})
-			if err := m.Receipts[len(m.Receipts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Tiles = append(m.Tiles, &ExportTile{})
+			if err := m.Tiles[len(m.Tiles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4764,7 +4764,7 @@ func (m *ScheduleRow) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ExportReceipt) UnmarshalVT(dAtA []byte) error {
+func (m *ExportTile) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4787,10 +4787,10 @@ func (m *ExportReceipt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ExportReceipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: ExportTile: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ExportReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ExportTile: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7000,7 +7000,7 @@ func (m *ExportSpansResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tiles", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7027,8 +7027,8 @@ func (m *ExportSpansResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Receipts = append(m.Receipts, &ExportReceipt{})
-			if err := m.Receipts[len(m.Receipts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Tiles = append(m.Tiles, &ExportTile{})
+			if err := m.Tiles[len(m.Tiles)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8467,7 +8467,7 @@ func (m *ScheduleRow) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ExportReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ExportTile) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8490,10 +8490,10 @@ func (m *ExportReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ExportReceipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: ExportTile: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ExportReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ExportTile: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -29,8 +29,8 @@ type IdleRequest struct {
 	Since uint64                 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
 	Until uint64                 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
 	// The store says whether its disk lacks any of these, which are of its own log.
-	Reached  []*Reached       `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
-	Receipts *ReceiptsRequest `protobuf:"bytes,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Reached         []*Reached              `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
+	PositionRecords *PositionRecordsRequest `protobuf:"bytes,8,opt,name=position_records,json=positionRecords,proto3" json:"position_records,omitempty"`
 	// All the positions of a proof that their stores do not confirm. The node judges them by the cluster's own tables.
 	Unconfirmed   []*Reached `protobuf:"bytes,9,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -102,9 +102,9 @@ func (x *IdleRequest) GetReached() []*Reached {
 	return nil
 }
 
-func (x *IdleRequest) GetReceipts() *ReceiptsRequest {
+func (x *IdleRequest) GetPositionRecords() *PositionRecordsRequest {
 	if x != nil {
-		return x.Receipts
+		return x.PositionRecords
 	}
 	return nil
 }
@@ -122,8 +122,8 @@ type IdleResponse struct {
 	Steps []*IdleResponse_Step   `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
 	Lacks bool                   `protobuf:"varint,4,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// No range has admitted this run of the store, so its disk counts for nothing.
-	Unadmitted bool              `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
-	Receipts   *ReceiptsResponse `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Unadmitted      bool                     `protobuf:"varint,5,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	PositionRecords *PositionRecordsResponse `protobuf:"bytes,6,opt,name=position_records,json=positionRecords,proto3" json:"position_records,omitempty"`
 	// The stores that lacked one of the unconfirmed positions, and those among them whose lack cost nothing.
 	Lacked []uint32 `protobuf:"varint,7,rep,packed,name=lacked,proto3" json:"lacked,omitempty"`
 	Healed []uint32 `protobuf:"varint,8,rep,packed,name=healed,proto3" json:"healed,omitempty"`
@@ -184,9 +184,9 @@ func (x *IdleResponse) GetUnadmitted() bool {
 	return false
 }
 
-func (x *IdleResponse) GetReceipts() *ReceiptsResponse {
+func (x *IdleResponse) GetPositionRecords() *PositionRecordsResponse {
 	if x != nil {
-		return x.Receipts
+		return x.PositionRecords
 	}
 	return nil
 }
@@ -464,27 +464,27 @@ func (x *Cursor) GetProof() []byte {
 	return nil
 }
 
-// ReceiptsRequest is how a feed of protocol version 4 has its positions recorded and looked up. It ends if it gets no answer.
-type ReceiptsRequest struct {
+// PositionRecordsRequest is how a feed of protocol version 4 has its positions recorded and looked up. It ends if it gets no answer.
+type PositionRecordsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReceiptsRequest) Reset() {
-	*x = ReceiptsRequest{}
+func (x *PositionRecordsRequest) Reset() {
+	*x = PositionRecordsRequest{}
 	mi := &file_api_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReceiptsRequest) String() string {
+func (x *PositionRecordsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReceiptsRequest) ProtoMessage() {}
+func (*PositionRecordsRequest) ProtoMessage() {}
 
-func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
+func (x *PositionRecordsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -496,33 +496,33 @@ func (x *ReceiptsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReceiptsRequest.ProtoReflect.Descriptor instead.
-func (*ReceiptsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PositionRecordsRequest.ProtoReflect.Descriptor instead.
+func (*PositionRecordsRequest) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
-// ReceiptsResponse tells such a feed that its position needs no record.
-type ReceiptsResponse struct {
+// PositionRecordsResponse tells such a feed that its position needs no record.
+type PositionRecordsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Expired       bool                   `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReceiptsResponse) Reset() {
-	*x = ReceiptsResponse{}
+func (x *PositionRecordsResponse) Reset() {
+	*x = PositionRecordsResponse{}
 	mi := &file_api_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReceiptsResponse) String() string {
+func (x *PositionRecordsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReceiptsResponse) ProtoMessage() {}
+func (*PositionRecordsResponse) ProtoMessage() {}
 
-func (x *ReceiptsResponse) ProtoReflect() protoreflect.Message {
+func (x *PositionRecordsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,20 +534,20 @@ func (x *ReceiptsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReceiptsResponse.ProtoReflect.Descriptor instead.
-func (*ReceiptsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PositionRecordsResponse.ProtoReflect.Descriptor instead.
+func (*PositionRecordsResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReceiptsResponse) GetExpired() bool {
+func (x *PositionRecordsResponse) GetExpired() bool {
 	if x != nil {
 		return x.Expired
 	}
 	return false
 }
 
-// ReceiptsExpired is the row that tells a node of protocol version 4 the same, of all positions up to a time.
-type ReceiptsExpired struct {
+// PositionRecordsExpired is the row that tells a node of protocol version 4 the same, of all positions up to a time.
+type PositionRecordsExpired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Until         uint64                 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
@@ -555,20 +555,20 @@ type ReceiptsExpired struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReceiptsExpired) Reset() {
-	*x = ReceiptsExpired{}
+func (x *PositionRecordsExpired) Reset() {
+	*x = PositionRecordsExpired{}
 	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReceiptsExpired) String() string {
+func (x *PositionRecordsExpired) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReceiptsExpired) ProtoMessage() {}
+func (*PositionRecordsExpired) ProtoMessage() {}
 
-func (x *ReceiptsExpired) ProtoReflect() protoreflect.Message {
+func (x *PositionRecordsExpired) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -580,19 +580,19 @@ func (x *ReceiptsExpired) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReceiptsExpired.ProtoReflect.Descriptor instead.
-func (*ReceiptsExpired) Descriptor() ([]byte, []int) {
+// Deprecated: Use PositionRecordsExpired.ProtoReflect.Descriptor instead.
+func (*PositionRecordsExpired) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ReceiptsExpired) GetVersion() uint32 {
+func (x *PositionRecordsExpired) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *ReceiptsExpired) GetUntil() uint64 {
+func (x *PositionRecordsExpired) GetUntil() uint64 {
 	if x != nil {
 		return x.Until
 	}
@@ -718,22 +718,22 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\x8e\x02\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\xa4\x02\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x06R\x05until\x12/\n" +
-	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x129\n" +
-	"\breceipts\x18\b \x01(\v2\x1d.waybill.wire.ReceiptsRequestR\breceipts\x127\n" +
-	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xc1\x02\n" +
+	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x12O\n" +
+	"\x10position_records\x18\b \x01(\v2$.waybill.wire.PositionRecordsRequestR\x0fpositionRecords\x127\n" +
+	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xd7\x02\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12\x14\n" +
 	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
 	"\n" +
 	"unadmitted\x18\x05 \x01(\bR\n" +
-	"unadmitted\x12:\n" +
-	"\breceipts\x18\x06 \x01(\v2\x1e.waybill.wire.ReceiptsResponseR\breceipts\x12\x16\n" +
+	"unadmitted\x12P\n" +
+	"\x10position_records\x18\x06 \x01(\v2%.waybill.wire.PositionRecordsResponseR\x0fpositionRecords\x12\x16\n" +
 	"\x06lacked\x18\a \x03(\rR\x06lacked\x12\x16\n" +
 	"\x06healed\x18\b \x03(\rR\x06healed\x12 \n" +
 	"\vincarnation\x18\t \x01(\x06R\vincarnation\x1a*\n" +
@@ -764,11 +764,11 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x02at\x18\b \x01(\x06R\x02at\x12\x1b\n" +
 	"\tpast_loss\x18\t \x01(\x06R\bpastLoss\x12\x14\n" +
 	"\x05proof\x18\n" +
-	" \x01(\fR\x05proof\"\x11\n" +
-	"\x0fReceiptsRequest\",\n" +
-	"\x10ReceiptsResponse\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired\"A\n" +
-	"\x0fReceiptsExpired\x12\x18\n" +
+	" \x01(\fR\x05proof\"\x18\n" +
+	"\x16PositionRecordsRequest\"3\n" +
+	"\x17PositionRecordsResponse\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\"H\n" +
+	"\x16PositionRecordsExpired\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x06R\x05until2I\n" +
 	"\x04Feed\x12A\n" +
@@ -788,24 +788,24 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 
 var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_feed_proto_goTypes = []any{
-	(*IdleRequest)(nil),          // 0: waybill.wire.IdleRequest
-	(*IdleResponse)(nil),         // 1: waybill.wire.IdleResponse
-	(*RecordedLineage)(nil),      // 2: waybill.wire.RecordedLineage
-	(*Reached)(nil),              // 3: waybill.wire.Reached
-	(*Cursor)(nil),               // 4: waybill.wire.Cursor
-	(*ReceiptsRequest)(nil),      // 5: waybill.wire.ReceiptsRequest
-	(*ReceiptsResponse)(nil),     // 6: waybill.wire.ReceiptsResponse
-	(*ReceiptsExpired)(nil),      // 7: waybill.wire.ReceiptsExpired
-	(*IdleResponse_Step)(nil),    // 8: waybill.wire.IdleResponse.Step
-	(*RecordedLineage_Peer)(nil), // 9: waybill.wire.RecordedLineage.Peer
-	(*LogPosition)(nil),          // 10: waybill.wire.LogPosition
+	(*IdleRequest)(nil),             // 0: waybill.wire.IdleRequest
+	(*IdleResponse)(nil),            // 1: waybill.wire.IdleResponse
+	(*RecordedLineage)(nil),         // 2: waybill.wire.RecordedLineage
+	(*Reached)(nil),                 // 3: waybill.wire.Reached
+	(*Cursor)(nil),                  // 4: waybill.wire.Cursor
+	(*PositionRecordsRequest)(nil),  // 5: waybill.wire.PositionRecordsRequest
+	(*PositionRecordsResponse)(nil), // 6: waybill.wire.PositionRecordsResponse
+	(*PositionRecordsExpired)(nil),  // 7: waybill.wire.PositionRecordsExpired
+	(*IdleResponse_Step)(nil),       // 8: waybill.wire.IdleResponse.Step
+	(*RecordedLineage_Peer)(nil),    // 9: waybill.wire.RecordedLineage.Peer
+	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	5,  // 1: waybill.wire.IdleRequest.receipts:type_name -> waybill.wire.ReceiptsRequest
+	5,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
 	3,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
 	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	6,  // 4: waybill.wire.IdleResponse.receipts:type_name -> waybill.wire.ReceiptsResponse
+	6,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
 	10, // 5: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
 	9,  // 6: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
 	0,  // 7: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest

@@ -27,7 +27,7 @@ func (m *IdleRequest) CloneVT() *IdleRequest {
 	r := new(IdleRequest)
 	r.Since = m.Since
 	r.Until = m.Until
-	r.Receipts = m.Receipts.CloneVT()
+	r.PositionRecords = m.PositionRecords.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -92,7 +92,7 @@ func (m *IdleResponse) CloneVT() *IdleResponse {
 	r := new(IdleResponse)
 	r.Lacks = m.Lacks
 	r.Unadmitted = m.Unadmitted
-	r.Receipts = m.Receipts.CloneVT()
+	r.PositionRecords = m.PositionRecords.CloneVT()
 	r.Incarnation = m.Incarnation
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*IdleResponse_Step, len(rhs))
@@ -226,11 +226,11 @@ func (m *Cursor) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReceiptsRequest) CloneVT() *ReceiptsRequest {
+func (m *PositionRecordsRequest) CloneVT() *PositionRecordsRequest {
 	if m == nil {
-		return (*ReceiptsRequest)(nil)
+		return (*PositionRecordsRequest)(nil)
 	}
-	r := new(ReceiptsRequest)
+	r := new(PositionRecordsRequest)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,15 +238,15 @@ func (m *ReceiptsRequest) CloneVT() *ReceiptsRequest {
 	return r
 }
 
-func (m *ReceiptsRequest) CloneMessageVT() proto.Message {
+func (m *PositionRecordsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReceiptsResponse) CloneVT() *ReceiptsResponse {
+func (m *PositionRecordsResponse) CloneVT() *PositionRecordsResponse {
 	if m == nil {
-		return (*ReceiptsResponse)(nil)
+		return (*PositionRecordsResponse)(nil)
 	}
-	r := new(ReceiptsResponse)
+	r := new(PositionRecordsResponse)
 	r.Expired = m.Expired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -255,15 +255,15 @@ func (m *ReceiptsResponse) CloneVT() *ReceiptsResponse {
 	return r
 }
 
-func (m *ReceiptsResponse) CloneMessageVT() proto.Message {
+func (m *PositionRecordsResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReceiptsExpired) CloneVT() *ReceiptsExpired {
+func (m *PositionRecordsExpired) CloneVT() *PositionRecordsExpired {
 	if m == nil {
-		return (*ReceiptsExpired)(nil)
+		return (*PositionRecordsExpired)(nil)
 	}
-	r := new(ReceiptsExpired)
+	r := new(PositionRecordsExpired)
 	r.Version = m.Version
 	r.Until = m.Until
 	if len(m.unknownFields) > 0 {
@@ -273,7 +273,7 @@ func (m *ReceiptsExpired) CloneVT() *ReceiptsExpired {
 	return r
 }
 
-func (m *ReceiptsExpired) CloneMessageVT() proto.Message {
+func (m *PositionRecordsExpired) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -319,8 +319,8 @@ func (m *IdleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.Receipts != nil {
-		size, err := m.Receipts.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PositionRecords != nil {
+		size, err := m.PositionRecords.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -491,8 +491,8 @@ func (m *IdleResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.Receipts != nil {
-		size, err := m.Receipts.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PositionRecords != nil {
+		size, err := m.PositionRecords.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -800,7 +800,7 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReceiptsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *PositionRecordsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -813,12 +813,12 @@ func (m *ReceiptsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReceiptsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReceiptsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -833,7 +833,7 @@ func (m *ReceiptsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReceiptsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *PositionRecordsResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -846,12 +846,12 @@ func (m *ReceiptsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReceiptsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReceiptsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -876,7 +876,7 @@ func (m *ReceiptsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReceiptsExpired) MarshalVT() (dAtA []byte, err error) {
+func (m *PositionRecordsExpired) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -889,12 +889,12 @@ func (m *ReceiptsExpired) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReceiptsExpired) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsExpired) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReceiptsExpired) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PositionRecordsExpired) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -946,8 +946,8 @@ func (m *IdleRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Receipts != nil {
-		l = m.Receipts.SizeVT()
+	if m.PositionRecords != nil {
+		l = m.PositionRecords.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Unconfirmed) > 0 {
@@ -995,8 +995,8 @@ func (m *IdleResponse) SizeVT() (n int) {
 	if m.Unadmitted {
 		n += 2
 	}
-	if m.Receipts != nil {
-		l = m.Receipts.SizeVT()
+	if m.PositionRecords != nil {
+		l = m.PositionRecords.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Lacked) > 0 {
@@ -1128,7 +1128,7 @@ func (m *Cursor) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReceiptsRequest) SizeVT() (n int) {
+func (m *PositionRecordsRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1138,7 +1138,7 @@ func (m *ReceiptsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReceiptsResponse) SizeVT() (n int) {
+func (m *PositionRecordsResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1151,7 +1151,7 @@ func (m *ReceiptsResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReceiptsExpired) SizeVT() (n int) {
+func (m *PositionRecordsExpired) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1320,7 +1320,7 @@ func (m *IdleRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionRecords", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1347,10 +1347,10 @@ func (m *IdleRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Receipts == nil {
-				m.Receipts = &ReceiptsRequest{}
+			if m.PositionRecords == nil {
+				m.PositionRecords = &PositionRecordsRequest{}
 			}
-			if err := m.Receipts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PositionRecords.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1621,7 +1621,7 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 			m.Unadmitted = bool(v != 0)
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionRecords", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1648,10 +1648,10 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Receipts == nil {
-				m.Receipts = &ReceiptsResponse{}
+			if m.PositionRecords == nil {
+				m.PositionRecords = &PositionRecordsResponse{}
 			}
-			if err := m.Receipts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PositionRecords.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2403,7 +2403,7 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *PositionRecordsRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2426,10 +2426,10 @@ func (m *ReceiptsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -2454,7 +2454,7 @@ func (m *ReceiptsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *PositionRecordsResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2477,10 +2477,10 @@ func (m *ReceiptsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 3:
@@ -2525,7 +2525,7 @@ func (m *ReceiptsResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsExpired) UnmarshalVT(dAtA []byte) error {
+func (m *PositionRecordsExpired) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2548,10 +2548,10 @@ func (m *ReceiptsExpired) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsExpired: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsExpired: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsExpired: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsExpired: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2752,7 +2752,7 @@ func (m *IdleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionRecords", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2779,10 +2779,10 @@ func (m *IdleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Receipts == nil {
-				m.Receipts = &ReceiptsRequest{}
+			if m.PositionRecords == nil {
+				m.PositionRecords = &PositionRecordsRequest{}
 			}
-			if err := m.Receipts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PositionRecords.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3050,7 +3050,7 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Unadmitted = bool(v != 0)
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionRecords", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3077,10 +3077,10 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Receipts == nil {
-				m.Receipts = &ReceiptsResponse{}
+			if m.PositionRecords == nil {
+				m.PositionRecords = &PositionRecordsResponse{}
 			}
-			if err := m.Receipts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PositionRecords.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3826,7 +3826,7 @@ func (m *Cursor) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PositionRecordsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3849,10 +3849,10 @@ func (m *ReceiptsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -3877,7 +3877,7 @@ func (m *ReceiptsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PositionRecordsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3900,10 +3900,10 @@ func (m *ReceiptsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 3:
@@ -3948,7 +3948,7 @@ func (m *ReceiptsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReceiptsExpired) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PositionRecordsExpired) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3971,10 +3971,10 @@ func (m *ReceiptsExpired) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReceiptsExpired: wiretype end group for non-group")
+			return fmt.Errorf("proto: PositionRecordsExpired: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReceiptsExpired: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PositionRecordsExpired: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

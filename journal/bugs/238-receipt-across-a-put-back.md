@@ -8,4 +8,4 @@
 
 **Limit.** Two feeds of one span that chose the very same millisecond still share that position, though one may have read it before the disks went back and the other after.
 
-**Test.** `TestSlowFollowerDoesNotVouchForAnothersLostPosition`.
+**Test.** `TestSlowFollowerDoesNotConfirmAnothersLostPosition`.

@@ -119,7 +119,7 @@ func TestPositionFromMomentsAfterACopyOfAllDisksIsRefused(t *testing.T) {
 }
 
 // A follower is held up in a period that ends before the copy, so it loses nothing, and goes on.
-func TestSlowFollowerDoesNotVouchForAnothersLostPosition(t *testing.T) {
+func TestSlowFollowerDoesNotConfirmAnothersLostPosition(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		next, stop := iter.Pull2(s.db.Follow(s.within(time.Hour), waybill.Span{}, s.written("kept")-1))
 		defer stop()

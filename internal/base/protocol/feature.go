@@ -13,7 +13,7 @@ const BulkChanges Feature = V5
 // BusyReads has holders refuse reads of a restore's target. Earlier nodes scan there to split it, and would fail the restore.
 const BusyReads Feature = V5
 
-// Cursors says that every node finishes any feed's period, and that none reads the tables of receipts and outages, whose rows may go.
+// Cursors says that every node finishes any feed's period, and that none reads the tables "receipts" and "outages", whose rows may go.
 const Cursors Feature = V5
 
 // ExpectedHeads lets a restore name heads that its chain must have. An earlier owner of the job would ignore them.

@@ -79,7 +79,7 @@ func (a *attempt) export(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	done := a.progress.receipts
+	done := a.progress.tiles
 	total += done
 	a.handle.Report("exporting", done, total, "ranges")
 	perNode := a.Limits.exports()

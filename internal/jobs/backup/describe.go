@@ -42,7 +42,7 @@ func fingerprintOf(calls []*wire.ExportSpansResponse) (whole *chainpb.Fingerprin
 }
 
 func hasChanges(call *wire.ExportSpansResponse) bool {
-	return slices.ContainsFunc(call.Receipts, func(r *wire.ExportReceipt) bool { return len(r.Refs)+len(r.Inline)+len(r.Introduced) > 0 })
+	return slices.ContainsFunc(call.Tiles, func(r *wire.ExportTile) bool { return len(r.Refs)+len(r.Inline)+len(r.Introduced) > 0 })
 }
 
 func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {

@@ -87,7 +87,7 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 		}
 	}
 	// A draft is saved with its end only once that is witnessed. An owner that goes on with it, and with its
-	// receipts, thus never has the link witnessed by a range that has since been put back (B10).
+	// tiles, thus never has the link witnessed by a range that has since been put back (B10).
 	if err := r.chooseTimes(ctx, catalog, draft); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ type ranges interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
 }
 
-// exportSpans copies spans to objects. It gives receipts only once the last object is stored. It calls packed
+// exportSpans copies spans to objects. It gives tiles only once the last object is stored. It calls packed
 // before that, as soon as it needs no more memory.
 func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits, req *wire.ExportSpansRequest, packed func()) (*wire.ExportSpansResponse, error) {
 	w := pack.NewWriter(to, req.Prefix, limits.Pack)
@@ -47,7 +47,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 			return nil, err
 		}
 		room -= len(out.inline)
-		resp.Receipts = append(resp.Receipts, &wire.ExportReceipt{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs, Inline: out.inline})
+		resp.Tiles = append(resp.Tiles, &wire.ExportTile{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs, Inline: out.inline})
 	}
 	if state != nil {
 		resp.Fingerprint = chainpb.NewFingerprint(state.Sum)

@@ -90,8 +90,8 @@ func TestValueLargerThanPageBlockAndObjectIsKept(t *testing.T) {
 	require.Equal(t, map[string]string{string(key(0)): value}, stateAt(t, store, 1))
 }
 
-// B3: a receipt is given only for what is stored.
-func TestFailedUploadOfAnyObjectEvenTheLastGivesNoReceipt(t *testing.T) {
+// B3: a tile is given only for what is stored.
+func TestFailedUploadOfAnyObjectEvenTheLastGivesNoTile(t *testing.T) {
 	from := newSource(t)
 	defer from.Close()
 	for i := range len(alphabet) {
@@ -137,26 +137,26 @@ func TestAnExportFreesItsPlaceWhileASpooledObjectUploadsAndStillAwaitsThat(t *te
 }
 
 // B3.
-func TestReceiptsMustTileTheScope(t *testing.T) {
+func TestTilesMustCoverTheScopeExactly(t *testing.T) {
 	draft := &chainpb.Manifest{Scope: chainpb.Spans(span.Set{between(0, 4)}), Introduced: chainpb.Spans(span.Set{between(3, 4)})}
-	receipts := func(introduced bool, spans ...span.Span) (all []*wire.ExportReceipt) {
+	tiles := func(introduced bool, spans ...span.Span) (all []*wire.ExportTile) {
 		for _, s := range chainpb.Spans(spans) {
-			if all = append(all, &wire.ExportReceipt{Span: s}); introduced {
+			if all = append(all, &wire.ExportTile{Span: s}); introduced {
 				all[len(all)-1].Introduced = []*chainpb.Span{s}
 			}
 		}
 		return all
 	}
-	_, err := tally(draft, receipts(true, between(2, 4), between(0, 2)))
+	_, err := tally(draft, tiles(true, between(2, 4), between(0, 2)))
 	require.NoError(t, err)
-	for name, wrong := range map[string][]*wire.ExportReceipt{
+	for name, wrong := range map[string][]*wire.ExportTile{
 		"none":           nil,
-		"gap":            receipts(true, between(0, 1), between(2, 4)),
-		"short":          receipts(true, between(1, 4)),
-		"overlap":        receipts(true, between(0, 3), between(2, 4)),
-		"twice":          receipts(true, between(0, 4), between(0, 4)),
-		"beyond":         receipts(true, between(0, 5)),
-		"not introduced": receipts(false, between(0, 4)),
+		"gap":            tiles(true, between(0, 1), between(2, 4)),
+		"short":          tiles(true, between(1, 4)),
+		"overlap":        tiles(true, between(0, 3), between(2, 4)),
+		"twice":          tiles(true, between(0, 4), between(0, 4)),
+		"beyond":         tiles(true, between(0, 5)),
+		"not introduced": tiles(false, between(0, 4)),
 	} {
 		_, err := tally(draft, wrong)
 		require.Error(t, err, name)

@@ -44,8 +44,8 @@ func (s *Service) asMerge(ctx context.Context, req *wire.CompactUnitRequest, wor
 
 func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits pack.Limits, req *wire.CompactUnitRequest) (resp *wire.ExportSpansResponse, err error) {
 	err = archive.OrOriginals(req.Plan, func(plan *chainpb.Plan) error {
-		receipt := &wire.ExportReceipt{Span: req.Span}
-		resp = &wire.ExportSpansResponse{Prefix: uniqueName(req.Prefix), Receipts: []*wire.ExportReceipt{receipt}}
+		tile := &wire.ExportTile{Span: req.Span}
+		resp = &wire.ExportSpansResponse{Prefix: uniqueName(req.Prefix), Tiles: []*wire.ExportTile{tile}}
 		w := pack.NewWriter(store, resp.Prefix, limits)
 		defer w.Discard()
 		var err error
@@ -55,7 +55,7 @@ func compactUnit(ctx context.Context, from pack.Source, store blob.Store, limits
 			err = archive.Compact(ctx, from, plan, req.Bottom, w)
 		}
 		if err == nil {
-			receipt.Refs, err = w.EndRun(ctx)
+			tile.Refs, err = w.EndRun(ctx)
 		}
 		if err == nil {
 			resp.Bytes, err = w.Close(ctx)
@@ -77,7 +77,7 @@ func unitRequests(ctx context.Context, store blob.Store, m *chainpb.Merged, plan
 	return requests, err
 }
 
-// completeMerged gives m the blocks of the calls, whose receipts must tile the plan as a backup's do.
+// completeMerged gives m the blocks of the calls, whose tiles must cover the plan exactly, as a backup's do.
 func completeMerged(ctx context.Context, m *chainpb.Merged, plan *chainpb.Plan, calls []*wire.ExportSpansResponse, store blob.Store, limits pack.Limits) error {
 	hull := chain.Hull(chainpb.Set(plan.Spans))
 	whole := &chainpb.Manifest{Scope: []*chainpb.Span{{Start: hull.Start, End: hull.End}}}

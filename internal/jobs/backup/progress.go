@@ -17,7 +17,7 @@ import (
 
 var probeResumed = probe.New("backup_resumed")
 
-// progress collects a draft's finished calls. A large cluster's receipts would not fit a job's
+// progress collects a draft's finished calls. A large cluster's tiles would not fit a job's
 // checkpoint, so it saves them beside the objects. Losing such a file only costs work.
 type progress struct {
 	store  blob.Store
@@ -28,7 +28,7 @@ type progress struct {
 
 	mu       sync.Mutex
 	calls    []*wire.ExportSpansResponse
-	receipts uint64
+	tiles    uint64
 	saved    int // how many of calls
 	lastSave time.Time
 }
@@ -61,29 +61,29 @@ func (p *progress) recover(ctx context.Context) error {
 // adopt leaves out a call whose keys were exported twice, as by an owner that did not know it was replaced.
 func (p *progress) adopt(call *wire.ExportSpansResponse) {
 	var spans []*chainpb.Span
-	for _, r := range call.Receipts {
+	for _, r := range call.Tiles {
 		if spans = append(spans, r.Span); chain.Overlaps(p.recovered, r.Span.Span()) {
 			return
 		}
 	}
 	probeResumed.Hit()
 	p.recovered = chain.Union(p.recovered, chainpb.Set(spans))
-	p.calls, p.receipts = append(p.calls, call), p.receipts+uint64(len(spans))
+	p.calls, p.tiles = append(p.calls, call), p.tiles+uint64(len(spans))
 }
 
-// add counts a finished call, and returns how many receipts there are now.
+// add counts a finished call, and returns how many tiles there are now.
 func (p *progress) add(ctx context.Context, call *wire.ExportSpansResponse) uint64 {
 	var unsaved wire.ExportProgress
 	p.mu.Lock()
-	p.calls, p.receipts = append(p.calls, call), p.receipts+uint64(len(call.Receipts))
+	p.calls, p.tiles = append(p.calls, call), p.tiles+uint64(len(call.Tiles))
 	if time.Since(p.lastSave) >= p.every {
 		unsaved.Calls, p.saved, p.lastSave = slices.Clone(p.calls[p.saved:]), len(p.calls), time.Now()
 	}
-	receipts := p.receipts
+	tiles := p.tiles
 	p.mu.Unlock()
 	if len(unsaved.Calls) > 0 {
 		// An error must not reach the dispatcher, which would export, and count, the spans again.
 		_ = p.store.Put(ctx, uniqueName(p.prefix), chain.Encode(&unsaved))
 	}
-	return receipts
+	return tiles
 }

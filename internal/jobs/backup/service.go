@@ -3,9 +3,9 @@
 //
 // The node that owns the job picks the link's times and hands its scope out in pieces, each to the node
 // that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
-// and answer with receipts. Once the receipts tile the scope, the owner writes the manifest, and only
+// and answer with tiles. Once the tiles cover the scope, the owner writes the manifest, and only
 // that makes the link exist. An attempt that stops earlier leaves nothing that a reader would look at.
-// The link's times are in the job's checkpoint and the receipts among its objects, so a new owner exports
+// The link's times are in the job's checkpoint and the tiles among its objects, so a new owner exports
 // only the rest.
 package backup
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 )
 
-func TestCensusVouchesOnlyForWhatAHolderHasJustAnswered(t *testing.T) {
+func TestCensusReportsOnlyWhatAHolderHasJustAnswered(t *testing.T) {
 	described := func(d *wire.Descriptor, holder wire.StoreID, current ...wire.StoreID) *wire.Response {
 		return &wire.Response{Routes: []*wire.Route{{Range: d, Holder: holder, Current: current}}}
 	}

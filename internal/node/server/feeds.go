@@ -20,7 +20,7 @@ import (
 func (inc *incarnation) serveFeeds(storeDir string) {
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Incarnation: inc.liveness.Incarnation, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks,
-		Recorded: inc.lineages().Judge, WaiveReceipts: inc.receiptWaiver(),
+		Recorded: inc.lineages().Judge, WaivePositionRecords: inc.positionRecordWaiver(),
 	})
 	inc.background(inc.lineages().Record, func(ctx context.Context) { inc.dropFeedRecords(ctx, storeDir) })
 }
@@ -33,17 +33,17 @@ func (inc *incarnation) completeLineage(ctx context.Context, store wire.StoreID)
 	inc.lineages().Complete(ctx, store)
 }
 
-// receiptWaiver keeps the feeds of protocol version 4 going through an upgrade. They have a node record each position,
+// positionRecordWaiver keeps the feeds of protocol version 4 going through an upgrade. They have a node record each position,
 // which this one does not do. A node of their version would then refuse the position as lost, unless its table says
-// that the receipts up to then have expired.
-func (inc *incarnation) receiptWaiver() func(context.Context) error {
+// that the records up to then have expired.
+func (inc *incarnation) positionRecordWaiver() func(context.Context) error {
 	var waived atomic.Bool
 	return func(ctx context.Context) error {
 		if waived.Load() || inc.members.Has(protocol.Cursors) {
 			return nil
 		}
 		_, err := inc.db.Update(ctx, func(tx *kv.Tx) error {
-			return systable.Put(tx, keys.System("receipts_swept", nil), &wire.ReceiptsExpired{Version: 1, Until: hlc.Max})
+			return systable.Put(tx, keys.System("receipts_swept", nil), &wire.PositionRecordsExpired{Version: 1, Until: hlc.Max})
 		})
 		waived.Store(err == nil)
 		return err

@@ -24,7 +24,7 @@ func backupVerifyCommand(a *app) *cobra.Command {
 
 A chain that has lost all files of its last links looks like a shorter one. To rule that out, give --expect
 the "head" that "backup create" or "backup list" printed. Otherwise, if --endpoints or WAYBILL_ENDPOINTS names a
-cluster, that is asked for the last link that it published. A head also vouches for all that reads up to its
+cluster, that is asked for the last link that it published. A head also proves all that reads up to its
 link's end use, whenever that was added. Where an earlier release began a chain, the result says what is unproven.`,
 		Example: "  waybill backup verify s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
@@ -51,7 +51,7 @@ link's end use, whenever that was added. Where an earlier release began a chain,
 			Time("end", uint64(v.End)).With("head", v.Head).With("expected", len(o.Expect) > 0).With("unproven", unproven),
 			"intact: %d links, %d versions, %d bytes, up to %s\nhead: %s%s%s", v.Links, v.Versions, v.Bytes, showTime(v.End), v.Head,
 			either(len(o.Expect) > 0, "", "\nwhether later links were lost is not known: give --expect HEAD, or --endpoints at which its cluster answers"),
-			either(len(unproven) == 0, "", fmt.Sprintf("\nunproven: the head cannot vouch for %d manifests of chains that are not signed; --json names them", len(unproven))))
+			either(len(unproven) == 0, "", fmt.Sprintf("\nunproven: the head cannot prove %d manifests of chains that are not signed; --json names them", len(unproven))))
 	})
 	return cmd
 }

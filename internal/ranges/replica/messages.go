@@ -18,11 +18,11 @@ type Envelope struct {
 type Outgoing struct {
 	Mail []Envelope
 	// WantsSync says that something waits for the log, to which so many Entries were added. Acks are to be sent
-	// after its next sync, and Receipts delivered on the loop.
+	// after its next sync, and Deferrals delivered on the loop.
 	WantsSync bool
 	Entries   int
 	Acks      []Envelope
-	Receipts  []*Receipt
+	Deferrals []*Deferral
 	// Urgent says that none of this should wait for the beat.
 	Urgent bool
 
@@ -33,14 +33,14 @@ type Outgoing struct {
 func (o *Outgoing) Reset() {
 	clear(o.Mail)
 	clear(o.Acks)
-	clear(o.Receipts)
+	clear(o.Deferrals)
 	o.Urgent = false
-	o.Mail, o.Acks, o.Receipts, o.WantsSync, o.Entries = o.Mail[:0], o.Acks[:0], o.Receipts[:0], false, 0
+	o.Mail, o.Acks, o.Deferrals, o.WantsSync, o.Entries = o.Mail[:0], o.Acks[:0], o.Deferrals[:0], false, 0
 }
 
-func (o *Outgoing) addReceipt(r Receipt) { o.WantsSync, o.Receipts = true, append(o.Receipts, &r) }
+func (o *Outgoing) addDeferral(r Deferral) { o.WantsSync, o.Deferrals = true, append(o.Deferrals, &r) }
 
-// Poll takes new proposals to Raft, and adds the replica's messages and receipts to outgoing.
+// Poll takes new proposals to Raft, and adds the replica's messages and deferrals to outgoing.
 func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 	if r.group != nil {
 		r.noticeSync()
@@ -49,7 +49,7 @@ func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 		r.pollGroup(outgoing, now)
 		r.hurrySync(outgoing)
 		if len(r.reports) > 0 {
-			outgoing.addReceipt(Receipt{Replica: r, Sync: r.env.Syncs.next(), group: r.group, reports: r.reports})
+			outgoing.addDeferral(Deferral{Replica: r, Sync: r.env.Syncs.next(), group: r.group, reports: r.reports})
 			r.reports = nil
 		}
 	}

@@ -106,8 +106,8 @@ type Replica struct {
 	unusual bool
 	// mail leaves with the next poll.
 	mail []Envelope
-	// unnoticed is for the replica's only unsynced write, if no receipt is on its way for that.
-	unnoticed Receipt
+	// unnoticed is for the replica's only unsynced write, if no deferral is on its way for that.
+	unnoticed Deferral
 	// lastSync is the number of the sync that covers its latest write.
 	lastSync uint64
 	// committed holds the entries that are still to apply, and staged those in the loop's batch.

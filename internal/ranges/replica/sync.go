@@ -22,8 +22,8 @@ func (s *Syncs) Finish(number uint64) { s.finished.Store(number) }
 // next returns the number of the first sync that is sure to cover all that the log has been given.
 func (s *Syncs) next() uint64 { return s.begun.Load() + 1 }
 
-// Receipt holds a replica's messages that wait for the log.
-type Receipt struct {
+// Deferral holds a replica's messages that wait for the log.
+type Deferral struct {
 	Replica *Replica
 	// Sync is the number of the one that they wait for.
 	Sync    uint64
@@ -33,7 +33,7 @@ type Receipt struct {
 }
 
 // Deliver releases the messages.
-func (rc *Receipt) Deliver() {
+func (rc *Deferral) Deliver() {
 	r := rc.Replica
 	if r.group != rc.group {
 		return
@@ -46,11 +46,11 @@ func (rc *Receipt) Deliver() {
 	}
 }
 
-// noticeSync delivers the unnoticed receipt if it is due.
+// noticeSync delivers the unnoticed deferral if it is due.
 func (r *Replica) noticeSync() {
 	if u := &r.unnoticed; u.Sync != 0 && u.Sync <= r.env.Syncs.finished.Load() {
 		u.Deliver()
-		*u = Receipt{}
+		*u = Deferral{}
 	}
 }
 
@@ -58,8 +58,8 @@ func (r *Replica) noticeSync() {
 func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	stalled := r.group.AwaitsStored()
 	if u := &r.unnoticed; u.Sync != 0 && (stalled || !held.Empty()) {
-		outgoing.addReceipt(*u)
-		*u = Receipt{}
+		outgoing.addDeferral(*u)
+		*u = Deferral{}
 	}
 	if held.Empty() {
 		return
@@ -69,9 +69,9 @@ func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	if ack := held.TakeAck(); ack != nil {
 		outgoing.Acks = r.address(outgoing.Acks, ack)
 	}
-	if receipt := (Receipt{Replica: r, Sync: r.env.Syncs.next(), group: r.group, held: *held}); stalled || held.HasMessages() {
-		outgoing.addReceipt(receipt)
+	if deferral := (Deferral{Replica: r, Sync: r.env.Syncs.next(), group: r.group, held: *held}); stalled || held.HasMessages() {
+		outgoing.addDeferral(deferral)
 	} else {
-		r.unnoticed = receipt
+		r.unnoticed = deferral
 	}
 }

@@ -37,9 +37,9 @@ type beat struct {
 	// wantsSync says that something waits for the next sync, which will have so many entries.
 	wantsSync bool
 	entries   int
-	// acks wait for the next sync, and receipts each for their own.
+	// acks wait for the next sync, and deferrals each for their own.
 	acks, spareAcks []replica.Envelope
-	receipts        []*replica.Receipt
+	deferrals       []*replica.Deferral
 	// wantsMail says that the courier has parcels, or that the network keeps messages for the queued stores.
 	wantsMail bool
 	queued    []wire.StoreID
@@ -52,7 +52,7 @@ func (b *beat) add(out *replica.Outgoing, urgent bool) {
 	}
 	addressed := b.queue(out.Mail, make([]wire.StoreID, 0, fewStores))
 	b.mu.Lock()
-	b.acks, b.receipts, b.entries = append(b.acks, out.Acks...), append(b.receipts, out.Receipts...), b.entries+out.Entries
+	b.acks, b.deferrals, b.entries = append(b.acks, out.Acks...), append(b.deferrals, out.Deferrals...), b.entries+out.Entries
 	switch {
 	case out.WantsSync && urgent:
 		b.sync(b.store.env.Mono(), true)
@@ -196,9 +196,9 @@ func (b *beat) finish(number uint64, acks []replica.Envelope, urgent bool) {
 		b.task.Wake()
 	}
 	events := make([]event, 0, fewEvents)
-	b.receipts = slices.DeleteFunc(b.receipts, func(r *replica.Receipt) bool {
+	b.deferrals = slices.DeleteFunc(b.deferrals, func(r *replica.Deferral) bool {
 		if r.Sync <= number {
-			events = append(events, event{replica: r.Replica, receipt: r})
+			events = append(events, event{replica: r.Replica, deferral: r})
 		}
 		return r.Sync <= number
 	})

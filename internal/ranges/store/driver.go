@@ -80,8 +80,8 @@ func (d *driver) handle(events []event) (rest []event) {
 		switch {
 		case e.message != nil:
 			e.replica.Receive(e.from, e.message)
-		case e.receipt != nil:
-			e.receipt.Deliver()
+		case e.deferral != nil:
+			e.deferral.Deliver()
 		case e.run != nil:
 			e.run()
 		}

@@ -18,15 +18,15 @@ const maxInboxBytes = 128 << 20
 // that would take the CPU that the loop needs to catch up.
 const maxPassed = 4096
 
-// event is something for a loop to do: deliver a message or a receipt, or run a function. Its replica, if
+// event is something for a loop to do: deliver a message or a deferral, or run a function. Its replica, if
 // any, is polled afterwards.
 type event struct {
-	replica *replica.Replica
-	from    wire.StoreID
-	weight  int
-	message *wire.RangeMessage
-	run     func()
-	receipt *replica.Receipt
+	replica  *replica.Replica
+	from     wire.StoreID
+	weight   int
+	message  *wire.RangeMessage
+	run      func()
+	deferral *replica.Deferral
 }
 
 func (e event) urgent() bool {

@@ -36,7 +36,7 @@ func (s *Store) prefetched(keys [][]byte) (replicas [prefetchKeys]*replica.Repli
 // prefetchEvents does the same for a loop's events.
 func prefetchEvents(events []event) {
 	for i := range events {
-		prefetch.Struct(events[i].receipt)
+		prefetch.Struct(events[i].deferral)
 	}
 	for _, step := range [...]func(*replica.Replica){(*replica.Replica).PrefetchOwn, (*replica.Replica).Prefetch, (*replica.Replica).PrefetchLog} {
 		for i := range events {
