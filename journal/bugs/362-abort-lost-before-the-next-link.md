@@ -4,10 +4,6 @@
 
 **Cause.** Only a link recorded an abort, up to a schedule's whole interval later.
 
-**Fix.** Once every range has accepted the abort, a marker is written at each URL, and nothing waits for that. It is asked wherever a link's word was (I9), so imports decide as before.
-Writing it at the decision would be wrong: a range that shows the rows overrules an abort in the status table. Waiting for it would let storage that is down hold up an abort.
-
-What is left cannot be known from inside, and is an assumption of the guarantees: the cluster has no URL, or the node or the storage fails before the marker is stored and no link follows.
-So is a chain that loses its end with its cluster, for which `restore` now takes `--expect`.
+**Fix.** An abort leaves a marker at each backup URL. See [the decision](../decisions/imports-and-lost-history.md#an-abort-is-marked-with-the-backups).
 
 **Test.** `TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait`, `TestRestoreThatExpectsAHeadRefusesAChainThatLostItsEnd`.

@@ -5,10 +5,7 @@
 **Cause.** A commit gave up its locks for a place in its anchor's queue, and a prepare for its part. A split drops the place. It also costs the attempt, and so the parts in all other ranges.
 Writers got in before the next attempt.
 
-**Fix.** Locks that are being renewed stay until their transaction is decided. They already pass through splits and handoffs. Other locks go as early as before, so a hot key's turn is no longer.
-
-A renewed lock also lasted only 400 ms at first, however long the run. One renewal that late let a waiting writer in. Now it lasts a quarter of the longest run, up to 3.2 s. So a dead client
-keeps such locks that long.
+**Fix.** Renewed locks stay until their transaction is decided, and last longer after a long run. See [the decision](../decisions/hot-keys.md#locks-of-a-long-run).
 
 **What was left.** A failover or a merge dropped locks, which is [bug 730](730-failover-dropped-a-long-runs-locks.md).
 With both fixes, an Update that read 990,000 keys beside eight writers still had not committed after 300 s and six runs. That was on three cores of a machine with a load average over 200, and why its runs lost was not traced.

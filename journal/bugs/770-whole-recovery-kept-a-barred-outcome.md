@@ -6,12 +6,6 @@ its part was dropped. Then both were lost. After `recover apply --whole`, `txn s
 **Cause.** A recovery applies a log's whole tail, and the revert drops only outcomes after the whole time. That time went by users' ranges and unresolved parts alone. It missed what
 the other ranges decide about users' keys.
 
-**Fix.** There are two such decisions, and the whole time now lies before each that is in doubt:
-
-- An outcome under an own ID that the survivor does not know to be committed.
-- The commit of an import that a recovered range has promised, if the cluster's own tables are recovered too. The import then fails, though it may have committed before the ranges' floors. This one was found by reading.
-
-**Not chosen.** Counting the floor of the own IDs' range would also undo each transaction whose outcome is lost. But that floor is old wherever own IDs are seldom used, so such a cluster
-would give up all writes since its last backup for nothing. A lost outcome stays `unknown`, as P4 says. A trial showed that its repeat applies twice, and that `apply` gave no sign of that. It now does.
+**Fix.** The whole time lies before each outcome under an own ID, and each import's commit, that is in doubt. See [the decision](../decisions/lost-majority.md#going-back-to-a-whole-time).
 
 **Tests.** `TestWholeTimeIsBeforeAnOutcomeThatMayNotHaveCommitted`, `TestWholeTimeIsBeforeAnImportWhoseCommitMayBeLost`.

@@ -9,11 +9,6 @@ That one's anchor may have a slower clock.
 The manual did suggest that any shared key orders two transactions in real time. It now says that a counter to which both only add does not. No release has had `tx.Add`.
 The check allows just that pair, and is narrower by that much. A one-shot add, a put, or a transaction that read the counter is judged as before.
 
-**Not chosen.** Both ways to give the order take away what counters are for. Neither was built.
-
-| Way | Cost |
-|---|---|
-| A vote waits for the decisions of the parts that voted before it came | One stranded part stops every add, and two counters make a circle of waits (X12) |
-| A commit is acknowledged only once its counters' holders know its timestamp | A round trip for each commit, and the same wait in repeats and in `txn status` |
+To give the order would take away what counters are for. See [the decision](../decisions/counters.md#adds-are-not-in-real-time-order).
 
 **Tests.** `TestOnlyAddsThatLearnNothingMayLieInEitherOrder`.

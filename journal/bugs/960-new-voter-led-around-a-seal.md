@@ -7,11 +7,6 @@ B returns, and reaches D but not A, so nobody has the seal lifted. A and B elect
 
 **Cause.** A duty keeps A from exchanging messages with B. Among three voters, that puts C in every majority. A fourth can count both as their leader. The argument had taken A to need the second step to go on without C.
 
-**Fix.** A replica endorses nobody while its log has a change of voters that it has not applied, committed or not. The first step cannot commit without C, so C always has it by then.
-
-**Its twin.** After the second step, the voter that left may not know that this has committed, and can still be elected by A and B, around a new seal of A and D. It steps down before it serves, but two logs could then differ under one term.
-So the next seal is offered only with a later entry. Whoever lacks that gets no vote, and whoever has it knows.
-
-**Cost.** The time in which a crash makes a range wait is one round trip longer at each end.
+**Fix.** A seal stops counting once the first step is logged. The same hole lay after the second step, where the voter that left could still be elected, and is closed too. See [the decision](../decisions/second-crash.md#changes-of-voters).
 
 **Tests.** `TestIncomingVoterLeadsNoWayAroundASeal`, `TestNoSealIsOfferedWhileTheOutgoingVoterCanBeElected`, and in the model `TestChangeOfVotersUnderASealLosesNothing`.

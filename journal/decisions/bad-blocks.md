@@ -22,3 +22,18 @@ Cutting tables at those bounds would triple the files and syncs of each flush, f
 
 **A wrong guess.** Cutting the bad keys out of the slices seemed enough. But reading ahead then met the bad sector from a sound block, and blocks between two replicas kept keys that belonged to none.
 Reads now fall back to the one block, such gaps are cleared, and the rest of the table is written again.
+
+## Damage in the log
+
+**A side file** is a hard link to an import's table, so it shares that table's bad block ([402](../bugs/402-mended-block-stays-in-a-side-file.md)). Damage is over only once the side files have been read again, the log is cut past the bad ones, and the engine's manifest is saved.
+A start accepts a bad side file whose entry the engine has applied, and cuts it too. That covers a restart before or during the mend.
+
+**Limits.** The cut takes all older segments, so followers that lag may need copies. An entry that is still to apply costs the store, so the store flushes once no side file has come for a second ([461](../bugs/461-side-files-needed-long-after-an-import.md)).
+A start does not look for the engine's link to a bad side file: a read or the scrubber finds it, as any other bad block.
+
+**A bad frame** could hold any range's votes and entries ([460](../bugs/460-damage-in-the-log-cost-the-store.md)). A running node cuts its log past the entry, as for a side file. The log has checkpoints with every vote, note and last entry. A start goes on from the first after the damage, if the engine has applied all up to there.
+The result is what a cut would have left, so nothing is forgotten.
+
+**Rejected.** Dropping the ranges that a bad frame names trusts bytes that failed their checksum. Ending the log at the bad frame makes it an old disk, of which a range may have only one.
+
+**Limits.** An entry that is still to apply costs the store, and so does damage after the last checkpoint that the engine has reached.

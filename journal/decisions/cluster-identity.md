@@ -16,6 +16,24 @@ second. We thought of having it rejoin whoever calls. That would put a fresh nod
 another cluster, into the wrong one, so it only refuses. If the rest is off too, a second cluster can still be founded,
 and the rule for lists is what protects callers.
 
+## A cluster of one
+
+Only the flags lie outside the disk, so only they can tell a cluster of one from a member with an old or empty disk ([327](../bugs/327-member-with-nobody-to-ask.md)).
+
+**The rule (U7).** A node whose list names no other node admits nobody, and refuses a store that has peers. An address is not another node's if the node itself answers there, as under a second spelling, or another cluster does.
+The store is refused before it is migrated, so the earlier release still runs on it.
+A disk that knows no living peer waits for every listed address, even a removed or lost node's, and even after `recover`: the cluster may have grown again just there.
+
+| Weighed | Why not |
+|---|---|
+| A flag `--single-node` | It says what an empty list says already, and breaks every cluster of one |
+| A note in `status` | It was there, and kept nothing from happening |
+
+**Cost.** A cluster of one restarts once to grow. A member that had no list needs one at its upgrade. The last node of a cluster that has shrunk, or been recovered, must drop its list to start alone.
+
+**What remains.** Flags that go back with the disk are, in every bit, the cluster of one that they once ran. That is an assumption of the guarantees.
+An empty disk with its list taken away is a new cluster of one by the operator's word; the checks of bug [93](../bugs/093-init-with-no-join-list.md) still catch most such slips.
+
 ## Lists
 
 | Option | Why not, or why |

@@ -24,6 +24,17 @@ Two anchors could pick one timestamp, and a key has one version at each. We coul
 A part could refuse a timestamp, but only after the decision. So the anchor rounds up to a class of timestamps that the part knows beforehand, by 16 µs at most.
 More slots would mean fewer parts that must wait for each other, but one anchor commits once for each round of the slots: 60,000 times a second now.
 
+## Adds are not in real-time order
+
+A commit is acknowledged before its parts are resolved, so a later add whose anchor has a slower clock may lie below it ([900](../bugs/900-adds-out-of-real-time-order.md)). Every sum is still right.
+
+**Not chosen.** Both ways to give the order take away what counters are for. Neither was built.
+
+| Way | Cost |
+|---|---|
+| A vote waits for the decisions of the parts that voted before it came | One stranded part stops every add, and two counters make a circle of waits (X12) |
+| A commit is acknowledged only once its counters' holders know its timestamp | A round trip for each commit, and the same wait in repeats and in `txn status` |
+
 ## A wrong guess
 
 We blamed clashing slots for the low rate at 512 callers. A profile showed a third of the nodes' time in comparing each new part with the hundreds on its key.

@@ -96,6 +96,21 @@ never counted as a conflict, so those never got locks.
 One run each on a busy machine gave 321 and 355 commits a second before, for 16 and 1,024 callers, and 582 and 491 after. A turn still holds one round and two round trips,
 so such a transaction does not reach 620 a second.
 
+## Locks of a long run
+
+A long run that keeps losing renews its locks ([243](../bugs/243-renewal-of-many-keys.md)). It starves unless they outlast whatever happens to their range.
+
+**During the commit** ([450](../bugs/450-split-during-a-long-commit.md)). Locks that are being renewed stay until their transaction is decided. They pass through splits and handoffs. Other locks go as early as before, so a hot key's turn is no longer.
+
+A renewed lock also lasted only 400 ms at first, however long the run. One renewal that late let a waiting writer in. Now it lasts a quarter of the longest run, up to 3.2 s. So a dead client
+keeps such locks that long.
+
+**Through a failover or a merge** ([730](../bugs/730-failover-dropped-a-long-runs-locks.md)). While locks are being renewed, the holder notes them in its log once a second, in the form that a handoff carries. The next holder begins with the last note. An empty note follows their end,
+and the last release ignores both. A range that has a note refuses to be merged away; carrying its locks would have taken new fields in two messages.
+
+**Cost.** One small entry a second, and a look at all the range's locks. If the holder fails within a second of such a run's end, its keys stay locked for up to 3.2 s more.
+A client that renews nothing for that long still counts as dead.
+
 ## What went wrong
 
 Failing a doomed transaction early is a guess: the commit ahead of it may fail. That is harmless for the Go client, which bars all copies of a

@@ -10,3 +10,13 @@ One thing differs: a running job that is known to have met a loss now always ask
 
 **Not done.** A range still keeps "recovered" and "restored" in one stored field. Stores of earlier releases have only that, so a second field would come on top of the inference and not in its place.
 The ten minutes before a store's stop only choose which imports the mender looks at, and decide nothing.
+
+## An abort is marked with the backups
+
+If only the next link recorded an abort, putting all disks back could undo it ([362](../bugs/362-abort-lost-before-the-next-link.md)).
+
+Once every range has accepted the abort, a marker is written at each URL, and nothing waits for that. It is asked wherever a link's word was (I9), so imports decide as before.
+Writing it at the decision would be wrong: a range that shows the rows overrules an abort in the status table. Waiting for it would let storage that is down hold up an abort.
+
+What is left cannot be known from inside, and is an assumption of the guarantees: the cluster has no URL, or the node or the storage fails before the marker is stored and no link follows.
+So is a chain that loses its end with its cluster, for which `restore` now takes `--expect`.

@@ -29,6 +29,29 @@ planning takes time that grows with the square of the ranges.
 
 A survivor that missed a split whose other half lives on is refused rather than cut to size. That is rare, and a restore remains.
 
+## Going back to a whole time
+
+Survivors are at different points, so they may have parts of transactions ([341](../bugs/341-recover-serves-parts.md)). With `--whole` they revert before they serve (R20).
+
+| Design, only reasoned about but for the last | Drawback |
+|---|---|
+| Each stopped store reverts its replicas | A sound range's replicas are at different points of its log, so every written range would have to go on from one replica, and be copied again |
+| `apply` starts the nodes and reverts as a client | A crash, or any other client, gets in between |
+| An order in each store, and a row by which the running nodes agree | One node reverts, at the pace of one client. It reads only what has changed |
+
+**Easy to miss.** `apply` cannot see what the other stores were given. A node with `--whole` that started late would undo what the others had served, so `--keep-partial` leaves an order too, and the first one holds.
+A node that joins has no order, so none is admitted meanwhile. A second loss may put its whole time inside the period that the first reverted, so surveys carry the last order.
+
+**Limits.** The past between the whole time and the revert still shows what it did. A generated ID, and a job, still report a commit that was undone.
+
+The whole time must also heed what other ranges decide about users' keys ([770](../bugs/770-whole-recovery-kept-a-barred-outcome.md)). There are two such decisions, and the whole time lies before each that is in doubt:
+
+- An outcome under an own ID that the survivor does not know to be committed.
+- The commit of an import that a recovered range has promised, if the cluster's own tables are recovered too. The import then fails, though it may have committed before the ranges' floors. This one was found by reading.
+
+**Not chosen.** Counting the floor of the own IDs' range would also undo each transaction whose outcome is lost. But that floor is old wherever own IDs are seldom used, so such a cluster
+would give up all writes since its last backup for nothing. Before [receipts](outcomes.md#after-a-recovery), a lost outcome stayed `unknown`. A trial showed that its repeat applied twice, and that `apply` gave no sign of that. It now does.
+
 ## A wrong guess
 
 The first version took the cluster's members from the saved member table. Its tests passed once, and failed in each of four

@@ -54,3 +54,24 @@ answer `unknown` would have broken programs that repeat on `not_committed`, so t
 Limits: if all disks are put back to an earlier moment, nothing in the cluster can tell, and a commit of the lost time reads as
 not committed, which matches the rows. In a restore in place, outcomes later than the restored moment are removed after the rows appear,
 before the job ends.
+
+## After a recovery
+
+The outcome under an own ID lies in another range than its writes, so a [recovery](lost-majority.md) can keep either without the other.
+
+**The writes may be lost** ([870](../bugs/870-partial-recovery-acknowledged-a-lost-repeat.md)). Before the survivors serve, one node turns every such commit after the whole time into a refusal. A repeat then fails with `too_old`, and `txn status` gives `unknown`.
+If some users' keys start empty, that holds for all outcomes, since nobody knows yet to which time they will be restored.
+
+**Not chosen.** Deleting the outcomes would let a repeat apply twice what did survive. Marking only the unconfirmed tail of the own IDs' log would miss the lagging survivor.
+An outcome does not name its keys, so transactions that lost nothing are marked too.
+
+**The outcome may be lost, or its refusal undone** by a restore, a second recovery or a backup that ends midway ([901](../bugs/901-repeats-after-a-recovery.md)).
+
+1. A range stores a *receipt* with the writes, in the same log entry. It has about 40 bytes besides the first key and the ID, and expires with no work of its own. Only a recovery reads it, and refuses each ID that has a receipt and no outcome.
+2. A refusal names the time from which it holds. A restore takes those that hold from the rest of its link, and a revert leaves them. `--whole` writes them too, before it reverts. A recovery that may have lost an earlier one's refusals writes them again.
+3. Backups wait for the recovery.
+
+**Not chosen.** A standby cuts rows and outcomes at one time. That does nothing for `--keep-partial`, and with `--whole` an idle range of own IDs would cost all writes since the last backup.
+Refusing every ID without an outcome would stop such callers for a day. Going by the keys' versions would do that for each hot key.
+
+**Limit.** The last release stored no receipts, so its commits of the day before an upgrade are not covered. Nor does a backup hold them, so the same goes for a day after a restore or a standby's promotion.

@@ -81,6 +81,36 @@ A stop waits up to 2 s for its farewell to make seals. It costs no message while
 The argument takes a store's earlier run to have ended once a later one is heard. If a copy of a party or keeper starts while the original runs on out of reach, each can answer a different side, and the range can fork.
 That was found by reading, and not staged. R6 has the same limit, since the original is then a machine that has resumed with its memory. Seals widen it to keepers, and to ranges whose third node is absent.
 
+## Changes of voters
+
+A and C have a seal against B, and D is to replace B. A duty keeps A from exchanging messages with B. Among three voters, that puts C in every majority, but a fourth can count both as their leader ([960](../bugs/960-new-voter-led-around-a-seal.md)). So there are two more rules.
+
+1. A replica endorses nobody while its log has a change of voters that it has not applied, committed or not. The first step cannot commit without C, so C has it before D can lead.
+2. After the second step, the next seal is offered only with a later entry. The voter that left may not know that this step has committed, and could still be elected by A and B, around a new seal of A and D.
+   It steps down before it serves, but two logs could then differ under one term. Whoever lacks the later entry gets no vote, and whoever has it knows.
+
+**Cost.** A crash during the change makes the range wait for B ([693](../bugs/693-crash-in-a-change-of-voters.md)). These rules make that time one round trip longer at each end.
+
+**Why the seal cannot count.** It binds only its two parties. In a joint configuration a fourth replica can lead one of them and the absent one, and after the second step it makes a majority with one party alone.
+The other party's log and the keepers' answers are the same whether or not that has happened. The model finds a history that loses a committed entry for each way of letting a seal count for longer:
+
+| The seal counts | What is lost |
+|---|---|
+| Until the first step is known to have committed | What the incoming voter committed as leader. The nodes did this, and it was [bug 960](../bugs/960-new-voter-led-around-a-seal.md) |
+| For its half of the joint configuration | What one party and the new voter committed after the second step |
+| Again, as soon as the second step has applied | What the outgoing voter committed as leader |
+
+`test/sim/rules/voters_test.go` visits every history of one move, with up to three terms, whole logs as messages, and one disk that is copied in the first term and put back. With the rule as built, none loses an entry.
+Nor did any in a run with copies from all three terms, which had a million states.
+
+**What is not shown.** That no other rule could be safe. These were weighed:
+
+| Rule | Why not |
+|---|---|
+| All three that are present vote, and each is endorsed in each half that it shares with the absent one | It needs a seal with the learner beforehand, and the learner's word while the first step is not known to have committed. A restarted party can also be vouched for by the fourth, which does not tell it of its duty. That is a second protocol, for a few round trips |
+| The joint configuration needs all three that are present | No seal is needed then. But if one of them dies, the range is lost though the absent one returns |
+| No moves beside an absent node | Repairs and decommissions need them |
+
 ## What still waits
 
 | Case | Why |

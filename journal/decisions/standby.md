@@ -28,6 +28,37 @@ Only the last was built. The others were ruled out on paper.
 - **It stops at a gap.** The comparison could bridge one, but feeds and reads as of a time would then be wrong for that period, unseen.
 - **The first load has one time.** Loading a week of history would multiply it, and `backup history` has that past.
 
+## The lost period
+
+Commits, feeds and imports take "no version after T" as proof that the caller saw the present state. That fails if T is a time of the primary's that the standby never got ([520](../bugs/520-reads-of-lost-writes-passed-as-unchanged.md)).
+
+`State.MayLack` is the one question, for commits, refreshes, feeds, imports and their dry runs. It is true before a recovery, and between a standby's applied time and its promotion.
+A promoted standby also refuses reads as of that period, which would let a scan or a transaction that began on the primary go on in another history. Conditions compare values, and a purge takes its time as an age, so neither needs it.
+
+**Not chosen.**
+
+| Option | Why not |
+|---|---|
+| Count a promotion as a recovery | That refuses all earlier times, so no feed could go on after a planned switch, and backups and imports would look for a loss |
+| End the period at each range's own last step | Ranges end at different moments, so a feed that runs through the promotion could be refused its own time |
+| No period if a head was expected | A head does not show that the primary's clients had stopped |
+
+**Costs.** A promotion takes at least 250 ms, the clocks' greatest offset. After disks were put back, transactions that read those ranges run again for up to a second.
+
+**Not covered.** Times that an old primary gives out after the promotion, and keys that the backup never had. Only the cluster's ID tells those apart.
+
+**Backups** of the promoted cluster must not cover that period either ([524](../bugs/524-backup-of-a-lost-period.md)). Each range names the moment at which the cluster's own times begin, and a full backup starts no earlier. A chain that follows lost history starts after it in the same way.
+Every reader of a chain refuses a time before its start, so neither they nor the format change.
+
+**Not chosen.**
+
+| Option | Why not |
+|---|---|
+| Note the period as a loss in the link (F6) | Only feeds and standbys ask for that. Reads, restores and windows would still cover the period |
+| A hole within a link | It would keep the earlier times, but needs a new field that plans, windows, joins and expiries all heed |
+
+**Costs.** The new backup lacks the times before the promotion, which the primary's backup has. A consumer cannot catch up across a promotion from backups alone, even after a planned switch.
+
 ## What following costs
 
 An early run on a busy machine lagged by up to 117 s, on 73% of the primary's CPU, while the primary loaded by import. Profiles showed that ordinary traffic costs a standby little, and bulk rows much.

@@ -57,3 +57,15 @@ table, which needs no range, spreads by gossip and is saved. The price is that a
 
 A node that crashed just after a change of replicas does not know that it ended, and `abandon` was once refused for a range that could go on.
 So for that command a joint configuration counts as one set.
+
+## Finding a range that went back
+
+After `node abandon` a range may have gone back in generation and term, so its lost routes would win in every table ([961](../bugs/961-lost-routes-hid-a-range.md)).
+
+Every 5 s a store compares the ranges that it holds with its node's table. If a route hides one, the range leaps 2³² generations past that, as a recovered range does. Tables compare terms only between generations with no leap between them, which also mends the holders' hints after `recover`.
+A range does not leap past a route whose majority could be up on other stores. That one may have the later writes, and a leap would have its replicas removed as leftovers. A learner's store counts as one that may serve that route ([1002](../bugs/1002-leap-past-a-served-route.md)).
+
+| Not taken | Why |
+|---|---|
+| A node takes a holder's word over a higher generation | Its neighbours' tables bring the lost route back |
+| A leap at the election | A range cannot tell then that it has gone back, and nearly all that wait for an operator have not |
