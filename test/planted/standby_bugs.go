@@ -129,6 +129,11 @@ var standbyBugs = []bug{
 		"./test/sim", "TestPromotedStandbysBackupCoversNoTimeThatItLeftWithThePrimary",
 	},
 	{
+		"S9", "a recovery trusts the floor of a range that missed the promotion",
+		[]edit{{"internal/node/rescue/standby.go", "return r.Standby.Complete", "return r.Floor"}},
+		"./internal/node/rescue", "TestSurvivorThatMissedAPromotionTakesWrites",
+	},
+	{
 		"X1", "a recovered range trusts a read from before its recovery",
 		[]edit{{"internal/ranges/holder/track.go", "from < to && state.MayLack(from)", "false"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",

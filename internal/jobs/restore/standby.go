@@ -30,7 +30,11 @@ const (
 	retryAfter = 2 * time.Second
 )
 
-var errOrdered = errors.New("a promotion has been ordered")
+var (
+	errOrdered = errors.New("a promotion has been ordered")
+	// errPromoted ends a job whose record a recovery has taken back to before its end (S9).
+	errPromoted = errors.New("the cluster has been promoted")
+)
 
 // standbyRunner is the job.Runner for standbys.
 type standbyRunner struct{ Config }
@@ -62,7 +66,9 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	// From here on the job has taken effect, so it waits out any failure.
 	for !s.saved.Standby.Promoting {
-		if err := s.heed(ctx); err != nil {
+		if err := s.heed(ctx); errors.Is(err, errPromoted) {
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -147,7 +153,7 @@ func (s *standby) mayClaim(p *wire.Policy) bool {
 	return p.Standby == nil || p.Standby.Ended && p.Standby.Promoted == 0 && p.Standby.Created < s.handle.Created()
 }
 
-// heed goes one stretch further, or decides the promotion. It fails only if the job is no longer this owner's.
+// heed goes one stretch further, or decides the promotion. It fails only if the job is over, or no longer this owner's.
 func (s *standby) heed(ctx context.Context) error {
 	order, err := s.pendingOrder(ctx)
 	var decided bool
@@ -164,6 +170,8 @@ func (s *standby) heed(ctx context.Context) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case errors.Is(err, errPromoted):
+		return err
 	case errors.Is(err, errOrdered):
 		return nil
 	case decided:
@@ -188,6 +196,9 @@ func (s *standby) heed(ctx context.Context) error {
 // pendingOrder returns the order to promote that has had no answer, or nil.
 func (s *standby) pendingOrder(ctx context.Context) (*api.PromoteStandbyRequest, error) {
 	p, err := s.ReadPolicy(ctx)
+	if p.GetStandby().GetPromoted() != 0 {
+		return nil, errPromoted
+	}
 	if p.GetStandby().GetRefusal() != nil {
 		return nil, err
 	}

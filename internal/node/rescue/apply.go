@@ -148,6 +148,7 @@ func (s share) settle(_ context.Context, r *Replica) error {
 	m.Progress.Floor, m.Progress.Released = max(m.Progress.Floor, s.now)+1, true
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.LostUntil = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
+	s.endStandby(&m)
 	batch := s.store.Engine.NewBatch()
 	defer batch.Close()
 	if changes[0].cut {
@@ -219,6 +220,7 @@ func (s share) createEmpty() error {
 	for _, c := range s.Changes {
 		if c.From == nil && c.Store == s.store.Identity.Store {
 			m := command.NewMachine(&command.State{Oldest: s.now, LostUntil: s.now, Range: s.descriptor(c, true)}, s.now)
+			s.endStandby(&m)
 			if err := s.store.Engine.Remove(c.Span, replica.Locals(m)...); err != nil {
 				return err
 			}

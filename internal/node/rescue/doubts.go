@@ -58,7 +58,7 @@ func (p *Plan) doubtChanges() {
 			continue
 		}
 		if keys.Users.Covers(c.Span) {
-			p.lowerWhole(max(c.From.Floor, 1))
+			p.lowerWhole(max(p.completeUntil(c.From), 1))
 		}
 		// If the lost replicas barred that attempt, its writes are gone, and its outcome would still answer a repeat (X6).
 		if c.From.Unconfirmed != 0 {

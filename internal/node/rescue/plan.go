@@ -47,6 +47,9 @@ type Plan struct {
 	spent []*Replica
 	// earlier has the changes, stores and generations of the plans that this one completes.
 	earlier Loss
+	// standbyEnd is the last end of a standby, and following says that some range remains a standby's.
+	standbyEnd Standby
+	following  bool
 }
 
 // Change makes one store the only holder of a range.
@@ -76,6 +79,7 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 	if err := p.fill(gaps); err != nil {
 		return nil, err
 	}
+	p.findStandbyEnd(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
 	return p, nil

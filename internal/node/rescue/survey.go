@@ -46,6 +46,8 @@ type Survey struct {
 	Loss Loss `json:",omitzero"`
 	// Order is what that plan left for the running nodes to do.
 	Order *rewind.Order `json:",omitempty"`
+	// Standby comes from the newest policy that it has heard.
+	Standby Standby `json:",omitzero"`
 
 	parts map[string]Part
 }
@@ -79,6 +81,7 @@ type Replica struct {
 	Frozen bool
 	// Imports are those whose outcome it does not know.
 	Imports []uint64
+	Standby Standby `json:",omitzero"`
 }
 
 // Range returns the replica's last descriptor.
@@ -100,7 +103,7 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.ClusterVersion = member.ClusterVersion(known.Policy)
+	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
 	if s.Loss, err = loadLoss(disk, store.Loss); err != nil {
 		return nil, err
 	}
@@ -172,6 +175,7 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	})
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
+	r.Standby = standbyOfRange(m.State.Standby)
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)

@@ -12,6 +12,8 @@ import (
 func (p *Plan) ChooseWhole() error {
 	const otherwise = "restore a backup into a new cluster, or choose --keep-partial"
 	switch {
+	case p.following:
+		return refuse("the cluster is a standby, which takes no writes and so cannot be reverted: %s", otherwise)
 	case p.leavesEmpty():
 		return refuse("there is no time at which all transactions are whole, since some keys have no replica left: %s", otherwise)
 	case p.Aged:

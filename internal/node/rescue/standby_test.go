@@ -1,0 +1,100 @@
+package rescue_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
+)
+
+// primary is another cluster, and the URL of its backup.
+type primary struct {
+	*waybill.DB
+	url string
+}
+
+func (c *cluster) startPrimary() primary {
+	endpoint, _ := s3test.Serve(c.t)
+	db := must(waybill.Open(c.ctx, servertest.Start(c.t, 1).Endpoints()))
+	c.t.Cleanup(func() { db.Close() })
+	return primary{db, "s3://backups/ledger?endpoint=" + endpoint}
+}
+
+// follow returns once the cluster is a standby, and its first node has the primary's first payment.
+func (c *cluster) follow(p primary) waybill.JobID {
+	c.Stop(2)
+	must(p.Exec(c.ctx, payment(1)))
+	link := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
+	job := must(c.db.StartStandby(c.ctx, p.url))
+	for must(c.db.Standby(c.ctx)).Applied < link.End {
+		time.Sleep(poll)
+	}
+	return job
+}
+
+type noGossip struct{}
+
+func (noGossip) Policy() *wire.Policy { return &wire.Policy{} }
+
+// S9: the survivor was away during the promotion. It had heard of that, but not caught up, when the others were lost.
+func TestSurvivorThatMissedAPromotionTakesWrites(t *testing.T) {
+	t.Parallel()
+	for name, whole := range map[string]bool{"whole": true, "partial": false} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 3)
+			p := c.startPrimary()
+			job := c.follow(p)
+			applied, behind := must(c.db.Standby(c.ctx)).Applied, c.CopyDisk(0)
+			must(p.Exec(c.ctx, payment(2)))
+			must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
+			must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+
+			store := must(server.OpenStopped(behind, servertest.Dir))
+			heard := must(store.LoadMembers(behind))
+			heard.Policy = must(policy.Read(c.ctx, c.KV(0), noGossip{}))
+			require.NoError(t, member.Save(behind, store.Members, heard))
+			require.NoError(t, store.Close())
+			c.SetDisk(0, behind)
+			c.whole = whole
+			require.EqualValues(t, applied, c.rescue(2, 3).Whole)
+
+			for _, i := range []int{1, 2} {
+				c.pay(i)
+				require.Equal(t, "1", string(must(c.db.Get(c.ctx, key(i)))))
+			}
+			must(c.db.WaitJob(c.ctx, job, nil))
+		})
+	}
+}
+
+// S9: the revert could never write, and no node would serve again.
+func TestStandbyIsRefusedAWholeRecovery(t *testing.T) {
+	c := start(t, 3)
+	c.follow(c.startPrimary())
+	require.ErrorContains(t, c.planFor(2, 3).ChooseWhole(), "is a standby")
+}
+
+func TestRepeatOfARestoredCommitWhoseOutcomeIsLostIsRefused(t *testing.T) {
+	if known.Issue(t, "A repeat can apply twice if a recovery loses an outcome that came from a backup") {
+		return
+	}
+	c := start(t, 3)
+	p := c.startPrimary()
+	c.Stop(2)
+	paid := must(p.Exec(c.ctx, payment(1))).Timestamp
+	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
+	must(c.db.Restore(c.ctx, p.url, waybill.RestoreOptions{AsOf: waybill.Latest}))
+	c.lag(keys.Txn("1"), paid)
+	c.rescue(2, 3)
+	c.requireRefused(1)
+}
