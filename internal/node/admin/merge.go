@@ -15,7 +15,7 @@ func (s *Service) MergeRanges(ctx context.Context, req *api.MergeRangesRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return &api.MergeRangesResponse{}, splitmerge.Merge(ctx, s.router, bound, func(left, _ *wire.Route) error {
+	return &api.MergeRangesResponse{}, splitmerge.Merge(ctx, s.router, s.cfg.Places(), bound, func(left, _ *wire.Route) error {
 		stores := voters(left.Range)
 		if i := slices.IndexFunc(stores, func(v wire.StoreID) bool { return !s.answers(ctx, v) }); i >= 0 {
 			return api.Errorf(api.Code_REFUSED, "range %d cannot merge while its replica on node %d is away: a merge needs every replica",

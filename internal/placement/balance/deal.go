@@ -10,6 +10,9 @@ import (
 // Open returns how many stores take replicas.
 func (c *Cluster) Open() int { return c.all.open }
 
+// Zone returns a store's zone, if that is known.
+func (c *Cluster) Zone(id wire.StoreID) string { return c.find(id).Zone }
+
 // roomFactor allows for the log, for compactions, and for rows that take more room than their estimate.
 const roomFactor = 2
 

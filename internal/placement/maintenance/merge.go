@@ -79,7 +79,7 @@ func (k *Maintainer) mergeLeft(ctx context.Context, d *wire.Descriptor, room uin
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicaMoveTimeout)
 	defer cancel()
-	return splitmerge.Merge(ctx, k.Router, d.Start, func(left, right *wire.Route) error {
+	return splitmerge.Merge(ctx, k.Router, k.Places(), d.Start, func(left, right *wire.Route) error {
 		if right.Range.Pinned || !right.Range.Span().Equal(d.Span()) || !k.steady(left.Range) || !k.steady(right.Range) {
 			return errStayApart
 		}

@@ -10,13 +10,13 @@ import (
 // Merge returns once no range starts at bound. It brings the right range's replicas to the left one's
 // stores, and then asks the left range to take over. Before each step it shows both ranges to allow,
 // and gives up if that returns an error.
-func Merge(ctx context.Context, router Router, bound []byte, allow func(left, right *wire.Route) error) error {
+func Merge(ctx context.Context, router Router, places Places, bound []byte, allow func(left, right *wire.Route) error) error {
 	return pursue(ctx, router, func() (*wire.Request, bool, error) {
 		left, right, err := neighbours(ctx, router, bound)
 		if err != nil || right == nil {
 			return nil, true, err
 		}
-		return mergeStep(left.Range, right), false, allow(left, right)
+		return mergeStep(places, left.Range, right), false, allow(left, right)
 	})
 }
 
@@ -36,7 +36,7 @@ func neighbours(ctx context.Context, router Router, bound []byte) (left, right *
 }
 
 // mergeStep returns what to ask for next, or nil while either range is changing.
-func mergeStep(left *wire.Descriptor, right *wire.Route) *wire.Request {
+func mergeStep(places Places, left *wire.Descriptor, right *wire.Route) *wire.Request {
 	if !bytes.Equal(left.End, right.Range.Start) || !left.Settled() {
 		return nil
 	}
@@ -44,7 +44,7 @@ func mergeStep(left *wire.Descriptor, right *wire.Route) *wire.Request {
 	for _, replica := range left.Replicas {
 		stores = append(stores, replica.Store)
 	}
-	if req, arrived := towards(right, stores); !arrived {
+	if req, arrived := towards(places, right, stores); !arrived {
 		return req
 	}
 	return &wire.Request{Key: left.Start, MergeStep: &wire.MergeStep{Step: wire.MergeStep_BEGIN, Right: right.Range}}

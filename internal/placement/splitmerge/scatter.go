@@ -32,7 +32,7 @@ func Scatter(ctx context.Context, router Router, places Places, starts [][]byte,
 	for i := range starts {
 		groups[i] = starts[i : i+1]
 	}
-	scatter(ctx, router, groups, starts, homes, moveTime)
+	scatter(ctx, router, places, groups, starts, homes, moveTime)
 	place(ctx, router, starts, func(i int, _ *wire.Descriptor) wire.StoreID { return homes[i][0] })
 }
 

@@ -39,6 +39,8 @@ type Places interface {
 	Open() int
 	// Deal returns the stores of each of n ranges, holder first, so that all get about as many if they have room for the bytes to come.
 	Deal(n int, bytes uint64) [][]wire.StoreID
+	// Zone is empty for a store that has none, or is not known.
+	Zone(wire.StoreID) string
 }
 
 // Split starts a range at each key, which must be sorted and distinct. It splits at the middle key, then
@@ -55,11 +57,11 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 	}
 	// All seeds would have to leave the same three stores, so a few of many go ahead and bear the others.
 	if step := int(math.Sqrt(float64(len(homes)))); len(homes) > seedsInOneStep {
-		if _, err := placeFirstRanges(ctx, router, sorted, homes, step, pinned, stores); err != nil {
+		if _, err := placeFirstRanges(ctx, router, places, sorted, homes, step, pinned, stores); err != nil {
 			return err
 		}
 	}
-	groups, err := placeFirstRanges(ctx, router, sorted, homes, 1, pinned, stores)
+	groups, err := placeFirstRanges(ctx, router, places, sorted, homes, 1, pinned, stores)
 	if err != nil {
 		return err
 	}
@@ -68,7 +70,7 @@ func Split(ctx context.Context, router Router, places Places, sorted [][]byte, p
 
 // placeFirstRanges gives each home an equal share of the keys, starts a range at every step-th share, and moves it to that
 // share's home. It returns the other keys of each such range.
-func placeFirstRanges(ctx context.Context, router Router, sorted [][]byte, homes [][]wire.StoreID, step int, pinned bool, stores int) (groups [][][]byte, err error) {
+func placeFirstRanges(ctx context.Context, router Router, places Places, sorted [][]byte, homes [][]wire.StoreID, step int, pinned bool, stores int) (groups [][][]byte, err error) {
 	var starts [][]byte
 	var chosen [][]wire.StoreID
 	for i := 0; i < len(homes); i += step {
@@ -78,7 +80,7 @@ func placeFirstRanges(ctx context.Context, router Router, sorted [][]byte, homes
 	if err := bisect(ctx, router, [][][]byte{starts}, pinned, stores); err != nil {
 		return nil, err
 	}
-	scatter(ctx, router, groups, starts, chosen, scatterTime)
+	scatter(ctx, router, places, groups, starts, chosen, scatterTime)
 	return groups, nil
 }
 
@@ -115,7 +117,7 @@ func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, 
 
 // scatter moves the range at each start to its home, if all of its group of keys are still in it. The
 // balancer makes up for those that are left once none has arrived for as long as patience.
-func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID, patience time.Duration) {
+func scatter(ctx context.Context, router Router, places Places, groups [][][]byte, starts [][]byte, homes [][]wire.StoreID, patience time.Duration) {
 	limit := scatterTime
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)/3)
@@ -133,7 +135,7 @@ func scatter(ctx context.Context, router Router, groups [][][]byte, starts [][]b
 				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {
 					return nil, true, err
 				}
-				req, arrived := towards(r, homes[i])
+				req, arrived := towards(places, r, homes[i])
 				switch {
 				case !arrived:
 					return req, false, nil

@@ -24,6 +24,8 @@ type fleet struct {
 
 func (f *fleet) Open() int { return f.stores }
 
+func (*fleet) Zone(store wire.StoreID) string { return fmt.Sprint(uint64(store) % 3) }
+
 func (f *fleet) Deal(n int, _ uint64) (homes [][]wire.StoreID) {
 	for i := range n {
 		homes = append(homes, []wire.StoreID{wire.StoreID(1 + i%f.stores), wire.StoreID(1 + (i+1)%f.stores), wire.StoreID(1 + (i+2)%f.stores)})
@@ -57,7 +59,7 @@ func (f *fleet) Do(_ context.Context, req *wire.Request) (*wire.Response, error)
 		r.Holder = req.TransferLease.Store
 	}
 	if change := req.ChangeReplicas; change != nil {
-		r.Range.Replicas = slices.DeleteFunc(r.Range.Replicas, func(r *wire.Replica) bool { return r.Store == change.Remove })
+		r.Range.Replicas = slices.DeleteFunc(r.Range.Replicas, func(r *wire.Replica) bool { return r.Store == change.Remove || r.Store == change.Add })
 		if change.Add != 0 {
 			r.Range.Replicas = append(r.Range.Replicas, &wire.Replica{Store: change.Add, Role: wire.Replica_VOTER})
 			f.sent[r.Holder]++

@@ -59,7 +59,7 @@ func describe(ctx context.Context, router Router, key []byte) (*wire.Route, erro
 }
 
 // towards returns the next request that brings a range's replicas to the stores, or nil if it must wait.
-func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived bool) {
+func towards(places Places, r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived bool) {
 	d := r.Range
 	// A change that met a lease move may have left its learner, which would stay for seconds unless it is used.
 	if slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool {
@@ -67,21 +67,29 @@ func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived b
 	}) {
 		return nil, false
 	}
-	var shared, absent, learner wire.StoreID
-	for _, store := range slices.Backward(stores) {
+	var shared, learner wire.StoreID
+	var absent []wire.StoreID
+	for _, store := range stores {
 		switch replica := d.ReplicaOn(store); {
 		case replica == nil:
-			absent = store
+			absent = append(absent, store)
 		case replica.Role == wire.Replica_LEARNER:
-			learner = store
+			learner = cmp.Or(learner, store)
 		default:
-			shared = store
+			shared = cmp.Or(shared, store)
 		}
 	}
-	change := &wire.ChangeReplicas{Add: cmp.Or(learner, absent), Generation: d.Generation}
-	for _, replica := range d.Replicas {
-		if !slices.Contains(stores, replica.Store) && replica.Store != r.Holder {
-			change.Remove = replica.Store
+	if learner != 0 || len(absent) == 0 {
+		absent = []wire.StoreID{learner}
+	}
+	change := &wire.ChangeReplicas{Add: absent[0], Generation: d.Generation}
+	// The caller may stop after any step, so each leaves the range in as many zones as it can.
+	most := 0
+	for _, add := range absent {
+		for _, old := range slices.Backward(d.Replicas) {
+			if zones := zonesAfter(places, d, add, old.Store); zones > most && !slices.Contains(stores, old.Store) && old.Store != r.Holder {
+				change.Add, change.Remove, most = add, old.Store, zones
+			}
 		}
 	}
 	switch {
@@ -92,8 +100,24 @@ func towards(r *wire.Route, stores []wire.StoreID) (req *wire.Request, arrived b
 		return nil, true
 	case change.Add == 0 && len(d.Replicas) <= balance.Replicas:
 		return nil, false // There are too few stores, and the range must keep its replicas.
+	case change.Remove != 0 && shared == 0 && zonesAfter(places, d, change.Add, r.Holder) > most:
+		return lend(d, change.Remove), false
 	}
 	return &wire.Request{Key: d.Start, ChangeReplicas: change}, false
+}
+
+// zonesAfter counts the zones that a range is in once one store has replaced another.
+func zonesAfter(places Places, d *wire.Descriptor, add, remove wire.StoreID) int {
+	zones := map[string]bool{}
+	if add != 0 {
+		zones[places.Zone(add)] = true
+	}
+	for _, replica := range d.Replicas {
+		if replica.Store != remove {
+			zones[places.Zone(replica.Store)] = true
+		}
+	}
+	return len(zones)
 }
 
 func lend(d *wire.Descriptor, to wire.StoreID) *wire.Request {
