@@ -20,8 +20,9 @@ var (
 	proposalsLost   = probe.New("proposals_lost_to_new_term")
 )
 
-// saveEvery bounds the entries that a replica applies a second time after a restart.
-const saveEvery = 64
+// saveEvery bounds the entries that a replica applies a second time after a restart, and saveBytes their size. Their rows
+// take room twice until a compaction. The nth entry since a save is under an nth of saveBytes, so all are under five times that.
+const saveEvery, saveBytes = 64, 64 << 10
 
 // stagedEntry is an entry whose effects are on their way into the engine.
 type stagedEntry struct {
@@ -70,6 +71,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 				r.handover = txn.Received(c.Locks, r.env.Mono())
 			}
 		}
+		save = save || (e.Index-r.saved)*uint64(len(e.Data)) >= saveBytes
 		if c.GetState() != nil || c.GetAcquire() != nil {
 			save = true
 			break
