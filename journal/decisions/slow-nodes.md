@@ -58,3 +58,13 @@ The last row misses the aim of 1.5 times the earlier p99. It was 1.9 ms from 5 t
 
 Once more on three far busier cores, the ratios from 15 to 20 s were 0.8 and 0.8 for `slow-writes`, 0.7 and 0.7 for `slow-link`, and 2.2 and 2.7 for `slow-cpu`, which had been 0.8 and 1.0 five seconds earlier.
 On a quiet machine [the aim is met](../../docs/testing.md#drills) for both. The build before [repeats took turns](../bugs/470-return-stalls-requests.md) met it there too, with ratios of up to 1.4, so the misses were the crowded machine's.
+
+**A flapping node's ten seconds count from its relapse.** One freeze is an ordinary failure, and the next may be a minute off. Frozen for 3 s in each 12, a node was named and had no leases 4.4 and 5.0 s after its second freeze began,
+or 16.4 and 17.0 s after its first. Those two each held requests for 1.8 s, and later ones for no more than 41 ms.
+
+**Unequal nodes and requests,** in three runs each on three shared cores. No request failed.
+
+| Drill | Before | After |
+|---|---|---|
+| `few-cores` | 100 leases and 300 replicas | At most its share of 53 leases within 3 s. 223 or 224 replicas at 28 to 29 s, and within a fifth of its share of 180 at 40 s |
+| `heavy-scans` | All 27 scanned ranges on one node | At most 4 on any, at 40 s |

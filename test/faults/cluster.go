@@ -112,7 +112,7 @@ func (c *cluster) addMember(o options, self string, i int) error {
 	m := &member{party: proxy.Party(i), address: front.Addr().String(), http: free[1], store: filepath.Join(o.dir, "store"+strconv.Itoa(i))}
 	command := []string{o.binary, "start"}
 	if o.binary == "" {
-		command = []string{self, "node", "--party", strconv.Itoa(i), "--conditions", m.store + ".conditions", "--small=" + strconv.FormatBool(i%2 == 0)}
+		command = []string{self, "node", "--party", strconv.Itoa(i), "--conditions", m.store + ".conditions", "--small=" + strconv.FormatBool(i%2 == 0 && !o.fullSize)}
 	}
 	if o.zones > 0 {
 		m.zone = "zone" + strconv.Itoa(i%o.zones)

@@ -35,6 +35,7 @@ var drills = map[string]spell{
 	"disk-small": (*cluster).smallDisk, "zone-lost": (*cluster).loseZone, "zone-lost-crowded": (*cluster).loseZoneOfCrowdedDisks,
 	"crash-beside-stopped": (*cluster).crashBesideStopped, "crash-beside-dead": (*cluster).crashBesideDead, "crash-beside-zone": (*cluster).crashBesideZone,
 	"rolling-restart": (*cluster).restartInTurn, "decommission": (*cluster).decommissionThree, "backup-refused": (*cluster).backUpWithout,
+	"few-cores": (*cluster).halveCores, "heavy-scans": (*cluster).scanHeavily,
 }
 
 // restartInTurn waits for a healthy status after each node, as the manual says.
@@ -65,8 +66,8 @@ func (c *cluster) decommissionThree(ctx context.Context, _ *member) error {
 func (c *cluster) loseZoneOfCrowdedDisks(ctx context.Context, lost *member) error {
 	_, err := c.operator.SetSetting(ctx, "dead_after", "5s")
 	before, unlisted := c.operator.Nodes(ctx)
-	for _, n := range before {
-		err = errors.Join(err, c.byID(n.ID).change(func(c *node.Conditions) { c.Room = n.Bytes/2 + 1 }))
+	for _, m := range c.members {
+		err = errors.Join(err, m.change(func(c *node.Conditions) { c.Capacity = node.TableBytes(m.store) * 3 / 2 }))
 	}
 	if err := errors.Join(err, unlisted, c.loseZone(ctx, lost)); err != nil {
 		return err
@@ -123,7 +124,7 @@ func (s *suite) runDrill(ctx context.Context, c *cluster) error {
 			return nil
 		})
 		group.Go(func() error {
-			if err := pace.Wait(ctx, beforeSpell); err != nil {
+			if err := errors.Join(c.checkSpread(ctx, s.zones), pace.Wait(ctx, time.Until(began))); err != nil {
 				return err
 			}
 			lasts, cancel := context.WithTimeout(ctx, s.duration)

@@ -41,6 +41,7 @@ type options struct {
 	flood, moves, handles int
 	continuous            bool
 	keep                  time.Duration
+	fullSize              bool
 	// zones, unless zero, is how many the nodes are dealt out to.
 	zones int
 	// drill names one to run in place of the rounds. The rest describes its traffic.
@@ -75,6 +76,7 @@ func main() {
 	flag.IntVar(&o.handles, "handles", 4, "how many connections to the cluster the clients share, from 4 up")
 	flag.BoolVar(&o.continuous, "continuous", false, "back up on a schedule, and so often that links are joined")
 	flag.DurationVar(&o.keep, "keep", 0, "with --continuous, have the schedule expire older times")
+	flag.BoolVar(&o.fullSize, "full-size", false, "give every node a release's buffers, logs and pages, in place of small ones on every second")
 	flag.IntVar(&o.zones, "zones", 0, "deal the nodes out to this many zones, with a round trip of 1.5 ms between them")
 	flag.StringVar(&o.drill, "drill", "", "cause only this harm, for --duration and under the ledger's traffic, and report latencies")
 	flag.IntVar(&o.ranges, "ranges", 900, "with --drill, how many ranges the ledger has")

@@ -45,7 +45,7 @@ func (*cluster) slowWrites(ctx context.Context, m *member) error {
 
 // smallDisk leaves a node 2 MiB of room.
 func (*cluster) smallDisk(ctx context.Context, m *member) error {
-	return m.suffer(ctx, func(c *node.Conditions) { c.Room = 2 << 20 }, func(c *node.Conditions) { c.Room = 0 })
+	return m.suffer(ctx, func(c *node.Conditions) { c.Small = true }, func(c *node.Conditions) { c.Small = false })
 }
 
 // zoneOf returns a member and any others of its zone.

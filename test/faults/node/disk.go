@@ -2,6 +2,7 @@ package node
 
 import (
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -92,10 +93,23 @@ func (d disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		used = 100 * percent
 	case c.NearlyFull:
 		used = 97 * percent
-	case c.Room > 0:
-		return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: 95*percent - c.Room, AvailBytes: 5*percent + c.Room}, nil
+	case c.Capacity > 0:
+		used = min(95*percent-c.Capacity+TableBytes(d.store), 100*percent)
+	case c.Small:
+		return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: 95*percent - 2<<20, AvailBytes: 5*percent + 2<<20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 * percent, UsedBytes: used, AvailBytes: 100*percent - used}, nil
+}
+
+// TableBytes adds up the sizes of a store's tables. It passes over those that are deleted meanwhile.
+func TableBytes(store string) (sum uint64) {
+	_ = filepath.Walk(store, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && strings.HasSuffix(path, ".table") {
+			sum += uint64(info.Size())
+		}
+		return nil
+	})
+	return sum
 }
 
 type file struct {

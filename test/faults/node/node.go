@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
@@ -32,8 +33,12 @@ type Conditions struct {
 	Stalled   bool
 	// NearlyFull reports the disk as 97% used, and Full also fails whatever needs space.
 	NearlyFull, Full bool
-	// Room, unless zero, reports a disk with so many bytes left before it refuses writes.
-	Room uint64
+	// Small reports a disk with 2 MiB left before it refuses writes.
+	Small bool
+	// Capacity, unless zero, reports a disk that refuses writes once the store's tables take so many bytes.
+	Capacity uint64
+	// Cores, unless zero, is how many the node may use from now on.
+	Cores int
 	// Broken fails every sync.
 	Broken bool
 	// TablesBroken fails the syncs of tables alone, and TablesStalled holds them.
@@ -64,7 +69,7 @@ const pollEvery = 5 * time.Millisecond
 
 type machine struct {
 	atomic.Pointer[Conditions]
-	path string
+	path, store string
 	// spoilt is the last BadRead that has happened.
 	spoilt atomic.Uint64
 	// mended says that the store which had the present BadSectors was set aside.
@@ -79,6 +84,9 @@ func (m *machine) reload() error {
 	c := new(Conditions)
 	if err := json.Unmarshal(text, c); err != nil {
 		return err
+	}
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(c.Cores)
 	}
 	m.Store(c)
 	if c.BadSectors == "" {
@@ -109,6 +117,7 @@ func Run(args []string) (err error) {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
+	m.store = cfg.Dir
 	if cfg.Join = strings.Split(*join, ","); *party >= 0 {
 		cfg.Dial = proxy.Dialer(proxy.Party(*party))
 	}
