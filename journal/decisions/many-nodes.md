@@ -13,7 +13,7 @@ Unless they say otherwise, the figures are from one 32-core EPYC virtual machine
 
 Six nodes on one core go from 1.9 packets a request to 0.33 as their load grows sixteenfold, on the same CPU. That is all that their top rate is: full packets.
 A sixth of a core sends about 2,700 packets a second. Twelve clients, in rounds of 4 ms, need 3,000 answers a second from each node before any packet has two calls.
-So 120 nodes that share 20 cores are full before their packets begin to fill. The tunnels of the [earlier fleet](../../docs/fleet.md#packets) set such a cap too.
+So 120 nodes that share 20 cores are full before their packets begin to fill. The tunnels of the [earlier fleet](../measurements/fleet-traffic.md#packets) set such a cap too.
 
 By arithmetic, a node with its share of the target's rate, 14,400 requests a second, sends:
 

@@ -12,3 +12,55 @@ One machine of 32 cores reaches an eighth of that rate, its loopback has no inte
 | 20 M shipments | Twenty minutes write about 33 GB beside their 11. The store that loses power must fit into 8 GiB until then |
 
 The first run left it open: it met three bugs, and ten servers did not carry the rate while a zone was away. So the second has their fixes, 21 servers, of which 14 then remain, and 12 client machines for the added packets.
+
+**The answer is that the rate holds, and the limits do not on these machines.** [The fleet's page](../../docs/fleet.md) has the figures and the commands. Only dedicated machines can tell more about the limits.
+
+## Every run
+
+The clients' build had one more file, which served profiles. Nodes logged their collections, and were scraped every 10 s and profiled for 5 s now and then.
+
+| Servers | Run | Outcome |
+|---|---|---|
+| 15 | None | The programs had not been copied to the machines |
+| 15 others, with `e8ac1052` | Traffic and lease moves alone, for 20 s at each rate | See below |
+| The same | 70 s at the full rate, with every server's power cut after 8 s | Nothing lost. Clients worked off their backlog at 1.25 times the rate, and 8.6 M requests were still queued at the end |
+| The same | The main job, seed 1635285928 | No failed request; the reads' p99 was over a second in 335 seconds. From about second 850 to 1,150 we scraped each node three times a second, which took about 1% of its CPU |
+| The same | Its restores | Our script first started nodes before the old ones had freed their ports. Then two of the seven moments were restored |
+| 21, with `08a091c3` and the three fixes below | The main job, seed 1031635727, and its seven restores | No failed request; 64 such seconds. The slow link at second 470 met a node without leases, so we repeated it on another at 695 |
+
+| Requests/s on 15 servers | Row operations per core-second | p99 of reads; transactions, ms |
+|---|---|---|
+| 400,000 | 31,900 | 27; 75 |
+| 800,000 | 47,100 | 20; 75 |
+| 1,200,000 | 54,700 | 31; 133 |
+| 1,730,000 | 64,600 | 40; 221 |
+
+The node that lost power had its store on a disk of 8 GiB until then, and it was copied to the larger one before the restart. In the first run that disk made it give replicas away, which showed the first bug.
+
+## What the first run showed
+
+The second run differs in its machines too, so only the direct measures say what a fix gained.
+
+| Seen | Bug | First run | Second run |
+|---|---|---|---|
+| Stalls of 35 and 40 s, from seconds 204 and 293 | [Replica moves slowed all writes](../bugs/941-moves-slowed-all-writes.md) | At most 34 sorted runs | 16, but with less data on each node |
+| Half of the traffic behind a slow link | [Slow nodes kept their leases](../bugs/942-slow-nodes-kept-their-leases.md) | Found after 19 s | After 6 s |
+| Stalls of 50 and 30 s, from seconds 622 and 701, while a host took 40% of one node | The same | Never found | Such a theft at second 453 cost 7 s |
+| A tail that grew with time | [Dead pages, and little room for garbage](../bugs/943-dead-pages-and-little-room.md) | Around second 1,000, a heap of 2,160 MB was marked for 271 ms every 1.9 s | 450 MB for 66 ms every 5 s, with 29% less data and traffic on each node |
+
+We chose the rule for stolen time by playing the first run's samples through it. A quarter for 3 s caught both stalls, with 0.3 nodes slow on average. A fifth made that 0.6, and 6 s made it 0.15.
+It has a price: on the second run's hosts a sixth of the nodes held no leases, nodes warned of it 187 times, and `status` counts a slow node as a problem. Their timers were 1 to 12 ms late at those moments, under the old rule's 20.
+
+## What is left
+
+- **One slow node still delays every request** until it has given its leases away, since a client's bound on calls is for all nodes together. Clients' own machines were robbed of up to 30% too.
+- **The slowest transactions took 37 and 13 s.** They are presumably those of the hottest key, which gets 860 commits a second. That was not traced.
+- **The 18 s after the second run's power cut** were not traced either. Another node lost 44% of its CPU to its host in those seconds.
+- **A node that returns from a cut shelves its log** as if its peers were absent: one read 1.7 M entries back in the 30 s after it was healed.
+- **Leases return at about 100 a second** to each node, so a healed zone took a minute to carry its share.
+
+## Wrong guesses
+
+- We sized the first run by cores. Its nodes were held back by their commits, which queued for 100 to 300 ms while reads took under one and a quarter of the machine was idle.
+- We expected more servers to shorten the usual tail. In calm seconds it was longer, as was the echo's.
+- We suspected that credit was cut too far on a robbed node. But its commits did queue, so credit was right.
