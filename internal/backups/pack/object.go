@@ -74,7 +74,11 @@ func (s *objects) begin(memory []byte) {
 // add returns the place that a block gets.
 func (s *objects) add(ctx context.Context, block []byte) (name string, offset int, err error) {
 	o, most := &s.open, s.limits.heldBytes()
-	if o.size()+len(block) > s.limits.ObjectBytes || len(o.held)+len(block) > most && !o.spill() {
+	fits := o.size()+len(block) <= s.limits.ObjectBytes
+	if fits && len(o.held)+len(block) > most {
+		fits = o.spill()
+	}
+	if !fits {
 		if err := s.end(ctx); err != nil {
 			return "", 0, err
 		}

@@ -77,8 +77,11 @@ func (b *Buffer) Grow(size int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(b.chunks)*chunkBytes < size {
-		if len(s.free) == 0 && !s.addFile() {
-			return false
+		if len(s.free) == 0 {
+			added := s.addFile()
+			if !added {
+				return false
+			}
 		}
 		last := len(s.free) - 1
 		b.chunks, s.free = append(b.chunks, s.free[last]), s.free[:last]

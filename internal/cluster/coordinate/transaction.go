@@ -105,7 +105,11 @@ func (t *transaction) startAside() {
 			t.answer(wire.Failure(err))
 			return
 		}
-		if !t.books(parts) || t.book(ctx, parts) {
+		mayBegin := true
+		if t.books(parts) {
+			mayBegin = t.book(ctx, parts)
+		}
+		if mayBegin {
 			t.begin(parts)
 		}
 	})

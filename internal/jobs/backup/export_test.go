@@ -141,7 +141,8 @@ func TestTilesMustCoverTheScopeExactly(t *testing.T) {
 	draft := &chainpb.Manifest{Scope: chainpb.Spans(span.Set{between(0, 4)}), Introduced: chainpb.Spans(span.Set{between(3, 4)})}
 	tiles := func(introduced bool, spans ...span.Span) (all []*wire.ExportTile) {
 		for _, s := range chainpb.Spans(spans) {
-			if all = append(all, &wire.ExportTile{Span: s}); introduced {
+			all = append(all, &wire.ExportTile{Span: s})
+			if introduced {
 				all[len(all)-1].Introduced = []*chainpb.Span{s}
 			}
 		}

@@ -183,7 +183,11 @@ func (o *outbox) addPassed(id uint64, found wire.Found) bool {
 	f.Bytes = found.AppendTo(f.Bytes, id)
 	o.grow(len(f.Bytes) - before)
 	o.count++
-	if len(f.Bytes) >= frameBytes || o.corks == 0 && !o.hold(last) {
+	mayWait := len(f.Bytes) < frameBytes
+	if mayWait && o.corks == 0 {
+		mayWait = o.hold(last)
+	}
+	if !mayWait {
 		o.hurry()
 	}
 	return true

@@ -26,8 +26,11 @@ func (st *stream) passedOn(encoded []byte) bool {
 
 // Passed implements [route.GetSource]. Without an answer, or room for it, the client is sent to the holder itself.
 func (st *stream) Passed(id uint64, answer wire.Answer) {
-	if answer.IsFound && st.out.addPassed(id, answer.Found()) {
-		return
+	if answer.IsFound {
+		added := st.out.addPassed(id, answer.Found())
+		if added {
+			return
+		}
 	}
 	resp := &wire.Response{}
 	if answer.IsFound || answer.Bytes == nil || resp.UnmarshalVT(answer.Bytes) != nil {

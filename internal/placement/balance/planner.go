@@ -141,7 +141,8 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	}
 	r.shedWork()
 	r.shedWrites()
-	if p.growing(now, c) || !calm {
+	growing := p.growing(now, c)
+	if growing || !calm {
 		return r.moves
 	}
 	// While its ranges multiply or fill, a store cannot tell where its count will end, nor what a range will become.

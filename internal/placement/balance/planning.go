@@ -188,8 +188,11 @@ func (r *planning) start(c *candidate, m Move) {
 	if !m.ChangesReplicas() && !r.mayMoveLease() || m.ChangesReplicas() && !r.mayMoveReplica() {
 		return
 	}
-	if m.ChangesReplicas() && m.LeaseTo == 0 && !r.pace(&m) {
-		return
+	if m.ChangesReplicas() && m.LeaseTo == 0 {
+		mayStart := r.pace(&m)
+		if !mayStart {
+			return
+		}
 	}
 	m.Range, m.began, c.taken = c.Descriptor, r.now, true
 	m.work, m.bytes, m.writes = c.leaseWork(), c.Bytes, c.Writes

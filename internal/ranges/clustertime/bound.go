@@ -139,7 +139,9 @@ func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
 		ofHeard = heard[(len(heard)-1)/2]
 	}
 	beyond := func(t hlc.Timestamp) time.Duration { return time.Duration(t) - time.Duration(max(agreed, b.written)) }
-	if far := beyond(ofAll) > majorityLeap; b.ofAll.lasted(far, now.Mono) >= majorityLeap || !far || !b.bridged {
+	allFar := beyond(ofAll) > majorityLeap
+	allFarFor := b.ofAll.lasted(allFar, now.Mono)
+	if allFarFor >= majorityLeap || !allFar || !b.bridged {
 		if agreed = max(agreed, ofAll); ofAll != 0 {
 			b.confirmed = hlc.Add(ofAll, -now.Mono)
 			if !k.referees.partial {

@@ -257,9 +257,12 @@ func (g *Group) ProposeAll(proposals []command.Proposal, announce bool) bool {
 }
 
 func (g *Group) propose(entries []raftlog.Entry, announce bool) bool {
-	if g.node == nil && g.steady.propose(entries, announce) {
-		g.carryOut()
-		return true
+	if g.node == nil {
+		proposed := g.steady.propose(entries, announce)
+		if proposed {
+			g.carryOut()
+			return true
+		}
 	}
 	return g.raft().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.id.Serial)), Entries: toRaft(entries)}) == nil
 }

@@ -100,7 +100,8 @@ func (g *Group) pollNode(out *Output, prompt bool) {
 			if len(entries) > 0 {
 				g.written = entries
 			}
-			if g.write(g.state, entries) || len(m.Responses) > 0 {
+			wrote := g.write(g.state, entries)
+			if wrote || len(m.Responses) > 0 {
 				out.Held = Held{Entries: len(m.Entries), due: true, raft: append(m.Responses, voteRequests...)}
 				g.unsynced++
 			}

@@ -66,10 +66,13 @@ func (r *Replica) missing(to *wire.Replica, unsplit bool) {
 	if r.member(to.Serial) == nil {
 		return
 	}
-	if r.lead != nil && r.noteUnsplit(to, unsplit) {
-		r.repeating.end()
-		r.recall.end()
-		return
+	if r.lead != nil {
+		awaited := r.noteUnsplit(to, unsplit)
+		if awaited {
+			r.repeating.end()
+			r.recall.end()
+			return
+		}
 	}
 	if _, known := r.copies[to.Serial]; !known && to.Role != wire.Replica_LEARNER {
 		r.allowCopy(to.Serial, r.env.Mono()+copyPause)
@@ -87,8 +90,11 @@ func (r *Replica) missing(to *wire.Replica, unsplit bool) {
 // which may lie before a damaged entry, so this is a chore: those wait for that index to be saved.
 func (r *Replica) strand(serial uint32) {
 	r.chores = append(r.chores, func() {
-		if to := r.member(serial); r.lead != nil && to != nil && !r.sendCopy(to, r.stranded(serial)) && r.copies[serial] != copyUnderWay {
-			r.group.Copied(serial, 0, 0)
+		if to := r.member(serial); r.lead != nil && to != nil {
+			sent := r.sendCopy(to, r.stranded(serial))
+			if !sent && r.copies[serial] != copyUnderWay {
+				r.group.Copied(serial, 0, 0)
+			}
 		}
 	})
 }

@@ -168,8 +168,11 @@ func (l *Locks) current(key []byte, now time.Duration) *lock {
 		return nil
 	}
 	l.takeUpRenewal(k)
-	if k.expires <= now && !l.pass(k, now) {
-		return nil
+	if k.expires <= now {
+		passed := l.pass(k, now)
+		if !passed {
+			return nil
+		}
 	}
 	return k
 }

@@ -110,13 +110,17 @@ func (t *Table) Delete(in *Intent) {
 }
 
 func (t *Table) unindex(in *Intent) {
-	if !t.byKey.drop(in) {
+	dropped := t.byKey.drop(in)
+	if !dropped {
 		in.eachKey(t.byKey.remove)
 	}
 	t.sharers.remove(in)
-	if in.Resolving && in.Commit != 0 && !t.written.drop(in) {
-		for _, w := range in.Writes {
-			t.written.remove(hashOf(w.Key), in)
+	if in.Resolving && in.Commit != 0 {
+		dropped = t.written.drop(in)
+		if !dropped {
+			for _, w := range in.Writes {
+				t.written.remove(hashOf(w.Key), in)
+			}
 		}
 	}
 }
