@@ -57,6 +57,9 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			live++
 			// A store whose disk hangs, or that this one cannot reach, goes on gossiping.
 			if slices.Contains(unheard, s.ID) {
+				if k.silence.excused[s.ID] {
+					since = time.Now() // Gossip hears a returning store before heartbeats do.
+				}
 				silent[s.ID] = cmp.Or(since, time.Now())
 				s.Gone = time.Since(silent[s.ID]) >= settings.DeadAfter
 				s.Live = !s.Gone
@@ -91,5 +94,6 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		}
 	}
 	k.silence.awaitStragglers(stores)
+	k.silence.noteExcused(stores, settings.DeadAfter)
 	return balance.NewCluster(stores, limits), live
 }

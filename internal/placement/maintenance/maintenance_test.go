@@ -38,6 +38,7 @@ type world struct {
 	stall   time.Duration
 	// shelfGaveWay says that entries for absent stores were dropped.
 	shelfGaveWay bool
+	unheard      []wire.StoreID
 	// stuck is a store whose snapshot never ends.
 	stuck wire.StoreID
 	// gossiped is what the node has heard of the stored policy.
@@ -106,11 +107,13 @@ func (w *world) Ranges() []store.RangeInfo {
 	return locked(w, func() []store.RangeInfo { return slices.Clone(w.ranges) })
 }
 
-func (w *world) Update(func(*wire.Member))          {}
-func (w *world) Policy() *wire.Policy               { return locked(w, func() *wire.Policy { return w.gossiped }) }
-func (w *world) SetPolicy(p *wire.Policy)           { w.change(func() { w.gossiped = p }) }
-func (w *world) Heard(id wire.StoreID) bool         { return locked(w, func() bool { return w.heard[id] }) }
-func (w *world) Unheard() []wire.StoreID            { return nil }
+func (w *world) Update(func(*wire.Member))  {}
+func (w *world) Policy() *wire.Policy       { return locked(w, func() *wire.Policy { return w.gossiped }) }
+func (w *world) SetPolicy(p *wire.Policy)   { w.change(func() { w.gossiped = p }) }
+func (w *world) Heard(id wire.StoreID) bool { return locked(w, func() bool { return w.heard[id] }) }
+func (w *world) Unheard() []wire.StoreID {
+	return locked(w, func() []wire.StoreID { return w.unheard })
+}
 func (w *world) Copying(uint64) time.Duration       { return 0 }
 func (w *world) Lost() time.Duration                { return min(time.Since(w.stalled), w.stall) }
 func (w *world) Stirred() bool                      { return true }

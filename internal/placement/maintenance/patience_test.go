@@ -79,3 +79,26 @@ func TestTheWaitForALargeNodeEndsOnceItIsUnsafeOrUseless(t *testing.T) {
 		})
 	}
 }
+
+// Gossip hears a returning node before heartbeats do.
+func TestAnAwaitedNodeGetsDeadAfterToComeIntoTouch(t *testing.T) {
+	for name, awaited := range map[string]func(*world){
+		"large":   func(w *world) { w.members[1].Bytes = 1e12 },
+		"drained": func(w *world) { w.gossiped = &wire.Policy{Orders: []*wire.Order{{Node: 2, Kind: wire.Order_DRAIN}}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(4, 1, 2, 3)
+				w.silent[2], w.unheard = true, []wire.StoreID{2}
+				awaited(w)
+				w.start(t)
+				time.Sleep(6 * time.Minute)
+				w.change(func() { w.silent[2] = false })
+				time.Sleep(4 * time.Minute)
+				require.Equal(t, []wire.StoreID{1, 2, 3}, w.voters())
+				time.Sleep(2 * time.Minute)
+				require.Equal(t, []wire.StoreID{1, 3, 4}, w.voters())
+			})
+		})
+	}
+}

@@ -13,6 +13,8 @@ type silence struct {
 	mu sync.Mutex
 	// since has the time from which each one's silence counts.
 	since map[wire.StoreID]time.Time
+	// excused has those that are still awaited, though silent for dead_after.
+	excused map[wire.StoreID]bool
 	// withZone has those that are away with their zone, as true, and those whose zone has come back without them, as false.
 	withZone map[wire.StoreID]bool
 }
@@ -35,4 +37,14 @@ func (q *silence) awaitStragglers(stores []balance.Store) {
 		}
 	}
 	q.withZone = withZone
+}
+
+// noteExcused remembers which stores are awaited beyond dead_after.
+func (q *silence) noteExcused(stores []balance.Store, deadAfter time.Duration) {
+	q.excused = map[wire.StoreID]bool{}
+	for _, s := range stores {
+		if since, silent := q.since[s.ID]; silent && !s.Live && !s.Gone && time.Since(since) >= deadAfter {
+			q.excused[s.ID] = true
+		}
+	}
 }
