@@ -74,4 +74,4 @@ An outcome does not name its keys, so transactions that lost nothing are marked 
 **Not chosen.** A standby cuts rows and outcomes at one time. That does nothing for `--keep-partial`, and with `--whole` an idle range of own IDs would cost all writes since the last backup.
 Refusing every ID without an outcome would stop such callers for a day. Going by the keys' versions would do that for each hot key.
 
-**Limit.** The last release stored no receipts, so its commits of the day before an upgrade are not covered. Nor does a backup hold them, so the same goes for a day after a restore or a standby's promotion.
+**Limit.** The last release stored no receipts, so its commits of the day before an upgrade are not covered. Nor does a backup hold them: see [bug 1010](../bugs/1010-restored-outcomes-had-no-receipts.md).

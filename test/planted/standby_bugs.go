@@ -134,6 +134,11 @@ var standbyBugs = []bug{
 		"./internal/node/rescue", "TestSurvivorThatMissedAPromotionTakesWrites",
 	},
 	{
+		"X7", "a whole recovery keeps restored rows whose outcomes are lost",
+		[]edit{{"internal/node/rescue/restored.go", "p.lowerWhole(at - 1)", ""}},
+		"./internal/node/rescue", "TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce",
+	},
+	{
 		"X1", "a recovered range trusts a read from before its recovery",
 		[]edit{{"internal/ranges/holder/track.go", "from < to && state.MayLack(from)", "false"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",

@@ -15,6 +15,7 @@ func (p *Plan) findDoubts(pieces []Change) {
 	p.inherit()
 	admitted := p.Admitted()
 	p.doubtChanges()
+	p.doubtRestored(pieces)
 	changed := func(key []byte) bool {
 		return slices.ContainsFunc(admitted, func(c Change) bool { return c.Span.Contains(key) })
 	}

@@ -50,6 +50,8 @@ type Plan struct {
 	// standbyEnd is the last end of a standby, and following says that some range remains a standby's.
 	standbyEnd Standby
 	following  bool
+	// unmarked says that commits may keep their writes, and have neither an outcome nor a receipt.
+	unmarked bool
 }
 
 // Change makes one store the only holder of a range.

@@ -52,9 +52,13 @@ func (p *Plan) findStandbyEnd(pieces []Change) {
 	})
 }
 
+func (p *Plan) missedPromotion(r *Replica) bool {
+	return p.standbyEnd.Complete != 0 && r.Standby.missed(p.standbyEnd)
+}
+
 // completeUntil returns the time up to which a replica lacks nothing. A standby's floor follows its own clock, and so does not tell.
 func (p *Plan) completeUntil(r *Replica) hlc.Timestamp {
-	if p.standbyEnd.Complete != 0 && r.Standby.missed(p.standbyEnd) {
+	if p.missedPromotion(r) {
 		return r.Standby.Complete
 	}
 	return r.Floor

@@ -14,7 +14,8 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
-	"github.com/tallowmere/waybill/test/known"
+	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
 // primary is another cluster, and the URL of its backup.
@@ -66,7 +67,9 @@ func TestSurvivorThatMissedAPromotionTakesWrites(t *testing.T) {
 			require.NoError(t, store.Close())
 			c.SetDisk(0, behind)
 			c.whole = whole
-			require.EqualValues(t, applied, c.rescue(2, 3).Whole)
+			plan := c.rescue(2, 3)
+			require.EqualValues(t, applied, plan.Whole)
+			require.ErrorContains(t, plan.ChoosePartial(false), "could apply twice")
 
 			for _, i := range []int{1, 2} {
 				c.pay(i)
@@ -84,17 +87,29 @@ func TestStandbyIsRefusedAWholeRecovery(t *testing.T) {
 	require.ErrorContains(t, c.planFor(2, 3).ChooseWhole(), "is a standby")
 }
 
-func TestRepeatOfARestoredCommitWhoseOutcomeIsLostIsRefused(t *testing.T) {
-	if known.Issue(t, "A repeat can apply twice if a recovery loses an outcome that came from a backup") {
-		return
-	}
+// X7: the survivor has a restored write, which has no receipt, but its replica of the own IDs missed the restore.
+func TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce(t *testing.T) {
 	c := start(t, 3)
 	p := c.startPrimary()
 	c.Stop(2)
 	paid := must(p.Exec(c.ctx, payment(1))).Timestamp
 	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
 	must(c.db.Restore(c.ctx, p.url, waybill.RestoreOptions{AsOf: waybill.Latest}))
+	for range 3 {
+		c.put(key(2), "later")
+	}
 	c.lag(keys.Txn("1"), paid)
+	require.NoError(t, c.planFor(2, 3).ChoosePartial(false), "the range still knows of the restore")
+	c.alter(keys.Txns, func(store *server.Stopped, m command.Machine) {
+		m.State.Imports = nil
+		require.NoError(t, replica.CommitLocals(store.Engine, replica.Locals(m)))
+	})
+
+	plan := c.planFor(2, 3)
+	require.ErrorContains(t, plan.ChoosePartial(false), "could apply twice")
+	require.NoError(t, plan.ChoosePartial(true))
+	c.whole = true
 	c.rescue(2, 3)
-	c.requireRefused(1)
+	c.pay(1)
+	require.Equal(t, "1", string(must(c.db.Get(c.ctx, key(1)))))
 }

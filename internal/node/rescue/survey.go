@@ -81,7 +81,10 @@ type Replica struct {
 	Frozen bool
 	// Imports are those whose outcome it does not know.
 	Imports []uint64
-	Standby Standby `json:",omitzero"`
+	// Reached is at or above every commit that its log has, and Restores are the times of those that restored it.
+	Reached  hlc.Timestamp   `json:",string"`
+	Restores []hlc.Timestamp `json:",omitempty"`
+	Standby  Standby         `json:",omitzero"`
 }
 
 // Range returns the replica's last descriptor.
@@ -175,7 +178,7 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	})
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
-	r.Standby = standbyOfRange(m.State.Standby)
+	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), standbyOfRange(m.State.Standby)
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)
@@ -183,7 +186,7 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 		if imp.Undecided() {
 			r.Imports = append(r.Imports, imp.Id)
 		} else if at := m.State.Committed(imp.Id); at != 0 {
-			s.Commits[imp.Id] = at
+			s.Commits[imp.Id], r.Reached = at, max(r.Reached, at)
 		}
 	}
 	return err

@@ -72,7 +72,9 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 	yes := cmd.Flags().Bool("yes", false, "change the store, and do not only preview")
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
 	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
+	repeats := cmd.Flags().Bool("allow-repeats", false, "with --keep-partial, go on though repeats under callers' own IDs could apply twice")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
+	cmd.MarkFlagsMutuallyExclusive("whole", "allow-repeats")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	cobra.CheckErr(cmd.MarkFlagRequired("lost"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
@@ -83,6 +85,8 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		plan, err := readPlan(files, *lost)
 		if err == nil && *whole {
 			err = plan.ChooseWhole()
+		} else if err == nil && *partial {
+			err = plan.ChoosePartial(*repeats)
 		}
 		if err != nil {
 			return err
