@@ -76,3 +76,26 @@ These held, with both fixes. The first five used throwaway tests.
 
 Passing and noted locks were only read. They change the order of turns and not validation, and `72cf4eef` knows every field of a note.
 Seals beside the new elections were only read too, and no feed followed a commit at an import's timestamp.
+
+## Divided parts, bookings and receipts
+
+A fourth tester, who wrote none of these, used the same rig on `0e86bd73` to about `7b96dcf1`, with four cores of a busy machine. Each run took up to five minutes.
+Two things broke, both when `recover` went on from a node that had been away. The tester fixed them.
+
+| Bug | What happened |
+|---|---|
+| [1010](../bugs/1010-restored-outcomes-had-no-receipts.md) | The node had missed a restore or a standby's link, and repeats of those commits applied twice |
+| [1011](../bugs/1011-recovery-of-a-standby-never-ended.md) | It had missed a promotion, and no node served again |
+
+| Held | Runs | Notes |
+|---|---|---|
+| The model through an upgrade from a build of `72cf4eef`, with two held imports, a schedule, feeds and faults | 2 | Three and five nodes, and 64,998 transactions. One import was then committed, and one aborted |
+| The model with a standby, and values that compress | 2 | One on six nodes in zones, with pauses of two nodes and of all |
+| Random transactions, about half of them on 16 keys or more, from Go and on the batched stream, beside purges and imports | 3 | 67,596 commits, of which 29,828 on the stream, and 277,166 of its gets. Only two parts were divided |
+| Splits, lease moves and merges while the range of own IDs was paused, and then kills. A feed and a standby followed | 2 | 16,689 commits. At least 219 divided parts committed |
+| Cuts, the loss of two of five nodes, `recover` and a crash. Every own ID was then repeated there, and on restores as of times before, in and after the recovery | 5 | Three `--whole`. Four had divided parts, and three a standby, which stopped and was promoted as applied. The first run's check wrongly asked for whole transactions within the recovery |
+| After the fix of 1011, `recover --whole` from a node that missed a promotion, under load | 3 | The fingerprint was the primary's at the whole time |
+
+A scan of a recovered standby failed, as it may, but blamed the nodes' clocks. That is not mended.
+
+Not tried: the loss of unsynced writes, full disks, wrong clocks, TLS, the Python, Java and TypeScript clients, `node abandon`, schedules of purges, and a recovery during an upgrade.
