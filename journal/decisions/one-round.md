@@ -2,7 +2,7 @@
 
 ## The problem
 
-A commit with two parts takes five log entries, and two rounds of replication before its answer. One caller of `transfer` gets 0.68 times PostgreSQL's rate.
+A commit with two parts takes five log entries, and two rounds of replication before its answer. One caller of `transfer` gets about 0.7 times PostgreSQL's rate.
 
 ## Designs
 

@@ -28,6 +28,8 @@ const (
 type Governor struct {
 	// onTrial is set in the first sample with gaps, and passed if the last such sample spoke for them.
 	waiting, onTrial, passed bool
+	// callersWait is set if the last trial has failed, and the one before it, if any.
+	callersWait bool
 	// items have arrived since the time began.
 	items int64
 	began time.Duration
@@ -57,13 +59,18 @@ func (g *Governor) Waits(now time.Duration, items int64, gap time.Duration) bool
 		g.free, g.earlier, g.onTrial = rate, g.free, steady && now >= g.until
 		g.waiting = g.onTrial
 	case rate >= keptShare*g.free:
-		g.waiting, g.passed, g.patience = now/verdictTime == began/verdictTime, true, 0
+		g.waiting, g.patience = now/verdictTime == began/verdictTime, 0
+		g.callersWait, g.passed = false, true
 	case tried:
 		g.patience = min(max(2*g.patience, verdictTime), longestVerdict)
-		g.waiting, g.passed, g.until = false, false, now+g.patience
+		g.waiting, g.until = false, now+g.patience
+		g.callersWait, g.passed = !g.passed, false
 	default:
 		// The load itself has fallen, since the gaps did no harm at first.
 		g.waiting = false
 	}
 	return g.waiting
 }
+
+// CallersWait reports whether the rate has proved to depend on how soon answers come. One failure among trials that pass is no proof.
+func (g *Governor) CallersWait() bool { return g.callersWait }

@@ -111,3 +111,18 @@ func TestClockThatGoesBackProlongsNoVerdict(t *testing.T) {
 	}
 	require.True(t, waiting)
 }
+
+func TestOneFailureAmongPassedTrialsShowsNoWaitingCallers(t *testing.T) {
+	shown := func(from, to time.Duration) (ever bool) {
+		var g pace.Governor
+		for now, waiting := time.Duration(0), false; now < 20*time.Second; now += time.Millisecond {
+			waiting = g.Waits(now, halved(waiting && from <= now && now < to), 2*time.Millisecond)
+			ever = ever || g.CallersWait()
+		}
+		require.False(t, g.CallersWait(), "after they have gone")
+		return ever
+	}
+	require.True(t, shown(0, time.Second))
+	require.False(t, shown(4*time.Second, 5*time.Second))
+	require.True(t, shown(4*time.Second, 10*time.Second))
+}

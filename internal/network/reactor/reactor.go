@@ -20,6 +20,8 @@ import (
 const (
 	// A task that has waited for lateAfter, or a runner that has been in one for so long, calls for another runner.
 	lateAfter = time.Millisecond
+	// hurriedAfter takes its place during a [Reactor.Hurry]. It is about what waking a thread takes.
+	hurriedAfter = 100 * time.Microsecond
 	// watchEvery is how often a reactor that is in use looks whether all its runners are held up.
 	watchEvery = 10 * time.Millisecond
 	// A runner may keep its thread and its processor while it sleeps for up to longestNap. Go's monitor does not rest meanwhile.
@@ -39,7 +41,8 @@ type Reactor struct {
 	began time.Time
 	cores int
 	// wait is how long the last task to start had waited.
-	wait atomic.Int64
+	wait         atomic.Int64
+	hurriedUntil atomic.Int64
 
 	mu      sync.Mutex
 	ready   queues
@@ -78,9 +81,19 @@ func (r *Reactor) now() time.Duration { return time.Since(r.began) }
 // Wait returns how long tasks wait for a runner at present.
 func (r *Reactor) Wait() time.Duration { return time.Duration(r.wait.Load()) }
 
+// Hurry has further runners join much sooner for some time. That spends CPU to shorten each task's wait.
+func (r *Reactor) Hurry(d time.Duration) { r.hurriedUntil.Store(int64(r.now() + d)) }
+
+func (r *Reactor) patience(now time.Duration) time.Duration {
+	if int64(now) < r.hurriedUntil.Load() {
+		return hurriedAfter
+	}
+	return lateAfter
+}
+
 // attended reports whether some runner is about to look for its next task.
 func (r *Reactor) attended(now time.Duration) bool {
-	return slices.ContainsFunc(r.runners, func(w *runner) bool { return w != r.sleeper && w.since > now-lateAfter })
+	return slices.ContainsFunc(r.runners, func(w *runner) bool { return w != r.sleeper && w.since > now-r.patience(now) })
 }
 
 // call gets one more runner to work, unless there are most already.
@@ -209,7 +222,7 @@ func (r *Reactor) pop(w *runner, now time.Duration) *Task {
 	t.woken, t.running, w.since, r.used = false, true, now, true
 	r.wait.Store(int64(now - t.queuedAt))
 	// Each further runner takes a longer wait, so that one burst does not call them all.
-	if now-r.ready.since() > lateAfter*time.Duration(r.awake()) {
+	if now-r.ready.since() > r.patience(now)*time.Duration(r.awake()) {
 		r.call(now, r.cores)
 	}
 	r.setAlarm(now + watchEvery)

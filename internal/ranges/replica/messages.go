@@ -25,6 +25,8 @@ type Outgoing struct {
 	Deferrals []*Deferral
 	// Urgent says that none of this should wait for the beat.
 	Urgent bool
+	// UrgentEntries counts those of the entries whose replicas are urgent.
+	UrgentEntries int
 
 	output consensus.Output
 }
@@ -34,7 +36,7 @@ func (o *Outgoing) Reset() {
 	clear(o.Mail)
 	clear(o.Acks)
 	clear(o.Deferrals)
-	o.Urgent = false
+	o.Urgent, o.UrgentEntries = false, 0
 	o.Mail, o.Acks, o.Deferrals, o.WantsSync, o.Entries = o.Mail[:0], o.Acks[:0], o.Deferrals[:0], false, 0
 }
 

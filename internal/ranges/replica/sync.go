@@ -66,6 +66,9 @@ func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	}
 	r.lastSync = r.env.Syncs.next()
 	outgoing.WantsSync, outgoing.Entries = true, outgoing.Entries+held.Entries
+	if r.Urgent() {
+		outgoing.UrgentEntries += held.Entries
+	}
 	if ack := held.TakeAck(); ack != nil {
 		outgoing.Acks = r.address(outgoing.Acks, ack)
 	}

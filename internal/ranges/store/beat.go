@@ -31,6 +31,7 @@ type beat struct {
 
 	mu       sync.Mutex
 	governor pace.Governor
+	urgency  urgency
 	// The gaps are zero unless the store is busy. They count from synced and sent.
 	syncGap, mailGap time.Duration
 	synced, sent     time.Duration
@@ -53,6 +54,7 @@ func (b *beat) add(out *replica.Outgoing, urgent bool) {
 	addressed := b.queue(out.Mail, make([]wire.StoreID, 0, fewStores))
 	b.mu.Lock()
 	b.acks, b.deferrals, b.entries = append(b.acks, out.Acks...), append(b.deferrals, out.Deferrals...), b.entries+out.Entries
+	b.urgency.count(out.Entries, out.UrgentEntries)
 	switch {
 	case out.WantsSync && urgent:
 		b.sync(b.store.env.Mono(), true)
@@ -171,6 +173,9 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	b.syncGap, b.mailGap = max(gap, shortestSyncGap), max(gap, shortestMailGap)*5/4
 	if !b.governor.Waits(time.Duration(s.env.Clock.Wall()), int64(b.entries), min(b.syncGap, b.mailGap)) {
 		b.syncGap, b.mailGap = 0, 0
+	}
+	if b.governor.CallersWait() || b.urgency.prevails {
+		s.cfg.Reactor.Hurry(hurryTime)
 	}
 	number, acks := s.env.Syncs.Begin(), b.acks
 	b.synced, b.wantsSync, b.entries, b.acks, b.spareAcks = now, false, 0, b.spareAcks, nil
