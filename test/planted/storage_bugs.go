@@ -7,6 +7,16 @@ const (
 
 var storageBugs = []bug{
 	{
+		"R12", "a replica that a copy has taken back skips the entries since",
+		[]edit{{"internal/ranges/replica/mend.go", "probeCopyBehind.Hit()", "probeCopyBehind.Hit()\nm.Progress.Index = r.machine.Progress.Index"}},
+		"./internal/ranges/store", "TestAReplicaThatACopyTakesBackAppliesItsLogAgain",
+	},
+	{
+		"R12", "a copy takes a replica back beyond its log",
+		[]edit{{"internal/ranges/replica/mend.go", " || r.env.Log.Group(r.id).Base().Index > m.Progress.Index", ""}},
+		"./internal/ranges/store", "TestNoCopyTakesAReplicaBackBeyondItsLog",
+	},
+	{
 		"R12", "a start passes over a bad frame of the log whose entries are still to apply",
 		[]edit{{"internal/storage/raftlog/checkpoint.go", " && l.opts.Applied(id) < end.Index", " && l.opts.Applied(id) > end.Index+1<<40"}},
 		"./internal/storage/raftlog", "TestBadFramesCostNothingThatIsStillNeeded",
