@@ -43,3 +43,4 @@ Nodes of up to 16 GiB, which are rebuilt in a minute, wait no longer than before
 | 6 hours | Once in 19 | Once in 950 |
 
 Failures that go together make both rows worse. In the simulator, an unannounced absence beside a spare node, with splits, imports and lease moves, cost no copy, and 1.14 times the values missed in all bytes sent to the node.
+The test waits a minute, with a `dead_after` of 5 s. One run that waited four more hours, idle and with the default, gave 1.13.

@@ -1,10 +1,64 @@
 # Toward a node of 1 TB
 
-These runs came before [tiers, the joining of small tables and the higher rate of repair](../decisions/tiers.md).
+## An hour on three nodes of 12 GB
+
+```sh
+bench fullnode --cpus 20-24 --dirs DISK,TMPFS,TMPFS --rows 22000000 --duration 1h --rates 30000 --handles 4 --seed 1724957387
+```
+
+One run, with the nodes and the client on five cores of a shared machine. In the first half hour their threads waited three times as long as they ran, so bytes and counts hold, and times are upper bounds.
+The ledger mix ran with 500 lease moves a second, a `history` of two minutes, a purge of old events each minute, and no backups.
+
+Each node had `ulimit -d` of 1 GiB, which does not bound the page cache. **Only node 1's store was on a disk,** and its tables were dropped from the page cache every 5 s. The disk had no room for the others, so they were in a file system in memory.
+
+| Minute | Event | Result | p99 of reads |
+|---|---|---|---|
+| 0 | 11.6 GB each | | 44 ms |
+| 3 to 24 | Node 2 is killed. An import of 16 million rows aborts, and another commits. Ranges split under the load, to about 950 | Shelves of 2.8 GB | 36 s |
+| 24 to 35 | It returns | 700 runs of entries came from the shelves, and no copy at first. After six minutes other programs filled the disk, so node 1's shelf gave way, and **about 235 ranges were copied** | Over a minute |
+| 35 to 37 | A bit is flipped in its largest table | The scrubber found it, and the node kept its store | 8 s |
+| 37 to 41 | Node 3 loses its disk | 13.5 GB rebuilt in 197 s | 12 s |
+| 41 to 60 | | | 156 ms |
+
+All 106.6 million answers were right, as were 170,820,907 rows at the end, and no range's replicas differed. 1,561,295 leases moved.
+**The latency limits were missed throughout.** When node 2 had caught up, the client was 42 s behind, and 1,259,390 requests counted as failed, since the benchmark drops its backlog between events. None failed at any other time.
+
+| GB of tables at minute | 0 | 24 | 30 | 35 | 40 | 45 | 50 | 55 | 60 | Peak resident, MB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Node 1 | 11.59 | 13.37 | 13.64 | 13.71 | 13.97 | 13.71 | 13.74 | 14.00 | 13.73 | 667 |
+| Node 2 | 11.59 | 11.68 | 12.75 | 14.35 | 14.44 | 14.59 | 14.09 | 14.18 | 14.20 | 878 |
+| Node 3 | 11.59 | 13.40 | 13.59 | 13.58 | 12.67 | 13.70 | 13.90 | 14.25 | 14.41 | 676 |
+
+With the import, the live rows take about 13.0 GB by estimate. Nodes 1 and 2 levelled off, the latter after a peak of 15.05. Node 3 was still growing by 46 MB a minute, 20 minutes after its rebuild.
+Its tiers sink once they hold an eighth of its size, so the run ended too soon to show that.
+
+### Catching up with more CPU
+
+Three shorter runs had `--rows 6000000 --rates 15000`, all stores in memory, and an absence of four minutes with both imports. In the first two, the returning node [ran out of memory](../bugs/950-catching-up-in-1-gib.md).
+The third had smaller buffers, which the program does not have yet. Its node caught up on 0.7 GB of shelf in 46 s with no copy, and every answer was right.
+Reads' p99 meanwhile was still 15 s. The node takes leases while it works off other ranges' entries, and serves those slowly.
+
+## Repair
+
+`bench repair --cpus 0-23 --rows 8000000 --rates 100000 --handles 16`, on a machine of 32 cores that ran nothing else. Two senders rebuild 4.3 GB. The target of 250 MB/s is missed, as it was [with 1.6 GB](../decisions/tiers.md#repair).
+
+| From each sender, MB/s | Reads' p99 before and during, ms | Transactions' | Cores' wait for the host, s |
+|---|---|---|---|
+| Ended by the run's time limit of 125 s | 7.8 | 27 | 361 |
+| 196 | 7.8, 8.6 | 25, 33 | 35 |
+| 234 | 6.5, 7.5 | 23, 27 | 4 |
+
+## The model at 4 TB
+
+[The manual](../../docs/storage-format.md#a-node-of-1-tb) has six days. On the fifth it wrote 27 bytes for each new one, about one more pass over the store, and its space fell to 1.02. The cause was not traced.
+
+## Earlier runs
+
+All that follows came before [tiers, the joining of small tables and the higher rate of repair](../decisions/tiers.md).
 
 Single runs on three cores of a shared machine, whose load average was 140 to 330 and which at times lost half its CPU to its host. So counts and bytes hold, times are upper bounds, and latencies say nothing.
 
-## Three real nodes
+### Three real nodes
 
 Each ran under `ulimit -d` of 1 GiB, which does not bound the page cache. They had 7 million shipments, 3.9 GB each, a `history` of three minutes, and 10,000 requests/s of the ledger with 5 lease moves a second, for 28 minutes.
 The target was 12 GB and an hour.
@@ -30,7 +84,7 @@ The target was 12 GB and an hour.
 **Repair stays at 150 MB/s.** A core decodes and packs 100 MB/s of stored data, and another unpacks and writes it. So 250 MB/s would take 2.5 cores of each sender. A higher `repair_rate` allows that, but what it costs
 the traffic was not measured, so the default stays. Sending stored blocks as they are would cost far less.
 
-## The model
+### The model
 
 `bench terabyte`, at coarser scales than the [published run](../../docs/storage-format.md#a-node-of-1-tb). These overstate writes, and the reads for a get.
 
@@ -42,7 +96,7 @@ the traffic was not measured, so the default stays. Sending stored blocks as the
 
 The run of 4 TB was ended after one day, before collection began or writes reached the bottom level. It shows no steady state.
 
-## Write amplification
+### Write amplification
 
 The model of 1 TB at a scale of 4,096, where the buffer is twice too large. That gives 28.7 on day 3 where a scale of 512 gives 25 on day 4, so compare the rows only with each other.
 
@@ -55,7 +109,7 @@ The model of 1 TB at a scale of 4,096, where the buffer is twice too large. That
 
 Flushes are the remaining 1.8. None reaches 15, so none was taken. That needs tiers of about four runs in place of the upper levels, and compactions of different tiers at once.
 
-## Thin imports
+### Thin imports
 
 One row among each hundred of 1.7 MB, in `TestAThinImportAndItsExportReadLittleOfWhatTheyLieAmong`. The check for existing keys now reads 99 KB, mostly filters, and the incremental 9 KB.
 Keys that do exist still cost a block each.
