@@ -11,4 +11,7 @@ It is also refused if outcomes may be lost while some keys start empty, since a 
 **Not chosen.** Reading the outcomes from the backup again would keep the later writes too, but needs its storage and key before any node serves. Receipts in backups would change their format.
 A refusal with no way past it would cost all later writes, or the cluster, even where own IDs are never used.
 
-**Tests.** `TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce`, `TestSurvivorThatMissedAPromotionTakesWrites`.
+**Limit.** A restore or replacement of some ranges is taken for one of all keys if no other range has been written since. The plan then gives up more writes, or asks for the flag, without need.
+
+**Tests.** `TestPlanFindsTheRestoresWhoseOutcomesAreLost`, `TestSurveyCountsWhatReplacedAllOfARange`, `TestRecoveryRisksRepeatsOnlyIfAllowed`,
+`TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce`, `TestSurvivorThatMissedAPromotionTakesWrites`.
