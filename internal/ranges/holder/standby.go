@@ -46,7 +46,7 @@ func notApplied(ts, oldest, complete hlc.Timestamp) error {
 	if complete == 0 {
 		return errLoading
 	}
-	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this standby covers %s to %s", showTime(ts), showTime(oldest), showTime(complete))
+	err := api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s %s to %s", showTime(ts), wire.StandbyCovers, showTime(oldest), showTime(complete))
 	err.Windows = []*api.Window{{Start: oldest, End: complete}}
 	return err
 }
