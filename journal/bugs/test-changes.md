@@ -434,7 +434,7 @@ Someone who wrote none of them read these from the diff, with five earlier commi
 | Looser | Verdict |
 |---|---|
 | `write-order` lets two calls of `tx.Add` lie in either order, if neither read the counter ([900](900-adds-out-of-real-time-order.md)) | The check was wrong by the promises. P2 is about the order of timestamps, P3 about keys that were read, and P5 about reads, and every later read has both adds. Those checks are unchanged, and an excused pair hides no other. But the manual had implied that order for any shared key, and now promises less: a history or a feed can show the later add first. No release had `tx.Add` |
-| The new drill `zone-lost-crowded` first had disks whose room followed their tables. It now fixes the room, and counts replicas | A fault test failed, and was changed until it passed. It still shows that a lost zone is not rebuilt, but no write can meet a full disk in it. The failure is not traced: a restarted store's tables grew by 100 to 400 MB for about 15 s, with 90 to 130 MB of room, and up to 399 requests failed |
+| The new drill `zone-lost-crowded` first had disks whose room followed their tables. 7f452ad7 fixed the room, and counted replicas | A fault test failed, and was changed until it passed: no write could meet a full disk in it. It is strict again, as the next section says |
 | The new test of a terabyte's memory failed at 6 GB for indexes and filters. It came back with 3.5 GB for the lowest level's indexes alone | It is a smaller claim, and its name says so. No test bounds the upper runs' filters, so none shows the 6 GB |
 | Three tests of the whole time keep the leases at the survivor (63cd2eb4, eb5adee4) | The assertions are the same, and the scene is narrower. The tests were wrong: a follower's whole time is rightly earlier, which only gives up more |
 | Over HTTP, the scenes "held import", "long run" and "many locks" use a gateway of the test's own, with a slow way to the holders | The assertions are the same, and the scenes are harder. But they no longer pass a node's own HTTP server, with its timeouts. "Many locks" first loses five short runs, so it no longer shows a long one getting through from its first attempt. Python and Java still use the nodes |
@@ -442,7 +442,7 @@ Someone who wrote none of them read these from the diff, with five earlier commi
 | As strict | Why |
 |---|---|
 | `TestRangeThatWentBackAtTheOperatorsWord...` is no longer expected to fail, and has a new scene | The old one stopped at a right refusal. The new one has the same scans and two more assertions. It hands the routes to a node itself, and no longer warms the client's own table |
-| `TestPlanAdvisesNoRestoreOfASystemRange` expects another sentence | It still requires one, and allows no other. The old warning still holds for [commits without receipts](901-repeats-after-a-recovery.md), which now only the runbook says |
+| `TestPlanAdvisesNoRestoreOfASystemRange` expects another sentence | It still requires one, and allows no other. The old warning still holds for [commits from before the upgrade](901-repeats-after-a-recovery.md), which now only the runbook says. For [restored ones](1010-restored-outcomes-had-no-receipts.md), the plan refuses |
 | In `TestWaits`, a third of the transactions book | It requires every earlier event and one more. Old seeds run differently |
 | CI runs the same seeds on a runtime that repeats | No check changed. No two goroutines run at once in those runs, so only the simulator's run under the race detector and the fault suite still have that |
 | `TestALargeHeapGetsLessRoomForGarbage` expects 100% for 2 GiB, not 50% | That is the new rule. The values are still exact, and there are three more |
@@ -450,3 +450,16 @@ Someone who wrote none of them read these from the diff, with five earlier commi
 
 Stricter are `TestDelayedPrepareAppliesNothing` (8e042337, 11c8c078) and `TestNoWriteBeneathPredecessorsRead` (65b97b44), whose planted bugs were caught again, and `TestPages`. So are the drills, which now fail if a request does.
 `TestSplitDoesNotWaitForAStrandedPart`, `TestStarvedStoresTakeOneBackThatHasLostItsLastSplits` and `TestWideTransactionsOfASlowClusterNeedFewAttempts` are no longer expected to fail, and keep their limits.
+
+### From b777f7d6 on
+
+Someone who wrote none of them read these from the diff, up to 9f73320d. The commits that only rename things or divide statements were not read.
+
+| Change | Verdict |
+|---|---|
+| The disks of `zone-lost-crowded` follow their tables again (7b96dcf1) | **Strict again**, and it keeps the count of replicas. It led to [963](963-crash-stored-rows-twice.md), and still fails for [965](965-compaction-counts-as-full.md). It is run only by hand |
+| `TestRepeatOfARestoredCommitWhoseOutcomeIsLostIsRefused` was expected to fail, and became `...AppliesOnce` (6b9c6e7c) | Another claim, which follows the fix: the partial recovery is refused, and after a whole one the repeat applies once. **Narrower** in two ways. Where the range still knows of the restore, as in the old scene, it requires only that the plan is accepted; no real log has the commit without its rows. And with `--allow-repeats` the old assertion would still fail |
+| Every drill fails if a range begins in too few zones (7b96dcf1) | Stricter. The fault begins at the same time |
+| The fake range of `splitmerge` promotes a learner, where it added a second replica (b6ba4446) | As strict: so does a real range |
+| `TestSliversDoNotPileUpBehindALongMerge` allows 21 young runs, not 27 (618baf6c) | Stricter |
+| The tests of the decoder for a block's prefix are gone (6316ff0e) | They went with their code |
