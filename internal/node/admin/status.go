@@ -101,6 +101,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeCurrent(r)
+	f.noteSharedZones(r)
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	r.Problems = append(r.Problems, f.purges...)

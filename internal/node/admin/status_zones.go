@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
 )
@@ -36,5 +37,32 @@ func (f findings) judgeZones(r report) {
 		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v or more, and only if those have ample room. "+
 			"Until then its ranges have two replicas, so stop no other node. If it will not return, add nodes and decommission all of its own.",
 			zone, f.settings.DeadAfter)
+	}
+}
+
+// noteSharedZones tells of the ranges that one zone's loss would stop, though there are zones enough.
+func (f findings) noteSharedZones(r report) {
+	zones := map[string]bool{}
+	for _, n := range f.nodes {
+		zones[n.Zone] = true
+	}
+	if len(zones) < balance.Replicas {
+		return
+	}
+	all := rosterOf(f.nodes)
+	var exposed []*wire.Descriptor
+	for _, route := range f.ranges {
+		clear(zones)
+		stores := slices.DeleteFunc(voters(route.Range), func(store wire.StoreID) bool { return all[store] == nil })
+		for _, store := range stores {
+			zones[all[store].Zone] = true
+		}
+		if len(stores) == balance.Replicas && len(zones) < len(stores) {
+			exposed = append(exposed, route.Range)
+		}
+	}
+	if len(exposed) > 0 {
+		r.note("One zone has most replicas of %s: %s. Take no zone down until they have moved, which needs room in three zones.",
+			count(len(exposed), "range"), examples(exposed))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
@@ -42,6 +43,8 @@ type Cluster struct {
 	delay     atomic.Int64
 	published atomic.Pointer[wire.Route]
 	tasks     sync.WaitGroup
+	// Has is given to the stores that start from now on.
+	Has func(protocol.Feature) bool
 }
 
 // node is what outlasts a crash.
@@ -128,7 +131,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
-		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net,
+		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net, Has: c.Has,
 	})
 	if err != nil {
 		p.live.Close()
