@@ -20,18 +20,22 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// startWithFirstHolding leaves two nodes of three running. The first holds the users' keys and own IDs, since a follower learns only later
-// what has committed, and its whole time would be earlier for that reason alone.
 func startWithFirstHolding(t *testing.T) *cluster {
 	c := start(t, 3)
+	c.stopThird()
+	return c
+}
+
+// stopThird leaves two nodes of three running. The first holds the users' keys and own IDs, since a follower learns only later
+// what has committed, and its whole time would be earlier for that reason alone.
+func (c *cluster) stopThird() {
 	for _, held := range [][]byte{keys.User(key(0)), keys.Txn("kept")} {
-		require.Eventually(t, func() bool {
+		require.Eventually(c.t, func() bool {
 			_, err := c.KV(0).Router().Do(c.ctx, &wire.Request{Key: held, TransferLease: &wire.TransferLease{Store: c.Node(0).Store()}})
 			return err == nil
 		}, servertest.Patience, time.Millisecond)
 	}
 	c.Stop(2)
-	return c
 }
 
 // alter cuts the first node's power, and changes its replicas of some keys.

@@ -44,7 +44,7 @@ func TestRepeatOfACommitWhoseOutcomeIsLostIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 3, func(cfg *server.Config) { cfg.Limits.PageBytes = 512 })
 			restore := c.backUp()
-			c.Stop(2)
+			c.stopThird()
 			kept := c.pay(0)
 			for i := range 10 { // Their receipts fill several pages.
 				c.pay(10 + i)
@@ -82,7 +82,7 @@ func TestGoingBackIntoARecoveryKeepsItsRefusals(t *testing.T) {
 		t.Run(by, func(t *testing.T) {
 			c := start(t, 3)
 			restore := c.backUp()
-			c.Stop(2)
+			c.stopThird()
 			kept, paid := c.pay(0), c.pay(1)
 			c.lag(keys.User(key(1)), kept)
 			c.rescue(2, 3)
@@ -110,7 +110,7 @@ func TestNoLinkEndsDuringARecovery(t *testing.T) {
 	c := start(t, 3)
 	endpoint, _ := s3test.Serve(t)
 	url := "s3://backups/ledger?endpoint=" + endpoint
-	c.Stop(2)
+	c.stopThird()
 	whole, want, undone := c.pay(0), c.sum(), waybill.NewTxn()
 	for i := range 20_000 {
 		undone.Put(key(1+i), nil)

@@ -33,7 +33,7 @@ func (c *cluster) startPrimary() primary {
 
 // follow returns once the cluster is a standby, and its first node has the primary's first payment.
 func (c *cluster) follow(p primary) waybill.JobID {
-	c.Stop(2)
+	c.stopThird()
 	must(p.Exec(c.ctx, payment(1)))
 	link := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
 	job := must(c.db.StartStandby(c.ctx, p.url))
@@ -91,7 +91,7 @@ func TestStandbyIsRefusedAWholeRecovery(t *testing.T) {
 func TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce(t *testing.T) {
 	c := start(t, 3)
 	p := c.startPrimary()
-	c.Stop(2)
+	c.stopThird()
 	paid := must(p.Exec(c.ctx, payment(1))).Timestamp
 	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
 	must(c.db.Restore(c.ctx, p.url, waybill.RestoreOptions{AsOf: waybill.Latest}))
