@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/placement/slowness"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -22,3 +25,12 @@ func (n *Node) ClusterVersion() uint32 { return n.current().members.ClusterVersi
 
 // Engine returns the running store's.
 func (n *Node) Engine() *mvcc.Engine { return n.current().storage.engine }
+
+// FindDamageOnProbation has the node report a store that is lost as a whole, when it last told gossip of a probation.
+func (n *Node) FindDamageOnProbation(cause slowness.Cause) {
+	inc, damage := n.current(), errors.New("a table is damaged")
+	inc.faults.extent.Store(&extent{whole: true})
+	inc.faults.mending.Store(&damage)
+	inc.members.Update(func(m *wire.Member) { m.Slow, m.SlowCause, m.OnProbation = true, string(cause), true })
+	inc.publish()
+}

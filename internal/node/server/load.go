@@ -41,6 +41,8 @@ func (inc *incarnation) condition() *wire.Member {
 	m.DiskFault = inc.diskFault()
 	speed, faulty := inc.speed(), m.DiskFault != "" && !inc.onlyMending()
 	m.ClockBad, m.Slow = !inc.liveness.ClockOK(), speed.Slow() || faulty
+	// A fault ends a probation, under which the node would still take and keep the leases that are placed on it.
+	m.SlowCause, m.OnProbation = "", false
 	if inc.members.Has(protocol.Vitals) && !faulty {
 		m.SlowCause, m.OnProbation = string(speed.Cause), speed.OnProbation
 	}

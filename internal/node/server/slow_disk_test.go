@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/internal/placement/slowness"
 )
 
 const slowRanges = 150
@@ -99,4 +100,15 @@ func TestNoNodeGivesItsLeasesAwayIfAllDisksAreSlow(t *testing.T) {
 			require.False(t, n.DiskSlow)
 		}
 	}
+}
+
+// A node on probation takes and keeps the leases that are placed on it, and a damaged store is not rebuilt while it has one.
+func TestDiskFaultEndsAProbation(t *testing.T) {
+	c := start(t, 1)
+	c.put("v")
+	c.Node(0).FindDamageOnProbation(slowness.CPU)
+	eventually(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, c.db.TransferLease(c.ctx, []byte(key), 1), "node 1 is slow")
+	})
+	c.awaitNode(0, func(n waybill.Node) bool { return n.DiskSlow && n.SlowCause == "" })
 }
