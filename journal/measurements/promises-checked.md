@@ -463,3 +463,68 @@ The checker caught all 45 corruptions of that record. None of those aims at the 
 | Held in the part that was tried | After a promotion, the primary's cursors are refused (N11) and `txn status` says from when it knows (G10); no standby had own IDs. A second `init` is refused (M1). `revert` (R9). `range check` raises no false alarm (N15). The old rate returns (P10.1), without overload. One old disk (G1). As last time: P1.2, P2.6, P2.7, P7.6, P7.8, P10.2, P10.5, R6, R7, N3, N5, N6, N13, N14, C2, C3. Repeats under a short history (G5) were recorded only at 04931190 |
 | Broken in others' aimed scenes, though not in these runs | A crash beside a stopped node goes on (P9.3): [751](../bugs/751-stop-ended-before-its-seals.md), since fixed, and [693](../bugs/693-crash-in-a-change-of-voters.md), a known issue. A repeat after a partial recovery (P4.4, R9): [870](../bugs/870-partial-recovery-acknowledged-a-lost-repeat.md), since fixed. A resent commit that is older than `history` could run again (P4.1, P4.3): [689](../bugs/689-conflict-in-place-of-lost-history.md), since fixed. The other [known issues](../../docs/known-issues.md) limit R1, P2.6 and F2, and were not run again |
 | Not judged | P7.7, P10.3, P10.4, U, S, Z, C4, N4, N7, N9, N16 to N18, G7 to G9. Nor these new ones: renewed locks outlast a failover (N20), imports pass a stranded transaction (N21), outcomes after `recover --whole` (N22), the rate of copies (N23), a swamped program's refusals (N24) |
+
+## With scenes for the remaining promises
+
+A third model that wrote none of the code, but for the fix of 1040 below, used the same recorder with no rule changed. It added a scene on real processes for nearly each promise that had no verdict.
+Records, scenes and the fault suite shared eight cores of a 32-core virtual machine, at load averages of about 45 to 170.
+
+### Records and suites
+
+| Run | Commit | Operations | Faults | Result |
+|---|---|---|---|---|
+| Record, seed 10401, all 29 kinds | 14d0b95b | 530,488 | 45 | No wrong answer. **Failed** on time: two probes waited 8.6 s, and may wait 5. The checker caught all 45 corruptions of it |
+| Record, seed 10402 | 86ce4cd7 | 455,600 | 44 | Passed, with 16 promotions. The slowest timed failover took 2.31 s |
+| Record, seed 10403 | 02eec42c | 339,941 | 31 | Passed, with 12; 2.42 s |
+| Record, seed 10404, of only two minutes | a9c1d61a | 172,594 | 16 | Passed, with 5; 2.67 s |
+| Fault suite, seed 10411, `--wide --harsh`, 6 min | 7b96dcf1 with the fix of 1040 | 1,400,103 | 144 | Passed. The slowest of three failovers took 2.66 s, and the old rate was back at once in all 20 checks |
+| The project's tests of the thin clients, access, released programs, fixtures and the runbook | 14d0b95b | | | Passed |
+| Its three tests of the rate after overload | 1a2afc03 | | | Passed |
+
+Both waits of seed 10401 came when a node was killed 0.3 to 0.6 s before another, which had crashed, served again. [The guarantees](../../docs/guarantees.md#p9-old-and-empty-disks) let such ranges wait, but the recorder does not, as with seed 8101.
+Six times in the four records, `status` took 15 to 16 s to turn healthy, mostly while a restarted node had a replica in doubt. The last check's records have no such wait of over 15 s. No promise limits that time, and its cause was not found.
+
+### Scenes
+
+| Promise | Verdict | Last commit | What was seen |
+|---|---|---|---|
+| Roles, remits, authors, expiry and revocation (S2, N4, N16) | Held | 86ce4cd7 | 24 commands under each role, and 17 calls at a remit's edges. A node that was down refused a revoked certificate too. Standbys and the 90 days of events were not tried |
+| Listening, other sites, the blob directory, encryption, racing puts (S1, S3 to S5) | Held | 86ce4cd7 | The blob server was killed six times, but lost no power |
+| Upgrades (U1 to U3) | Held | 86ce4cd7 | From 72cf4eef a node at a time, with commits, two held imports, a schedule and a feed. No call failed |
+| `status` (C4) | Held | 86ce4cd7 | For a silent node, a missing replica, an unserved range, one clock, all clocks, a certificate and a schedule. The other problems were not caused |
+| Purge schedules (N9) | Held | 86ce4cd7 | No row went early after a jump of 10 minutes, and a recovery suspended the schedule |
+| `recover --whole` gives a real state (N17) | Held | 14d0b95b | 2,637 commits kept and 800 undone, each by its timestamp |
+| Repeats after `recover`, with either choice (N22, N25) | Held | 86ce4cd7 | Of about 7,000 in each run, none applied twice. Another tester had broken N25 after a restore: [1010](../bugs/1010-restored-outcomes-had-no-receipts.md), since fixed |
+| A node that returns gets only what it missed (N18) | **Broken** at 14d0b95b; held since 243d811b | 86ce4cd7 | [1040](../bugs/1040-awaited-node-given-up-as-it-returned.md): 128 MB moved, and now 1.6 |
+| Copies keep to `repair_rate` (N23) | Held | 86ce4cd7 | Three senders at 2 MiB/s sent 4.6 together. Loaded nodes were not tried |
+| A large node is awaited (N26), and so is a zone's last (N29) | Held | 86ce4cd7 | Each kept all its replicas past `dead_after` |
+| Incrementals pass a full backup (N27) | Held | 86ce4cd7 | A 5 s schedule went on beside a full backup of about 30 s |
+| Renewed locks (N20) | Held | 86ce4cd7 | The fourth run committed, across a split and across a failover. Merges were not tried |
+| Imports pass a stranded transaction (N21) | Held | 86ce4cd7 | In the stranded key's own range |
+| A hot key's queue (G7) | Held | 86ce4cd7 | In three failovers, 48 callers waited under a second longer than a quiet key |
+| A sound disk is never called old (G9) | Held | 86ce4cd7 | 20 crashes of one to three nodes |
+| Asked ranges elect first (G8) | Held | 7b96dcf1 with the fix | 40 served after 1.83 s, when 265 of 5,968 had elected |
+| Begun transactions and bulk work under overload (P10.3); a swamped program (N24) | Held | The same | No begun transaction failed beside 3.1 million refusals. An import and a backup ended beside 4,000 callers of nodes on one core |
+| Exports skip no row among tombstones (P7.7) | Held | The same | All 247 among 2 million deletions, in a full backup and an incremental |
+| Their 64 MiB (P7.7) | Not judged | 1a2afc03 | `BenchmarkExportMemory` grew by 72 and 70 MiB on eight cores, where the manual has 60 and 51 on four. It counts more than those buffers. A try on four threads ran out of its two minutes |
+| Nothing is resent for being slow (P10.4) | Held in 17 uploads of 18 | 86ce4cd7 | At 100 kB/s. **One, at 14d0b95b, was sent three times,** on a crowded machine, and its cause is unknown. Moving the lease gave two or three copies, and pausing the holder for 1.2 s gave four |
+
+These scenes failed by their own fault, and are not counted above:
+
+| Scene | Cause |
+|---|---|
+| The first runs of roles, storage and `status` | A bucket's name was too short, a feed began before the cluster, and a merge had only one range |
+| The first run of `recover --whole` | It misread the plan, and expected a suspended schedule though only the range of own IDs was recovered |
+| Two later runs of it, at 14d0b95b and 86ce4cd7 | No row was wrong, but the scene demands that some commit is kept. A range with one write or none had put the whole time before all traffic |
+
+### Verdicts of the records
+
+These are at 86ce4cd7. The shorter records at 02eec42c and a9c1d61a broke no rule either, but reach fewer kinds of fault.
+
+| Verdict | Promises |
+|---|---|
+| Held | P1.1, P1.3, P2.1 to P2.5, P3, P4, P5, P6, P7.1 to P7.4, P8, P9.1 to P9.3, R1 to R5, R8, F1 to F3, C1, N1, N2, N8, N10, N12, N19, G3, G4, G6. A read has every acknowledged add (N28) |
+| Held at 14d0b95b | The wait after a crash beside a dead node (P9.4, G2). By the project's tests alone, the thin clients (N7) and the runbook (R9) |
+| Held in the part that was tried | P2.6, P2.7, P7.8, R6, R7, M1, C2, C3, N11, N13 to N15, G1, G10. By the fault suite, at its commit: P7.5, P7.6, P10.1, P10.5, N3, N5, N6, G5 |
+| Broken in others' scenes, though not in these runs | Bounded memory (P10.2), on a node of 1 GiB: [950](../bugs/950-catching-up-in-1-gib.md). The [known issues](../../docs/known-issues.md) limit P9.3, R1, R6, F2 and C4, and were not run again |
+| Not judged, since one machine cannot | The fleet's size (Z1, Z2), real losses of power (P1.2, the rest of S5), a machine resumed from an image (the rest of G9), and a host that starves one node (N30) |
