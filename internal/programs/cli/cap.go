@@ -92,6 +92,12 @@ func limitHeap(cacheBytes int64) admission.Cost {
 	return admission.Cost{Bytes: min(admission.DefaultLimit.Bytes, limit/admittedShare), Rows: min(admission.DefaultLimit.Rows, limit/heapPerRow)}
 }
 
+// buffersWithin sizes the write buffer and the log's cache. A node that catches up has up to four of the former, and fills the latter.
+func buffersWithin(heapBytes int64) (writeBuffer, logCache int64) {
+	const usual = 64 << 20
+	return min(usual, heapBytes/32), min(usual, heapBytes/64)
+}
+
 // heapLimit leaves a fifth for sockets, stacks of threads and the program itself.
 func heapLimit(memoryCap, offHeap int64) int64 { return max(memoryCap/5*4-offHeap, memoryCap/4) }
 

@@ -67,6 +67,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	}
 	cfg.Limits.Admission = limitHeap(cfg.Limits.CacheBytes)
 	cfg.Limits.HeapBytes, cfg.Limits.PieceBytes = debug.SetMemoryLimit(-1), pieceBytes()
+	cfg.Limits.MemTableBytes, cfg.Limits.LogCacheBytes = buffersWithin(cfg.Limits.HeapBytes)
 	tuning, stopTuning := context.WithCancel(ctx)
 	defer stopTuning()
 	if os.Getenv("GOMAXPROCS") == "" {
