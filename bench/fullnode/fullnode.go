@@ -123,8 +123,9 @@ func (r *run) serve(ctx context.Context) error {
 			r.printf("the first failure: %v", t.FirstMiss)
 		}
 		if err != nil {
-			phaseErr = errors.Join(phaseErr, fmt.Errorf("%s: %w", phase.name, err))
-			r.printf("%s went wrong: %v", phase.name, err)
+			// A second fault on top would take the majority.
+			phaseErr = fmt.Errorf("%s: %w", phase.name, err)
+			break
 		}
 	}
 	end()
