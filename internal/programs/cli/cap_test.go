@@ -21,6 +21,17 @@ func TestCapLeavesRoomForTheStacksOfManyCores(t *testing.T) {
 	assert.EqualValues(t, 384*mib, capWithin(1024*mib, 8*mib, 256))
 }
 
+func TestBuffersThatCatchingUpFillsFitASmallHeap(t *testing.T) {
+	const mib = 1 << 20
+	for _, heap := range []int64{256 * mib, 520 * mib, 1024 * mib} {
+		writeBuffer, logCache := buffersWithin(heap)
+		assert.Less(t, 4*writeBuffer+logCache, heap/6)
+		assert.GreaterOrEqual(t, min(writeBuffer, logCache), int64(4*mib))
+	}
+	writeBuffer, logCache := buffersWithin(4096 * mib)
+	assert.Equal(t, []int64{64 * mib, 64 * mib}, []int64{writeBuffer, logCache}, "a large heap has the usual sizes")
+}
+
 func TestHeapLimitYieldsToHoles(t *testing.T) {
 	const limit = 600
 	assert.EqualValues(t, limit, limitWithHoles(limit, 100, 50, 20))
