@@ -35,8 +35,8 @@ Its tiers sink once they hold an eighth of its size, so the run ended too soon t
 ### Catching up with more CPU
 
 Three shorter runs had `--rows 6000000 --rates 15000`, all stores in memory, and an absence of four minutes with both imports. In the first two, the returning node [ran out of memory](../bugs/950-catching-up-in-1-gib.md).
-The third had smaller buffers, which the program does not have yet. Its node caught up on 0.7 GB of shelf in 46 s with no copy, and every answer was right.
-Reads' p99 meanwhile was still 15 s. The node takes leases while it works off other ranges' entries, and serves those slowly.
+The third had buffers that were sized by the heap, as they now are. Its node caught up on 0.7 GB of shelf in 46 s with no copy, and every answer was right.
+Reads' p99 meanwhile was still 15 s. The node [is given leases before it has applied their ranges' entries](../bugs/951-lease-before-the-log-is-applied.md).
 
 ## Repair
 
