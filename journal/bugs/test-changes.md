@@ -463,3 +463,6 @@ Someone who wrote none of them read these from the diff, up to 9f73320d. The com
 | The fake range of `splitmerge` promotes a learner, where it added a second replica (b6ba4446) | As strict: so does a real range |
 | `TestSliversDoNotPileUpBehindALongMerge` allows 21 young runs, not 27 (618baf6c) | Stricter |
 | The tests of the decoder for a block's prefix are gone (6316ff0e) | They went with their code |
+
+Two later changes have had no second reader. The tests of repeats after a recovery keep the leases at the survivor too, with the same assertions: one failed whenever the leases were put at the other node, whose follower's whole time is rightly earlier.
+S9's planted bug about a trusted floor was then missed, since it showed only with a floor that happened to be low. It now has a test of the plan alone.

@@ -131,7 +131,7 @@ var standbyBugs = []bug{
 	{
 		"S9", "a recovery trusts the floor of a range that missed the promotion",
 		[]edit{{"internal/node/rescue/standby.go", "return r.Standby.Complete", "return r.Floor"}},
-		"./internal/node/rescue", "TestSurvivorThatMissedAPromotionTakesWrites",
+		"./internal/node/rescue", "TestWholeTimeIsBeforeTheLinksThatASurvivorMissed",
 	},
 	{
 		"X7", "a whole recovery keeps restored rows whose outcomes are lost",

@@ -69,3 +69,13 @@ func TestSurveyCountsWhatReplacedAllOfARange(t *testing.T) {
 		require.Equal(t, c.want, restoresOf(state), name)
 	}
 }
+
+// S9: the only survivor of some keys had the links up to 40, and missed the promotion at 60.
+func TestWholeTimeIsBeforeTheLinksThatASurvivorMissed(t *testing.T) {
+	behind := func(r *Replica) { r.Floor, r.Standby = 90, Standby{Job: 7, Created: 10, Complete: 40} }
+	surveys := surveysOf(on(1, 4, 1, "", "m", 1, 2, 3).with(behind), on(1, 9, 1, "m", "", 1, 2, 3), on(2, 9, 1, "m", "", 1, 2, 3))
+	surveys[1].Standby = Standby{Job: 7, Created: 10, Complete: 60, Ended: true}
+	plan, err := NewPlan(surveys, []uint32{3, 4, 5})
+	require.NoError(t, err)
+	require.EqualValues(t, 40, plan.Whole)
+}
