@@ -44,7 +44,7 @@ The third series came after [the flatter write path](../decisions/write-path.md)
 | `e4d3f3fe` | 230,000 | 4198799467 | 37 | 41,423 | 98.3; 147 | 4.3 | 0 | No |
 
 That gives no figure either. The last run's tail arose in four seconds between the two faults, and was not traced. We had guessed that the waits come from touching fresh memory, but writing 36 GB beforehand did not end them.
-The fourth series is the headline, and the old commit did not run beside it.
+The old commit did not run beside the fourth series.
 
 | Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits |
 |---|---|---|---|---|---|---|---|---|
@@ -54,6 +54,60 @@ The fourth series is the headline, and the old commit did not run beside it.
 
 A wrong guess: we expected 10 to 25% less CPU than at `99528cfd`, and none shows. The two ran on different machines, and the cause was not looked for.
 The reads' p99 is what bounds the rate. In the third series their median was 4.0 to 4.5 ms, against the old commit's 3.2 to 3.7 at its lower rates.
+
+The fifth series is the headline. Its rule was set beforehand: after two misses of the limits, lower the rate by 30,000 and count three new runs.
+
+| Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| `72cf4eef` | 200,000 | 1124780495 | 99 | 34,793 | 9.3; 48.4 | 3.7 | 0 | Yes |
+| `76d3cc2a` | 260,000 | 2424115786 | 70 | 41,450 | 11.3; 48.1 | 4.3 | 0 | No |
+| `72cf4eef` | 200,000 | 3438611575 | 109 | 34,647 | 8.4; 41.0 | 3.4 | 0 | Yes |
+| `76d3cc2a` | 260,000 | 2273999427 | 4 | 43,985 | 9.5; 39.4 | 3.7 | 0 | Yes |
+| `72cf4eef` | 200,000 | 2323967657 | 4 | 35,692 | 7.3; 38.7 | 2.9 | 0 | Yes |
+| `76d3cc2a`, with restores | 260,000 | 4079077509 | 13 | 44,828 | 10.8; 56.3 | 4.1 | 0 | No |
+| `72cf4eef` | 200,000 | 2454974916 | 9 | 35,564 | 7.3; 36.6 | 3.2 | 0 | Yes |
+| `76d3cc2a` | 230,000 | 1622775823 | 4 | 42,269 | 9.2; 39.7 | 3.3 | 0 | Yes |
+| `76d3cc2a` | 230,000 | 1380322475 | 1 | 44,563 | 8.5; 33.3 | 2.9 | 0 | Yes |
+| `76d3cc2a` | 230,000 | 2727275651 | 1 | 42,904 | 8.5; 35.6 | 3.8 | 0 | Yes |
+| The same, with TLS | 230,000 | 2847990106 | 1 | 42,359 | 8.8; 35.6 | 3.8 | 0 | Yes |
+| With a `history` of 10 s | 230,000 | 2435013295 | 1 | 41,471 | 8.9; 36.4 | 3.6 | 0 | Yes |
+| From 200 handles | 40,000 | 848736377 | 1 | 11,481 | 3.9; 15.9 | 2.0 | 0 | Yes |
+| At half of the rate | 115,000 | 95802453 | 1 | 32,878 | 7.2; 26.8 | 2.4 | 0 | Yes |
+
+- The run with restores compared 171,940,068 rows. Its seven moments had 10.8 to 12.0 M rows, and took 2.6 to 3.3 s each. Its tail arose in three seconds between the faults, which was not traced.
+- The reads' median hardly falls with the rate: 4.0 to 4.1 ms at 260,000, and 3.4 at 115,000. From slow handles it is 0.8 ms, so [the gaps](../decisions/pacing.md) are the likely reason why half of the rate misses its target.
+- The nodes took 4.6 cores for the slow handles' 40,000 requests/s, and 4.7 for sixteen handles' 115,000.
+- With the short `history`, the probe `compaction_dropped_old_versions` had 3, 2 and 2 hits on the nodes. After the traffic, the first index row could still be read as of 45 s before, so not every range had been collected up to the setting.
+
+## The standby
+
+The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see the lag pass its peak. There was no time for a third run.
+
+| Seed | Wait | Whole run, s | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | Equal fingerprints | The primary's p99: reads, transactions, ms |
+|---|---|---|---|---|---|---|---|
+| 583407912 | 162 | 328 | 42.2, 4.2, 12.4 | 444, 1,189 | 2.56 | 11 of 11 | 141, 204 |
+| Not kept | 392 | Not ended in 420 | | | | | |
+
+The lag peaked 100 s into the traffic, after the import's commit, a cut in the network and a kill of the blob server. Two seconds later it was 3 s. No request failed.
+
+The second run's output was lost when it was stopped. Its host was busy, as in the other runs on this page that did not end, but **a hang is not ruled out.**
+
+## A partner's file, and purges
+
+These followed the drills, on their machine and commit. None had half a second of waiting. Memory is the largest server's peak.
+
+| Run | Seed | Seconds | Core-seconds | Memory, MiB |
+|---|---|---|---|---|
+| 5 M lines at the default pace, with the traffic's CPU; PostgreSQL 18.6 | 4037933723 | 30.85; 62.82 | 122; 133 | 2,132; 4,186 |
+| Import of 30 M rows; their purge | 1139854785 | 9.88; 2.71 | 56; 27 | 2,379; 1,982 |
+| 6 M | 1635242632 | 2.40; 0.65 | 12; 6 | 1,462; 1,474 |
+| 30 M | 732750530 | 10.25; 2.97 | 56; 30 | 1,895; 1,832 |
+| 60 M | 3467315491 | 21.18; 5.48 | 123; 56 | 2,124; 2,124 |
+
+We had [expected 2.5 times the speed of `MERGE`](../decisions/bulk-changes.md#what-requests-wait-for), and got 2.04. The file took the time that was expected, but PostgreSQL had taken 74.0 s before, so the margin is less than its own variation.
+The reads' p99 went from 4.22 to 5.38 ms, and the transactions' from 17.28 to 19.20. The reads' was 6 to 9 ms in the first eight seconds, 12 in the last, and 3.8 to 5.6 between.
+
+No purge passed its import's peak of memory by more than 12 MiB. None was timed on nodes that had just started, where its own need would show.
 
 ## Stores that merge in tiers
 
