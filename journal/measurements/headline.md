@@ -81,7 +81,7 @@ The fifth series is the headline. Its rule was set beforehand: after two misses 
 
 ## The standby
 
-The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see the lag pass its peak. There was no time for a third run.
+The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see the lag pass its peak.
 
 | Seed | Wait | Whole run, s | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | Equal fingerprints | The primary's p99: reads, transactions, ms |
 |---|---|---|---|---|---|---|---|
@@ -91,6 +91,10 @@ The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see t
 The lag peaked 100 s into the traffic, after the import's commit, a cut in the network and a kill of the blob server. Two seconds later it was 3 s. No request failed.
 
 The second run's output was lost when it was stopped. Its host was busy, as in the other runs on this page that did not end, but **a hang is not ruled out.**
+
+Two more tries did not settle that. At `7fac4673`, seed 1332788987 waited 1,966 s for its cores, and was stopped after 430 s. Only the end of its stack dump was kept.
+It had used 5,409 s of the host's CPU, and the other stopped run 5,380, where the run that ended took 5,639. That suggests that both were slow, and near their ends.
+Seed 812949889 then met a full disk as it loaded, presumably from the stopped run's stores.
 
 ## A partner's file, and purges
 
