@@ -32,7 +32,11 @@ func (c *client) restoreYard(ctx context.Context) {
 		return
 	}
 	spoil := c.recorder.Begin(history.Txn, "yard-fill")
-	if c.writeYard(ctx, spoil, append(c.yardWrites(spoil, yard, yardRows/2), history.Write{Verb: history.Delete, Key: sentinel})) == 0 || c.addLink(ctx, false) != nil {
+	spoiledAt := c.writeYard(ctx, spoil, append(c.yardWrites(spoil, yard, yardRows/2), history.Write{Verb: history.Delete, Key: sentinel}))
+	if spoiledAt == 0 {
+		return
+	}
+	if err := c.addLink(ctx, false); err != nil {
 		return
 	}
 	var meanwhile sync.WaitGroup

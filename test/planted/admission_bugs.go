@@ -45,7 +45,7 @@ var admissionBugs = []bug{
 	},
 	{
 		"P10", "a follower that a majority needs waits for its turn to catch up",
-		[]edit{{"internal/ranges/replica/catchup.go", "absent != 0 || r.lead.probes.tries >= probesUntilNeeded || ", ""}},
+		[]edit{{"internal/ranges/replica/catchup.go", "absent == 0 && r.lead.probes.tries < probesUntilNeeded", "true"}},
 		storeTests, "TestFollowerThatAMajorityNeedsIsRecalledAtOnce",
 	},
 }

@@ -52,7 +52,7 @@ var sealBugs = []bug{
 	},
 	{
 		"R15", "one keeper is enough to lift a seal",
-		[]edit{{"internal/ranges/seal/duty.go", "len(s.Tickets)-len(d.forgotten) < confirmations && ", ""}},
+		[]edit{{"internal/ranges/seal/duty.go", "len(s.Tickets)-len(d.forgotten) < confirmations", "true"}},
 		storeTests, oldDiskUnderSeal + "one_keeper",
 	},
 	{

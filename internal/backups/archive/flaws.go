@@ -85,7 +85,7 @@ func Recheck(ctx context.Context, store blob.Store, c chain.Chain) error {
 
 // withdrawFlaw empties a note that it cannot delete, since backups need no right to delete.
 func withdrawFlaw(ctx context.Context, store blob.Store, l chain.Link) error {
-	if store.Delete(ctx, l.FlawName()) == nil {
+	if err := store.Delete(ctx, l.FlawName()); err == nil {
 		return nil
 	}
 	return store.Put(ctx, l.FlawName(), nil)

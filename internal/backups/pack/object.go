@@ -99,7 +99,11 @@ func (s *objects) end(ctx context.Context) error {
 	}
 	s.stored += uint64(o.size())
 	s.begin(o.held)
-	if o.spooledBytes == 0 || !o.spill() {
+	spilled := false
+	if o.spooledBytes != 0 {
+		spilled = o.spill()
+	}
+	if !spilled {
 		return s.upload(ctx, &o)
 	}
 	o.held = nil

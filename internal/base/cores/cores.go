@@ -49,7 +49,11 @@ func FollowLoad(ctx context.Context) {
 		if g.threads != before {
 			runtime.GOMAXPROCS(min(g.threads+sleepers, g.most))
 		}
-		if g.threads < g.most && marking.due(readHeap(&samples)) {
+		if g.threads >= g.most {
+			continue
+		}
+		collect := marking.due(readHeap(&samples))
+		if collect {
 			runtime.GOMAXPROCS(g.most)
 			runtime.GC()
 			runtime.GOMAXPROCS(min(g.threads+sleepers, g.most))

@@ -109,8 +109,11 @@ func unpack(text string) (_ *wire.Cursor, _ Proof, whole bool) {
 		return nil, nil, false
 	}
 	data, sum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
+	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(sum) {
+		return nil, nil, false
+	}
 	c := &wire.Cursor{}
-	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(sum) || c.UnmarshalVT(data) != nil {
+	if err := c.UnmarshalVT(data); err != nil {
 		return nil, nil, false
 	}
 	atEnd := c.Until == 0 && len(c.Key) == 0

@@ -78,7 +78,11 @@ func (tx *Tx) readTogether(reads []keyRead) error {
 			locks = append(locks, read.span.Start)
 		}
 	}
-	if len(locks) > 0 && tx.skips(locks...) {
+	skipped := false
+	if len(locks) > 0 {
+		skipped = tx.skips(locks...)
+	}
+	if skipped {
 		for i := range reads {
 			reads[i].lock = false
 		}

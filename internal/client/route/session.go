@@ -93,7 +93,8 @@ func (s *session) enqueue(w *waiter) {
 func (s *session) hurry(waiters ...*waiter) {
 	s.queueMu.Lock()
 	for _, w := range waiters {
-		if s.accepts(w) {
+		hasCredit := s.accepts(w)
+		if hasCredit {
 			s.urgent = append(s.urgent, w)
 		}
 	}

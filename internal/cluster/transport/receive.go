@@ -92,7 +92,10 @@ func (t *Transport) receiveMessages(stream *rpc.Stream) error {
 		if joined {
 			stream.Lend(reactor.Replication, func(frame []byte) bool {
 				b, err = from.decode(frame)
-				if err != nil || !from.deliverAtOnce(b) {
+				if err != nil {
+					return false
+				}
+				if delivered := from.deliverAtOnce(b); !delivered {
 					return false
 				}
 				b = nil

@@ -77,7 +77,10 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		if err == nil {
 			return nil, nil
 		}
-		if s.note(ctx, err) != nil || !pace.Sleep(ctx, pollEvery) {
+		if noteErr := s.note(ctx, err); noteErr != nil {
+			return nil, err
+		}
+		if !pace.Sleep(ctx, pollEvery) {
 			return nil, err
 		}
 	}

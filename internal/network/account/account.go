@@ -132,8 +132,11 @@ func (a *Account) CloseWrite() error {
 func (a *Account) Read(p []byte) (int, error) {
 	n, err := a.Conn.Read(p)
 	a.activeAt.Store(int64(a.book.now()))
-	if a.is() == Arriving && a.read.Add(int64(n)) > handshakeBytes {
-		a.Raise(Stranger)
+	if a.is() == Arriving {
+		total := a.read.Add(int64(n))
+		if total > handshakeBytes {
+			a.Raise(Stranger)
+		}
 	}
 	return n, err
 }

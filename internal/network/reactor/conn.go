@@ -73,7 +73,7 @@ func (r *Reactor) Adopt(c *Conn) {
 	}
 	c.life.Lock()
 	defer c.life.Unlock()
-	if r.register(c, tcp) == nil {
+	if err := r.register(c, tcp); err == nil {
 		_ = tcp.Close() // The socket lives on under its other descriptor.
 	}
 }
@@ -256,9 +256,12 @@ func (c *Conn) write(p []byte, waits bool) (written int, err error) {
 			return written, failure(errno)
 		case !waits:
 			return written, nil
-		case c.full.Swap(true): // Otherwise room may have come unannounced.
-			<-c.writable
-			c.full.Store(false)
+		default:
+			wasFull := c.full.Swap(true)
+			if wasFull { // Otherwise room may have come unannounced.
+				<-c.writable
+				c.full.Store(false)
+			}
 		}
 	}
 	return written, nil

@@ -120,7 +120,9 @@ func (s *Service) CheckOrder(ctx context.Context, req *api.OrderNodeRequest) (*a
 		return &api.CheckOrderResponse{}, nil
 	}
 	if kind == wire.Order_DECOMMISSION && s.cfg.Members.Live(m.Store) {
-		if left := s.ask(ctx, m.Store).GetReplicas(); s.headway.note(req.Node, left, time.Now()) {
+		left := s.ask(ctx, m.Store).GetReplicas()
+		advancing := s.headway.note(req.Node, left, time.Now())
+		if advancing {
 			return &api.CheckOrderResponse{Remaining: "it has yet to give up " + count(int(left), "range")}, nil
 		}
 	}

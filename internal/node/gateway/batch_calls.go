@@ -67,7 +67,10 @@ func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, 
 			answer.Rest = publicSpan(rest)
 		}
 		size := answer.SizeVT()
-		if size <= account.SmallAnswer || h.room != nil || h.answerRoom(ctx).Try(heldCopies*size) {
+		if size <= account.SmallAnswer || h.room != nil {
+			return answer, nil
+		}
+		if reserved := h.answerRoom(ctx).Try(heldCopies * size); reserved {
 			return answer, nil
 		}
 		h.release()

@@ -89,7 +89,8 @@ func (b *batchStream) begin(call *api.Call, m *message) {
 	case !b.budget.HasRoom(admission.New, callCost):
 		b.refuse(call, errOverloaded)
 		return
-	case !t.held.Try(openBytes):
+	}
+	if reserved := t.held.Try(openBytes); !reserved {
 		b.refuse(call, errNoAccount)
 		return
 	}
@@ -173,8 +174,10 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 	// What a commit brings is covered by its message to the end.
 	if !s.Commit {
 		t.kept += s.SizeVT() + rowBytes*(1+len(s.Writes)+len(s.Keys))
-		if t.kept > account.CallBytes && !t.held.Try(openBytes+t.kept) {
-			return nil, errNoAccount
+		if t.kept > account.CallBytes {
+			if reserved := t.held.Try(openBytes + t.kept); !reserved {
+				return nil, errNoAccount
+			}
 		}
 	}
 	for _, w := range s.Writes {

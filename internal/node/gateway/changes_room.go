@@ -32,7 +32,10 @@ func (s *feedSender) reserve(batch feed.Batch) (wait func() error) {
 		size += len(v.Key) + len(v.Value) + rowOverhead
 	}
 	s.periodBytes += size
-	if s.periodBytes <= account.SmallAnswer || s.turn != nil || s.room.Try(heldWith(size)) {
+	if s.periodBytes <= account.SmallAnswer || s.turn != nil {
+		return nil
+	}
+	if reserved := s.room.Try(heldWith(size)); reserved {
 		return nil
 	}
 	return func() error {

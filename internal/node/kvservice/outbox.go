@@ -105,9 +105,11 @@ func (o *outbox) add(resp *wire.Response, read bool, held share) bool {
 		held.release(o.budget)
 		return true
 	}
-	if read && !o.fits(size) {
-		o.mu.Unlock()
-		return false
+	if read {
+		if charged := o.fits(size); !charged {
+			o.mu.Unlock()
+			return false
+		}
 	}
 	last := o.owed.Add(-1) == 0
 	f := o.open()
@@ -174,7 +176,10 @@ func (o *outbox) addFound(found *rpc.Frame, count, reserved int) {
 func (o *outbox) addPassed(id uint64, found wire.Found) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed || !o.fits(len(found.Value)) {
+	if o.closed {
+		return false
+	}
+	if charged := o.fits(len(found.Value)); !charged {
 		return false
 	}
 	last := o.owed.Add(-1) == 0

@@ -33,7 +33,9 @@ func (st *stream) Passed(id uint64, answer wire.Answer) {
 		}
 	}
 	resp := &wire.Response{}
-	if answer.IsFound || answer.Bytes == nil || resp.UnmarshalVT(answer.Bytes) != nil {
+	if answer.IsFound || answer.Bytes == nil {
+		resp.Redirect = true
+	} else if err := resp.UnmarshalVT(answer.Bytes); err != nil {
 		resp = &wire.Response{Redirect: true}
 	}
 	resp.Id = id

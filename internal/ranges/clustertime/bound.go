@@ -149,7 +149,9 @@ func (k *Keeper) agreedCeiling(now Instant) hlc.Timestamp {
 			}
 		}
 	}
-	if size := beyond(ofHeard); b.ofHeard.lasted(size > 0, now.Mono) >= size {
+	size := beyond(ofHeard)
+	lasted := b.ofHeard.lasted(size > 0, now.Mono)
+	if lasted >= size {
 		agreed = max(agreed, ofHeard)
 	}
 	b.agreed, b.agreedAt, b.peak = agreed, now.Mono, k.peakOfPeers()

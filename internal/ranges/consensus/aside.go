@@ -30,7 +30,10 @@ func (g *Group) SetAside(absent uint32) {
 // Recall has the follower that is set aside catch up.
 func (g *Group) Recall() {
 	g.absent = 0
-	if g.node == nil && !g.resend() {
+	if g.node != nil {
+		return
+	}
+	if resent := g.resend(); !resent {
 		g.unsettle(true)
 	}
 }

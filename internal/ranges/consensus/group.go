@@ -118,7 +118,17 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 // Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
-		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && s.succeed(m, g.machine.State.Range) || s.elect(m) || s.step(m) {
+		handled := false
+		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
+			handled = s.succeed(m, g.machine.State.Range)
+		}
+		if !handled {
+			handled = s.elect(m)
+		}
+		if !handled {
+			handled = s.step(m)
+		}
+		if handled {
 			g.carryOut()
 			if m.Reject && s.resent.blind && s.resent.to.serial == s.aside {
 				g.Recall()

@@ -265,8 +265,10 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 			partsOrdered.Hit()
 			return await(earlier.Changed())
 		}
-		if len(in.Part.Adds) > 0 && !h.sum(in, counters) {
-			return verdict{}
+		if len(in.Part.Adds) > 0 {
+			if summed := h.sum(in, counters); !summed {
+				return verdict{}
+			}
 		}
 		cmd.Timestamp, cmd.Writes, cmd.Author = req.Timestamp, in.Writes, in.Part.Author
 		if isOwn(in.Part.Id) && len(in.Writes) > 0 {

@@ -177,7 +177,9 @@ func (t *Table) announce(out output) {
 	t.settled.Store(t.machine.settled)
 	t.resumed.Store(t.machine.vouching.resumed)
 	t.voucher.Store(t.machine.vouching.voucherID())
-	if ok := t.machine.time.ClockOK(); t.clockOK.Swap(ok) != ok {
+	ok := t.machine.time.ClockOK()
+	wasOK := t.clockOK.Swap(ok)
+	if wasOK != ok {
 		if ok {
 			t.cfg.Logger.Info("the clock agrees with other nodes again")
 		} else {

@@ -65,7 +65,8 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			save = true
 			break
 		}
-		if r.advance(e.Index, e.Term, c).accepted {
+		accepted := r.advance(e.Index, e.Term, c).accepted
+		if accepted {
 			write(batch, c, r.records.Apply)
 			if c.ReleaseTo == r.env.Store || c.ReleaseTo == 0 && c.Locks != nil {
 				r.handover = txn.Received(c.Locks, r.env.Mono())

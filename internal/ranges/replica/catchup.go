@@ -83,7 +83,13 @@ func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 	case aside == 0:
 		r.group.SetAside(absent)
 	case !r.inTouch(r.member(aside).Store):
-	case absent != 0 || r.lead.probes.tries >= probesUntilNeeded || r.mayRecall(r.member(aside).Store, lacks, now):
+	default:
+		if absent == 0 && r.lead.probes.tries < probesUntilNeeded {
+			gotTurn := r.mayRecall(r.member(aside).Store, lacks, now)
+			if !gotTurn {
+				break
+			}
+		}
 		r.lead.probes.due, poll = now+retryTime, true
 		r.group.Recall()
 		if lacks >= mostCatchUp {

@@ -258,7 +258,8 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		e.due, e.backoff = 0, 0
 		return due
 	}
-	if !r.mayCampaign(now) {
+	gotTurn := r.mayCampaign(now)
+	if !gotTurn {
 		return due
 	}
 	r.campaign(now)

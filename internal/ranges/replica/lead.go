@@ -385,9 +385,11 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	lead.last = last
 	if !stuck {
 		lead.probes.heeded(now)
-	} else if now >= lead.probes.due && r.mayRepeat(now) {
-		lead.probes.sent(now)
-		r.group.ProbeLaggards()
+	} else if now >= lead.probes.due {
+		if gotTurn := r.mayRepeat(now); gotTurn {
+			lead.probes.sent(now)
+			r.group.ProbeLaggards()
+		}
 	}
 	return lowest < last
 }

@@ -13,8 +13,10 @@ func (r *Replica) needsAnswers() bool {
 
 // mayRepeat is asked when a repeat is due. One turn does for all that are due at the same time.
 func (r *Replica) mayRepeat(now time.Duration) bool {
-	if r.lead.repeated != now && !r.needsAnswers() && !r.takeTurn(&r.repeating, &r.env.Repeats) {
-		return false
+	if r.lead.repeated != now && !r.needsAnswers() {
+		if gotTurn := r.takeTurn(&r.repeating, &r.env.Repeats); !gotTurn {
+			return false
+		}
 	}
 	r.lead.repeated = now
 	return true

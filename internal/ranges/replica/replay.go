@@ -27,15 +27,17 @@ func Replay(engine *mvcc.Engine, log *raftlog.Group, m *command.Machine, visit f
 			c, err := consensus.Decode(e)
 			if err == nil && c.GetAbsorb() != 0 {
 				trial := command.Machine{State: m.State, Progress: m.Progress.CloneVT()}
-				if trial.Apply(e.Index, e.Term, c) {
+				if accepted := trial.Apply(e.Index, e.Term, c); accepted {
 					err = checkFrozen(engine, c, m.State.Range)
 				}
 			}
 			if errors.Is(err, errNotFrozen) {
 				return nil
 			}
-			if err == nil && m.Apply(e.Index, e.Term, c) {
-				err = visit(c)
+			if err == nil {
+				if accepted := m.Apply(e.Index, e.Term, c); accepted {
+					err = visit(c)
+				}
 			}
 			if err != nil {
 				return err

@@ -163,7 +163,11 @@ func (r *Replica) hasGranted(holder wire.StoreID, ceiling hlc.Timestamp) bool {
 func (r *Replica) acceptSeal(leader *wire.Replica, m *wire.RangeMessage) {
 	backed, bound := r.backing.Bound()
 	follows := bound && backed == lease.ID{Holder: leader.Store, Term: m.Term} && r.group.Status().Term == m.Term
-	if follows && r.Vouched() && r.group.LastIndex() >= m.Index && r.hasGranted(leader.Store, m.Ceiling) && r.rely(m.Seal.GetOffered()) {
+	fit := follows && r.Vouched() && r.group.LastIndex() >= m.Index && r.hasGranted(leader.Store, m.Ceiling)
+	if !fit {
+		return
+	}
+	if relied := r.rely(m.Seal.GetOffered()); relied {
 		r.tell(leader, &wire.RangeMessage{Kind: wire.RangeMessage_SEALED, Term: m.Term, Seal: &wire.SealNote{Offered: r.sealing.relied.Load()}})
 	}
 }

@@ -99,8 +99,10 @@ func (b *Book) askToLift(r round, d *duty) {
 		keeper := ticket.Keeper.GetStore()
 		req := r.ask(keeper, func(*wire.SealAnswer) {
 			d.forgotten[keeper] = true
-			if len(s.Tickets)-len(d.forgotten) < confirmations && b.release(d) {
-				liftedByKeepers.Hit()
+			if len(s.Tickets)-len(d.forgotten) < confirmations {
+				if news := b.release(d); news {
+					liftedByKeepers.Hit()
+				}
 			}
 		})
 		req.Forget = append(req.Forget, ticket)

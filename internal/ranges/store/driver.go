@@ -162,7 +162,9 @@ func (d *driver) apply(now time.Duration) error {
 		return err
 	}
 	for _, r := range d.polled {
-		if l := d.store.loopOf(r); r.Applied() || r.HasMail() {
+		l := d.store.loopOf(r)
+		more := r.Applied()
+		if more || r.HasMail() {
 			l.setDirty(r)
 		} else if r.Schedule.Stirred {
 			r.Schedule.Stirred = false

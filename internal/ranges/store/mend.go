@@ -111,7 +111,8 @@ func (s *Store) atRest(r *replica.Replica, also func()) (command.Machine, error)
 	found := make(chan command.Machine, 1)
 	host{s}.Post(r, func() {
 		r.AtRest(func(m command.Machine) {
-			if !taken.Swap(true) && m.State != nil {
+			late := taken.Swap(true)
+			if !late && m.State != nil {
 				also()
 			}
 			found <- m

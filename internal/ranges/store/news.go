@@ -47,7 +47,8 @@ func (n *news) moved(m *wire.Move) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.moves[n.moveCount.Load()%keptMoves] = m
-	if n.moveCount.Add(1)%(keptMoves/8) == 0 {
+	count := n.moveCount.Add(1)
+	if count%(keptMoves/8) == 0 {
 		pace.Signal(n.signal)
 	} else {
 		n.signalLater.WakeAfter(gatherMoves)

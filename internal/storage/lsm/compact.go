@@ -57,8 +57,10 @@ func (db *DB) keepCompacting() {
 		if err != nil {
 			db.complainOfCompaction(err)
 			failures++
-			if isFull(err) && db.makeRoom() {
-				failures = 1
+			if isFull(err) {
+				if freed := db.makeRoom(); freed {
+					failures = 1
+				}
 			}
 			_ = afterFailure.Wait(db.closing, failures) // the loop looks at db.closing
 			continue

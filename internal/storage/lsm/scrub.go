@@ -61,7 +61,11 @@ func (db *DB) Scrub(ctx context.Context, period func() time.Duration) {
 	for saved := time.Now(); ctx.Err() == nil; {
 		db.scrubbed.Store(new(p))
 		resting := p.Table == 0 && time.Since(p.Began).Abs() < period()
-		if resting || db.Damage() != nil || !db.scrubNext(ctx, &p, period) {
+		advanced := false
+		if !resting && db.Damage() == nil {
+			advanced = db.scrubNext(ctx, &p, period)
+		}
+		if !advanced {
 			pace.Sleep(ctx, pace.Coarse(scrubPoll))
 		} else if p.Table == 0 || time.Since(saved) >= scrubSaveEvery {
 			saved = save()

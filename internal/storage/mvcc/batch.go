@@ -160,8 +160,10 @@ func (e *Engine) announce(written *lsm.Batch) error {
 			return err
 		}
 		e.dead.wrote(v.Key)
-		if v.Deleted && v.Import == 0 && e.deletions.sample() {
-			samples = append(samples, bytes.Clone(v.Key))
+		if v.Deleted && v.Import == 0 {
+			if picked := e.deletions.sample(); picked {
+				samples = append(samples, bytes.Clone(v.Key))
+			}
 		}
 		n++
 		if n == len(group) {

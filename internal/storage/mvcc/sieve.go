@@ -81,7 +81,7 @@ func (s *sieve) horizonOf(key []byte) *Horizon {
 // droppable spares hidden rows, which their import may yet move up.
 func (s *sieve) droppable(stored entry.Entry, outcomes Outcomes) bool {
 	var v rows.Entry
-	if decodeVersion(&v, stored) != nil || outcomes.hides(&v) {
+	if err := decodeVersion(&v, stored); err != nil || outcomes.hides(&v) {
 		return false
 	}
 	if !s.dropped {
@@ -107,8 +107,11 @@ func (e *Engine) WorthCollecting(s span.Span, threshold hlc.Timestamp) (bool, er
 		}
 		// For an estimate, all imports may count as committed.
 		c := e.keyCursor(key[1:], threshold, false)
-		if c.valid && (c.Deleted || c.Timestamp > ts) && c.version(ts) && c.Timestamp == ts {
-			garbage++
+		if c.valid && (c.Deleted || c.Timestamp > ts) {
+			found := c.version(ts)
+			if found && c.Timestamp == ts {
+				garbage++
+			}
 		}
 		return c.close()
 	})

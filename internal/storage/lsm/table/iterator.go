@@ -133,7 +133,10 @@ func (it *Iterator) Prev() []byte {
 		s.inPage--
 		if s.inPage < 0 {
 			s.inTop--
-			if s.inTop < 0 || !it.openPage(s) {
+			if s.inTop < 0 {
+				return nil
+			}
+			if opened := it.openPage(s); !opened {
 				return nil
 			}
 			s.inPage = len(s.page.items) - 1

@@ -58,7 +58,8 @@ func (t *Table) Verify(within span.Span, pause func(bytes int64) error) (Finding
 // index checks an index that has so many levels, and all that it lists.
 func (v *verifier) index(at extent, keys span.Span, levels int) {
 	var x index
-	if v.failed(v.twin.readIndex(&x, at, false), keys) {
+	err := v.twin.readIndex(&x, at, false)
+	if noted := v.failed(err, keys); noted {
 		return
 	}
 	for i := 0; i < len(x.items) && v.err == nil; i++ {
@@ -68,8 +69,11 @@ func (v *verifier) index(at extent, keys span.Span, levels int) {
 		case !keys.Overlaps(v.within):
 		case levels > 1:
 			v.index(x.extent(i), keys, levels-1)
-		case v.failed(v.block(x.extent(i)), keys):
-			v.Entries = true
+		default:
+			err := v.block(x.extent(i))
+			if noted := v.failed(err, keys); noted {
+				v.Entries = true
+			}
 		}
 		keys.Start = last
 	}

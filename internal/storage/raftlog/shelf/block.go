@@ -84,8 +84,12 @@ func (b Block) Unpack() (*wire.RangeMessage, error) {
 	if size, err := s2.DecodedLen(b[blockHead:]); err != nil || size > maxBlockBytes {
 		return nil, errBadBlock
 	}
+	encoded, err := s2.Decode(nil, b[blockHead:])
+	if err != nil {
+		return nil, errBadBlock
+	}
 	m := &wire.RangeMessage{}
-	if encoded, err := s2.Decode(nil, b[blockHead:]); err != nil || m.UnmarshalVTUnsafe(encoded) != nil || len(m.Entries) == 0 {
+	if err := m.UnmarshalVTUnsafe(encoded); err != nil || len(m.Entries) == 0 {
 		return nil, errBadBlock
 	}
 	return m, nil

@@ -125,8 +125,10 @@ func write(out io.Writer, appends iter.Seq[*wire.RangeMessage]) (size uint64, er
 // replica that they are for may have more in its log than is known.
 func (s *Shelf) After(p Place) iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		for f, ok := s.fileFrom(0); ok && s.read(f, &p, yield); f, ok = s.fileFrom(f.number + 1) {
-			continue
+		for f, ok := s.fileFrom(0); ok; f, ok = s.fileFrom(f.number + 1) {
+			if more := s.read(f, &p, yield); !more {
+				return
+			}
 		}
 	}
 }
