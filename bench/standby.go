@@ -180,6 +180,9 @@ func (d *standbyDrill) owner(ctx context.Context) (*dev.Node, error) {
 		if err != nil {
 			return nil, err
 		}
+		if job.Parked || job.Finished != 0 {
+			return nil, fmt.Errorf("the standby's job will get no node: %+v", job)
+		}
 		if i := slices.IndexFunc(nodes, func(n *dev.Node) bool { return n.ID == job.Node }); i >= 0 {
 			return nodes[i], nil
 		}

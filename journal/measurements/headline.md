@@ -90,11 +90,14 @@ The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see t
 
 The lag peaked 100 s into the traffic, after the import's commit, a cut in the network and a kill of the blob server. Two seconds later it was 3 s. No request failed.
 
-The second run's output was lost when it was stopped. Its host was busy, as in the other runs on this page that did not end, but **a hang is not ruled out.**
+The second run's output was lost when it was stopped. Its host was busy, as in the other runs on this page that did not end.
 
-Two more tries did not settle that. At `7fac4673`, seed 1332788987 waited 1,966 s for its cores, and was stopped after 430 s. Only the end of its stack dump was kept.
-It had used 5,409 s of the host's CPU, and the other stopped run 5,380, where the run that ended took 5,639. That suggests that both were slow, and near their ends.
+Two more tries did not tell slowness from a hang. At `7fac4673`, seed 1332788987 waited 1,966 s for its cores, and was stopped after 430 s. Only the end of its stack dump was kept.
+It had used 5,409 s of the host's CPU, and the other stopped run 5,380, where the run that ended took 5,639. We took both for slow, and near their ends, which was wrong.
 Seed 812949889 then met a full disk as it loaded, presumably from the stopped run's stores.
+
+At `98fbc3ee`, seed 360939973 waited 797 s for its cores and was stopped after 800 s, with its stacks. It had waited nine minutes for [the standby's job to get a node](../bugs/1180-standby-parked-by-crashes.md).
+Its primary was up to 42 s behind its clients, and the lag had reached 33 s when the traffic ended.
 
 ## A partner's file, and purges
 

@@ -112,7 +112,10 @@ func (h *Handle) Checkpoint() []byte { return h.record.Load().Checkpoint }
 
 // Save durably replaces the checkpoint. It fails if another node has adopted the job.
 func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
-	steady := time.Since(h.since) >= steadyAfter
+	return h.save(ctx, checkpoint, time.Since(h.since) >= steadyAfter)
+}
+
+func (h *Handle) save(ctx context.Context, checkpoint []byte, steady bool) error {
 	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint, steady) })
 }
 

@@ -49,6 +49,15 @@ func (s *state) loseOwner() {
 	}
 }
 
+// Survived clears the count of lost owners. A job that never ends calls it after a whole round of its work: if that work
+// had ended the earlier owners, it would have ended this one too.
+func (h *Handle) Survived(ctx context.Context) error {
+	if h.record.Load().OwnersLost == 0 {
+		return nil
+	}
+	return h.save(ctx, h.Checkpoint(), true)
+}
+
 // park leaves a job unfinished, with a claim that never lapses.
 func (s *state) park() {
 	s.record.Job.Parked = true

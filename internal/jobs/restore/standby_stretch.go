@@ -43,7 +43,11 @@ func loadInTime(ctx context.Context, load func(context.Context) (chain.Catalog, 
 
 // keepUp applies the next stretch or, if there is none, waits a while for one.
 func (s *standby) keepUp(ctx context.Context) error {
-	if moved, err := s.advance(ctx); moved || err != nil {
+	moved, err := s.advance(ctx)
+	if err == nil {
+		err = s.handle.Survived(ctx)
+	}
+	if moved || err != nil {
 		return err
 	}
 	s.handle.Report("waiting for a link", 0, 0, "")
