@@ -33,6 +33,8 @@ const (
 	// range is unserved for that long.
 	slowLease = 2 * time.Second
 	slowRest  = 15 * time.Second
+	// So it is if a lease that must move was refused no sooner than this, as it is for a store that is catching up.
+	slowRefusal = 500 * time.Millisecond
 	// A store whose new replica failed after stuckMove or longer is shunned for shunFactor times as long, up to longestShun.
 	// That leaves the time to try several others. Quicker failures are usual, and say nothing of the store.
 	stuckMove   = 10 * time.Second
@@ -70,6 +72,8 @@ type Move struct {
 
 	work, bytes, writes float64
 	began               time.Duration
+	// anyHeir says that the lease must go, to this store or another.
+	anyHeir bool
 }
 
 // ChangesReplicas reports whether the move is of more than the lease.
@@ -181,7 +185,8 @@ func (p *Planner) Began(late time.Duration) {
 // Done ends a move.
 func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
 	delete(p.moving, m.Range.Id)
-	if !m.ChangesReplicas() && now-m.began >= slowLease {
+	took := now - m.began
+	if !m.ChangesReplicas() && took >= slowLease || m.anyHeir && !succeeded && took >= slowRefusal {
 		p.slowUntil[m.LeaseTo] = now + slowRest
 	}
 	if succeeded {
@@ -189,7 +194,7 @@ func (p *Planner) Done(now time.Duration, m Move, succeeded bool) {
 		return
 	}
 	p.resting[m.Range.Id] = now + failureRest
-	if took := now - m.began; m.Add != 0 && took >= stuckMove {
+	if m.Add != 0 && took >= stuckMove {
 		p.shunned[m.Add] = now + min(shunFactor*took, longestShun)
 	}
 }

@@ -49,7 +49,7 @@ func (r *planning) handOver(c *candidate, why string) {
 		others = atHome
 	}
 	if to := r.drawLight(others, r.leasesOn); to != nil {
-		r.start(c, Move{LeaseTo: to.ID, Why: why})
+		r.start(c, Move{LeaseTo: to.ID, Why: why, anyHeir: true})
 	}
 }
 

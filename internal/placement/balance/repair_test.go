@@ -51,7 +51,8 @@ func TestRepairGoesWhereThereIsRoom(t *testing.T) {
 func TestLeaseThatMustGoIsNotOfferedAgainToAStoreThatDidNotTakeIt(t *testing.T) {
 	cluster := NewCluster([]Store{{ID: 1, Live: true, Slow: true}, {ID: 2, Live: true, Leases: 100}, {ID: 3, Live: true}}, simLimits)
 	held := []Range{{Descriptor: &wire.Descriptor{Id: 1, Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}, Held: true}}
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
+		took := []time.Duration{slowLease, slowRefusal}[seed/20]
 		planner := NewPlanner(1, rand.New(rand.NewPCG(seed, 2)))
 		var offered []wire.StoreID
 		for try := range time.Duration(3) {
@@ -59,7 +60,7 @@ func TestLeaseThatMustGoIsNotOfferedAgainToAStoreThatDidNotTakeIt(t *testing.T) 
 			plan := planner.Plan(now, cluster, held, false)
 			require.Len(t, plan, 1)
 			offered = append(offered, plan[0].LeaseTo)
-			planner.Done(now+slowLease, plan[0], false)
+			planner.Done(now+took, plan[0], false)
 		}
 		assert.NotEqual(t, offered[0], offered[1])
 	}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -22,6 +23,8 @@ type reshaper struct {
 	merging bool
 	// placed is when an operator last asked for the lease to be here.
 	placed time.Time
+	// inquiry is the store whose answer a handoff waits for, until the replica has taken note.
+	inquiry atomic.Uint32
 }
 
 // informed returns the shaper, ready for a decision.
@@ -52,6 +55,14 @@ func (h *Holder) CurrentFollowers() []wire.StoreID {
 	return h.reshaper.shaper.followers.Current
 }
 
+// TakeInquiry returns, once, a follower that should be asked how far it has applied the log. Otherwise it returns zero.
+func (h *Holder) TakeInquiry() wire.StoreID {
+	if h.reshaper.inquiry.Load() == 0 {
+		return 0
+	}
+	return h.reshaper.inquiry.Swap(0)
+}
+
 // finishReplicaChange sees to a change that nobody is asking for any more.
 func (h *reshaper) finishReplicaChange(mono time.Duration) {
 	h.carryOut(nil, h.informed(mono).finishReplicaChange())
@@ -75,6 +86,9 @@ func (h *reshaper) carryOut(c *Call, m move) verdict {
 			c.begun = true
 		}
 		return h.change(m.change)
+	case m.inquire != 0:
+		h.inquiry.Store(m.inquire)
+		h.wake(false)
 	case m.nudge:
 		h.wake(false)
 	}

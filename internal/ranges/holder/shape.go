@@ -23,6 +23,8 @@ type Followers struct {
 	// given generation.
 	Ready      []wire.StoreID
 	Generation uint64
+	// Unproven ones have yet to say that they have applied the log's heavy entries. Those that are Backlogged were asked, and had not.
+	Unproven, Backlogged []wire.StoreID
 	// Failing ones keep failing to take a copy of the range.
 	Failing []wire.StoreID
 	// Copying voters are being sent one, and may apply nothing until they have it.
@@ -30,6 +32,9 @@ type Followers struct {
 	// Damaged ones have asked for it, and could not serve.
 	Damaged []wire.StoreID
 }
+
+// backlogPatience is how long a lease move waits for a store with a backlog, if another could take the lease.
+const backlogPatience = 500 * time.Millisecond
 
 // shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.
 type shaper struct {
@@ -65,6 +70,8 @@ type move struct {
 	begins bool
 	// handOff is the store that is to have the lease.
 	handOff wire.StoreID
+	// inquire is one that should be asked how far it has applied the log.
+	inquire wire.StoreID
 }
 
 func (s *shaper) decide(c *Call) move {
@@ -138,13 +145,30 @@ func (s *shaper) transferLease(c *Call) move {
 	if !c.Request.TransferLease.Automatic && s.repairing() {
 		return s.yieldToRepair(c)
 	}
-	if !s.ready(to) {
-		return move{verdict: waitFor(soon), nudge: true}
+	if slices.Contains(s.followers.Backlogged, to) && s.now >= c.Began+backlogPatience && s.heir(s.followers.Backlogged) != 0 {
+		return move{inquire: to, verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d yet: its replica is catching up", wire.NodeOf(to), d.Id))}
 	}
 	return s.handOff(to)
 }
 
+// heir returns a ready follower that may have the lease, or zero.
+func (s *shaper) heir(except []wire.StoreID) wire.StoreID {
+	for _, r := range s.state.Range.Replicas {
+		if (r.Role == wire.Replica_VOTER || r.Role == wire.Replica_INCOMING) && r.Store != s.self && s.ready(r.Store) && !slices.Contains(except, r.Store) {
+			return r.Store
+		}
+	}
+	return 0
+}
+
+// handOff waits until a store could serve at once, since nobody does from the handoff until then.
 func (s *shaper) handOff(to wire.StoreID) move {
+	if slices.Contains(s.followers.Unproven, to) {
+		return move{verdict: waitFor(soon), inquire: to}
+	}
+	if !s.ready(to) {
+		return move{verdict: waitFor(soon), nudge: true}
+	}
 	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
 	if !s.heard(to) {
 		return move{verdict: waitFor(Wait{For: longestWait})}

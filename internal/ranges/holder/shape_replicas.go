@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -132,10 +133,8 @@ func (s *shaper) enterJoint(req *wire.ChangeReplicas, added bool) move {
 func (s *shaper) leaveJoint() move {
 	d := s.state.Range
 	if d.ReplicaOn(s.self).Role == wire.Replica_OUTGOING {
-		for _, r := range d.Replicas {
-			if (r.Role == wire.Replica_VOTER || r.Role == wire.Replica_INCOMING) && s.ready(r.Store) {
-				return s.handOff(r.Store)
-			}
+		if to := cmp.Or(s.heir(s.followers.Backlogged), s.heir(nil)); to != 0 {
+			return s.handOff(to)
 		}
 		return move{verdict: waitFor(soon)}
 	}

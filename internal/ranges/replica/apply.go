@@ -150,6 +150,7 @@ func (r *Replica) Applied() bool {
 	}
 	n := len(r.staged)
 	if n > 0 {
+		r.noteWork(r.committed[:n])
 		r.group.Applied(r.committed[:n:n])
 		r.committed = slab.DropFirst(r.committed, n, r.room.committed[:])
 		for _, staged := range r.staged {

@@ -165,7 +165,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	}
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	answer.RejectHint = r.group.LastIndex()
-	answer.Index = r.machine.Progress.Index
+	answer.Index = r.finished()
 	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return
@@ -284,7 +284,7 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 
 // rank is this replica's place in the order of campaigns. The order differs from range to range, which
 // spreads a lost node's leases. A leader that gave up comes last, as does a slow node beside one that is not.
-// Nobody waits for those, or for a silent store.
+// Nobody waits for those, or for a silent store. One with a backlog comes after them, though the others cannot know that.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
 	if r.Unsound() && r.Shared() {
@@ -308,6 +308,9 @@ func (r *Replica) rank() (rank int) {
 		case slow:
 			behindAll = len(replicas) + 1 // That one may be the last leader, and equal ranks split the vote.
 		}
+	}
+	if r.Shared() && r.backlogged() {
+		behindAll = len(replicas) + 2
 	}
 	return behindAll + rank
 }

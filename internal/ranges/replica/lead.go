@@ -71,6 +71,7 @@ type follower struct {
 	generation, match uint64
 	// applied is how far it had come when it last backed the term, or took a copy.
 	applied uint64
+	inquiry inquiry
 	// doubtful says that it backs the term, but has yet to be vouched for.
 	doubtful bool
 	lag
@@ -178,11 +179,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		asked, active = true, active || to.Serial != aside
 		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now))
 		if due {
-			claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
-			if to.Serial == aside {
-				claim.Context = r.desc().Start
-			}
-			r.tell(to, r.vouchIn(claim, to, now))
+			r.sendClaim(to, now)
 		}
 	}
 	if !asked {
@@ -197,6 +194,15 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 	return asked
 }
 
+func (r *Replica) sendClaim(to *wire.Replica, now time.Duration) {
+	lead, prior := r.lead, r.lead.Question(to.Store)
+	claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
+	if aside, _ := r.group.Aside(); to.Serial == aside {
+		claim.Context = r.desc().Start
+	}
+	r.tell(to, r.vouchIn(claim, to, now))
+}
+
 func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	lead := r.lead
 	// A store that has since said farewell may be sealed out, and must then allow no further reads (R14).
@@ -208,6 +214,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
 	r.noteSplit(f)
+	r.noteAnswer(f)
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
 	if h := r.Holder(); h != nil {
@@ -276,6 +283,9 @@ func (r *Replica) acquireAboveReports() {
 func (r *Replica) proposeQueued(now time.Duration) {
 	if r.lead == nil || r.holderTerm != r.lead.Term {
 		return
+	}
+	if heir := r.holder.TakeInquiry(); heir != 0 {
+		r.inquire(heir, now)
 	}
 	proposals := r.holder.Take(make([]command.Proposal, 0, 4))
 	if len(proposals) == 0 {
@@ -418,6 +428,12 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		// A follower backs its leader anew after each restart, and says then whether it is vouched for.
 		if !r.lead.Backs(store, now) || known.doubtful {
 			return
+		}
+		if r.unproven(known) {
+			followers.Unproven = append(followers.Unproven, store)
+			if known.inquiry.failed {
+				followers.Backlogged = append(followers.Backlogged, store)
+			}
 		}
 		if known.caughtUp {
 			followers.Current = append(followers.Current, store)

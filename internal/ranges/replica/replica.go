@@ -114,7 +114,8 @@ type Replica struct {
 	committed []raftlog.Entry
 	staged    []stagedEntry
 	// saved is the applied index that the engine holds.
-	saved uint64
+	saved    uint64
+	workload workload
 	// busy says that bulk work is running, and chores holds more that must wait for it.
 	busy   bool
 	chores []func()
@@ -174,7 +175,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
 	r.opened, r.audited, r.unpublished, r.unusual = env.Mono(), env.Mono(), true, true
-	r.saved = m.Progress.Index
+	r.saved, r.workload.heavy = m.Progress.Index, m.Progress.Index
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)

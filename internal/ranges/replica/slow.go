@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ func (r *Replica) startSlow() {
 	if err != nil || !c.Slow() {
 		return
 	}
+	r.workload.slowSince = cmp.Or(r.workload.slowSince, r.env.Mono(), 1)
 	before := command.Machine{State: r.machine.State, Progress: r.machine.Progress.CloneVT()}
 	staged := r.advance(e.Index, e.Term, c)
 	m, locals, damaged := r.machine, Locals(r.machine), false

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,45 +10,107 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// readBesideBacklog has store 3 return to an import that takes it seconds to apply.
-// It times the reads that follow a lease move meanwhile.
-func readBesideBacklog(c *Cluster, leaseTo wire.StoreID) (longest time.Duration) {
+// returnToBacklog has a follower of store 1 return to an import. It gets the entries, but cannot apply them until resume is called.
+func returnToBacklog(c *Cluster, id wire.StoreID) (resume func()) {
 	c.Must(Put("a", "v"))
+	c.Transfer("a", 1)
 	step(c, wire.ImportStep_BEGIN, 0)
 	time.Sleep(time.Second)
-	c.Cut(3, true)
+	c.Cut(id, true)
 	time.Sleep(5 * time.Second)
 	// The second block is a table that spans the buffered row of the first, so it waits for a flush.
 	small := stepRequest(wire.ImportStep_INGEST, 0)
 	small.ImportStep.Block = rows.Append(nil, rows.Entry{Key: Key("k")})
 	c.Must(small)
 	step(c, wire.ImportStep_INGEST, 0)
-	c.StallTables(3, true)
-	c.Cut(3, false)
+	c.StallEngine(id, true)
+	c.Cut(id, false)
 	time.Sleep(3 * time.Second)
-
-	const backlog, gap = 3 * time.Second, 250 * time.Millisecond
-	time.AfterFunc(backlog, func() { c.StallTables(3, false) })
-	c.Start(1, &wire.Request{Key: Key("a"), TransferLease: &wire.TransferLease{Store: leaseTo}})
-	for range 2 * backlog / gap {
-		time.Sleep(gap)
-		began := time.Now()
-		require.Equal(c.T, "v", Value(c.Must(Get("a", 0))))
-		longest = max(longest, time.Since(began))
-	}
-	return longest
+	return func() { c.StallEngine(id, false) }
 }
 
-func TestLeaseMoveBesideAStoreWithABacklogDelaysNoRead(t *testing.T) {
-	Run(t, 3, func(c *Cluster) { require.Less(t, readBesideBacklog(c, 2), 500*time.Millisecond) })
+func leaseTo(id wire.StoreID) *wire.Request {
+	return &wire.Request{Key: Key("a"), TransferLease: &wire.TransferLease{Store: id}}
+}
+
+func requirePromptReads(c *Cluster) {
+	for range 8 {
+		time.Sleep(250 * time.Millisecond)
+		began := time.Now()
+		require.Equal(c.T, "v", Value(c.Must(Get("a", 0))))
+		require.Less(c.T, time.Since(began), 500*time.Millisecond)
+	}
 }
 
 func TestLeaseMoveToAStoreWithABacklogDelaysNoRead(t *testing.T) {
-	if known.Issue(t, "A lease that moves to a node which is catching up can make requests wait for seconds") {
-		return
+	Run(t, 3, func(c *Cluster) {
+		defer returnToBacklog(c, 3)()
+		c.Start(1, leaseTo(3))
+		requirePromptReads(c)
+	})
+}
+
+func TestLeaseMoveToAStoreWithABacklogIsRefusedIfAnotherCouldServe(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		defer returnToBacklog(c, 3)()
+		began := time.Now()
+		_, err := c.Do(leaseTo(3))
+		require.ErrorContains(c.T, err, "catching up")
+		c.Transfer("a", 2)
+		require.Less(c.T, time.Since(began), 2*time.Second)
+		requirePromptReads(c)
+
+		// The new holder has only the store's own word, given in the middle of the slow entry.
+		_, err = c.Do(leaseTo(3))
+		require.ErrorContains(c.T, err, "catching up")
+	})
+}
+
+func TestLeaseMoveToTheOnlyOtherStoreAwaitsItsBacklog(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		clearBacklog := returnToBacklog(c, 3)
+		defer clearBacklog()
+		c.Crash(2)
+		time.Sleep(5 * time.Second)
+		c.Start(1, leaseTo(3))
+		requirePromptReads(c)
+		require.EqualValues(c.T, 1, c.Route("a").Holder)
+		c.Start(1, leaseTo(3))
+		time.Sleep(700 * time.Millisecond) // It would have been refused by now, if there were another store.
+		clearBacklog()
+		requirePromptReads(c)
+		require.EqualValues(c.T, 3, c.Route("a").Holder)
+	})
+}
+
+func TestStoreThatDoesNotSayWhatItHasAppliedStillGetsLeases(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 3 && m.Kind == wire.RangeMessage_BACKING {
+				m.Index = 0 // as in protocol 4
+			}
+			return true
+		})
+		returnToBacklog(c, 3)()
+		c.Transfer("a", 3)
+		require.EqualValues(c.T, 3, c.Route("a").Holder)
+	})
+}
+
+// One of the two would otherwise campaign first.
+func TestStoreWithABacklogLeavesAnElectionToTheOther(t *testing.T) {
+	for behind, other := range map[wire.StoreID]wire.StoreID{2: 3, 3: 2} {
+		t.Run(fmt.Sprint(behind), func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				defer returnToBacklog(c, behind)()
+				c.Crash(1)
+				began := time.Now()
+				require.Equal(c.T, "v", Value(c.Must(Get("a", 0))))
+				require.Less(c.T, time.Since(began), 3*time.Second)
+				require.Equal(c.T, other, c.Route("a").Holder)
+			})
+		})
 	}
-	Run(t, 3, func(c *Cluster) { require.Less(t, readBesideBacklog(c, 3), 500*time.Millisecond) })
 }

@@ -54,9 +54,8 @@ type node struct {
 	skew    atomic.Int64
 	cut     atomic.Bool
 	stalled atomic.Bool
-	// engineStalled and tablesStalled are stalled for the engine's files.
+	// engineStalled is stalled for the engine's files.
 	engineStalled atomic.Bool
-	tablesStalled atomic.Bool
 	// old says that the disk has been put back, and retired that the store has found that out.
 	old, retired atomic.Bool
 	abandoned    atomic.Bool
@@ -249,14 +248,11 @@ func (n *node) beforeLog(op errorfs.Op) error {
 	return nil
 }
 
-// StallEngine is Stall for the engine's files.
+// StallEngine is Stall for the engine's files, so no flush ends.
 func (c *Cluster) StallEngine(id wire.StoreID, stalled bool) { c.node(id).engineStalled.Store(stalled) }
 
-// StallTables is Stall for the data of the engine's tables, so no flush ends.
-func (c *Cluster) StallTables(id wire.StoreID, stalled bool) { c.node(id).tablesStalled.Store(stalled) }
-
 func (n *node) beforeEngine(op errorfs.Op) error {
-	for op.Kind == errorfs.OpFileSync && n.engineStalled.Load() || op.Kind == errorfs.OpFileSyncData && n.tablesStalled.Load() {
+	for (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && n.engineStalled.Load() {
 		time.Sleep(time.Millisecond)
 	}
 	return nil
