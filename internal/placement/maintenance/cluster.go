@@ -40,7 +40,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	var stores, shaky []balance.Store
 	// awaited has the places of the stores that would be gone but for their size.
 	var awaited []int
-	silent := map[wire.StoreID]time.Time{}
+	silent, returning := map[wire.StoreID]time.Time{}, map[wire.StoreID]time.Time{}
 	for _, m := range k.Members.Everyone() {
 		order := policy.OrderFor(wire.NodeOf(m.Store))
 		s := balance.Store{
@@ -57,11 +57,11 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 			live++
 			// A store whose disk hangs, or that this one cannot reach, goes on gossiping.
 			if slices.Contains(unheard, s.ID) {
+				silent[s.ID], returning[s.ID] = cmp.Or(since, time.Now()), k.silence.returning[s.ID]
 				if k.silence.excused[s.ID] {
-					since = time.Now() // Gossip hears a returning store before heartbeats do.
+					returning[s.ID] = time.Now() // Gossip hears a returning store before heartbeats do.
 				}
-				silent[s.ID] = cmp.Or(since, time.Now())
-				s.Gone = time.Since(silent[s.ID]) >= settings.DeadAfter
+				s.Gone = time.Since(cmp.Or(returning[s.ID], silent[s.ID])) >= settings.DeadAfter
 				s.Live = !s.Gone
 			}
 		case k.Store.Heard(s.ID):
@@ -83,8 +83,8 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 		}
 	}
 	// A node that hears nobody is the one that is cut off, and learns nothing of who is dead.
-	if k.silence.since = silent; live <= 1 {
-		k.silence.since = nil
+	if k.silence.since, k.silence.returning = silent, returning; live <= 1 {
+		k.silence.since, k.silence.returning = nil, nil
 	}
 	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize)}
 	if len(awaited) > 0 {

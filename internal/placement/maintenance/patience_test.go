@@ -102,3 +102,21 @@ func TestAnAwaitedNodeGetsDeadAfterToComeIntoTouch(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeNodeThatOnlyGossipsNowAndThenIsAwaitedNoLonger(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(4, 1, 2, 3)
+		w.silent[2], w.unheard, w.members[1].Bytes = true, []wire.StoreID{2}, 192<<30 // an hour's worth
+		w.start(t)
+		for range 2 {
+			time.Sleep(25 * time.Minute)
+			w.change(func() { w.silent[2] = false })
+			time.Sleep(time.Minute)
+			w.change(func() { w.silent[2] = true })
+		}
+		time.Sleep(7 * time.Minute)
+		require.Equal(t, []wire.StoreID{1, 2, 3}, w.voters())
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, []wire.StoreID{1, 3, 4}, w.voters())
+	})
+}

@@ -15,6 +15,8 @@ type silence struct {
 	since map[wire.StoreID]time.Time
 	// excused has those that are still awaited, though silent for dead_after.
 	excused map[wire.StoreID]bool
+	// returning has when gossip heard such a one again, until heartbeats do too. If it falls silent instead, its wait goes on.
+	returning map[wire.StoreID]time.Time
 	// withZone has those that are away with their zone, as true, and those whose zone has come back without them, as false.
 	withZone map[wire.StoreID]bool
 }
