@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -25,51 +23,11 @@ var (
 	probeShelfShort = probe.New("shelf_did_not_reach_a_follower")
 )
 
-const (
-	// longestReturn bounds how long after a store's return its leaders are given to find out what it lacks.
-	longestReturn = 5 * time.Minute
-	// stuckTime is how long a replica may apply none of the shelved entries before it gets a copy.
-	stuckTime = 20 * time.Second
-)
+// stuckTime is how long a replica may apply none of the shelved entries before it gets a copy.
+const stuckTime = 20 * time.Second
 
 //nolint:unparam // The features of one version have one value.
 func (s *Store) has(f protocol.Feature) bool { return s.cfg.Has != nil && s.cfg.Has(f) }
-
-// absences has, for the stores that are away or lately were, when they left and until when that counts.
-type absences map[wire.StoreID]struct{ since, until time.Duration }
-
-// wantsOfAbsent returns all entries of the ranges that have a replica on such a store.
-func (s *Store) wantsOfAbsent() (wants []raftlog.Want) {
-	if !s.has(protocol.Shelves) {
-		return nil
-	}
-	s.index.mu.RLock()
-	peers := slices.Collect(maps.Keys(s.index.shared))
-	s.index.mu.RUnlock()
-	now, absent := s.env.Mono(), absences{}
-	for _, peer := range peers {
-		a, known := s.retention.absent[peer]
-		if !known {
-			a.since = now
-		}
-		if p := s.cfg.Liveness.Peer(peer); p.Grant().Until <= now && !p.Lost() {
-			a.until = now + RetainTime + min(now-a.since, longestReturn)
-		}
-		if now < a.until {
-			absent[peer] = a
-		}
-	}
-	s.retention.absent = absent
-	if len(absent) == 0 {
-		return nil
-	}
-	for _, r := range s.index.all() {
-		if slices.ContainsFunc(r.Route().Range.Replicas, func(other *wire.Replica) bool { return absent[other.Store].until != 0 }) {
-			wants = append(wants, raftlog.Want{Group: r.ID()})
-		}
-	}
-	return wants
-}
 
 // ShelfGaveWay reports whether the shelf has had no room for entries that an absent store lacks.
 func (s *Store) ShelfGaveWay() bool { return !s.has(protocol.Shelves) || s.cfg.Log.ShelfGaveWay() }
