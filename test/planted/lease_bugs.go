@@ -135,6 +135,21 @@ var leaseBugs = []bug{
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
+		"L7", "a handoff does not ask what its target has applied",
+		[]edit{{"internal/ranges/holder/shape.go", "if slices.Contains(s.followers.Unproven, to) {", "if false {"}},
+		storeTests, "TestLeaseMoveToAStoreWithABacklogDelaysNoRead",
+	},
+	{
+		"L7", "a slow entry counts as applied once it is begun",
+		[]edit{{"internal/ranges/replica/backlog.go", "if r.busy {", "if false {"}},
+		storeTests, "TestLeaseMoveToAStoreWithABacklogDelaysNoRead",
+	},
+	{
+		"L10", "a replica with a backlog campaigns in its usual place",
+		[]edit{{"internal/ranges/replica/follow.go", "if r.Shared() && r.backlogged() {", "if false {"}},
+		storeTests, "TestStoreWithABacklogLeavesAnElectionToTheOther",
+	},
+	{
 		"L10", "a store that hears nothing goes on asking for support",
 		[]edit{{"internal/ranges/liveness/support.go", "	r.Probe = p.probed\n", ""}},
 		"./internal/ranges/liveness", "TestDeafStoreLetsItsSupportLapse",
