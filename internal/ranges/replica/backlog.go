@@ -88,9 +88,7 @@ func (r *Replica) inquire(store wire.StoreID, now time.Duration) {
 	if q.next = now + inquiryGap; now >= q.due {
 		q.goal, q.due = r.workload.heavy, now+backlogTime
 	}
-	if r.group.OwesCommit() {
-		r.group.Announce()
-	}
+	r.group.Probe() // It may not have heard what is committed.
 	r.sendClaim(to, now)
 }
 

@@ -114,3 +114,15 @@ func TestStoreWithABacklogLeavesAnElectionToTheOther(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreThatMissedTheNoticeOfASlowEntryStillGetsTheLease(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Transfer("a", 1)
+		step(c, wire.ImportStep_BEGIN, 0)
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || !m.Notice })
+		step(c, wire.ImportStep_INGEST, 0)
+		time.Sleep(5 * time.Second)
+		c.Transfer("a", 3)
+		require.EqualValues(c.T, 3, c.Route("a").Holder)
+	})
+}
