@@ -44,6 +44,12 @@ func isAppend(m *wire.RangeMessage) bool {
 	return m.Kind == wire.RangeMessage_RAFT && raftpb.MessageType(m.Type) == raftpb.MsgApp
 }
 
+// isHandoff is true of a leader's order to succeed it, and of the vote that follows. If they overtook its last append, the
+// successor could not lead, and the range would be unserved until an election.
+func isHandoff(m *wire.RangeMessage) bool {
+	return m.Kind == wire.RangeMessage_RAFT && (m.Handoff || raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow)
+}
+
 func (t *Transport) sendEntries(head *wire.RangeMessage, send func([]byte) error) error {
 	entries, err := t.store.Entries(head)
 	if err != nil {
@@ -55,7 +61,7 @@ func (t *Transport) sendEntries(head *wire.RangeMessage, send func([]byte) error
 	return send(f.Payload())
 }
 
-// backlog is one peer's appends that wait for withheld entries, their own or earlier ones of their range. Votes,
+// backlog is one peer's appends and handoffs that wait for withheld entries, their own or earlier ones of their range. Other votes,
 // heartbeats and leases' messages never wait, and nor do other ranges.
 type backlog struct {
 	mu      sync.Mutex
@@ -69,7 +75,7 @@ func (t *Transport) deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 	b := &t.link(from).backlog
 	b.mu.Lock()
 	messages = slices.DeleteFunc(messages, func(m *wire.RangeMessage) bool {
-		if m.Withheld == nil && (len(b.byRange) == 0 || !isAppend(m)) {
+		if m.Withheld == nil && (len(b.byRange) == 0 || !isAppend(m) && !isHandoff(m)) {
 			return false
 		}
 		waiting, behind := b.byRange[m.Range]

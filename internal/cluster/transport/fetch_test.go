@@ -58,6 +58,19 @@ func TestOnlyARangesOwnAppendsWaitForItsLargeOnes(t *testing.T) {
 	})
 }
 
+func TestHandoffDoesNotOvertakeItsRangesAppends(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		a, b := w.start(1), w.start(2)
+		a.fetchTime.Store(int64(time.Second))
+		order := &wire.RangeMessage{Range: 1, Type: int32(raftpb.MsgTimeoutNow), Handoff: true}
+		vote := &wire.RangeMessage{Range: 1, Type: int32(raftpb.MsgVoteResp), Handoff: true}
+		a.Send(2, appendOf(1, 1, largeBytes), appendOf(1, 2, 1), order, vote)
+		for _, want := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgApp, raftpb.MsgTimeoutNow, raftpb.MsgVoteResp} {
+			require.EqualValues(t, want, (<-b.messages).Type)
+		}
+	})
+}
+
 func TestEntriesCrossOnlyWhenTheyAreWantedAndThereIsRoom(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		a, b := w.start(1), w.start(2)
