@@ -41,6 +41,8 @@ type shaper struct {
 	self wire.StoreID
 	// heard reports whether another store has answered a heartbeat lately.
 	heard func(wire.StoreID) bool
+	// burdened is Env.Burdened.
+	burdened func(wire.StoreID, time.Duration) bool
 
 	// These are set before each decision.
 	state     *command.State
@@ -145,16 +147,23 @@ func (s *shaper) transferLease(c *Call) move {
 	if !c.Request.TransferLease.Automatic && s.repairing() {
 		return s.yieldToRepair(c)
 	}
-	if slices.Contains(s.followers.Backlogged, to) && s.now >= c.Began+backlogPatience && s.heir(s.followers.Backlogged) != 0 {
-		return move{inquire: to, verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d yet: its replica is catching up", wire.NodeOf(to), d.Id))}
+	switch {
+	case s.keepsUp(to) || s.heir(s.keepsUp) == 0:
+		return s.handOff(to)
+	case s.now < c.Began+backlogPatience:
+		return move{inquire: to, verdict: waitFor(Wait{For: 10 * time.Millisecond})}
 	}
-	return s.handOff(to)
+	return move{inquire: to, verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d yet: it is catching up", wire.NodeOf(to), d.Id))}
 }
 
-// heir returns a ready follower that may have the lease, or zero.
-func (s *shaper) heir(except []wire.StoreID) wire.StoreID {
+func (s *shaper) keepsUp(store wire.StoreID) bool {
+	return !slices.Contains(s.followers.Backlogged, store) && (s.burdened == nil || !s.burdened(store, s.now))
+}
+
+// heir returns a ready follower that may have the lease and suits, or zero.
+func (s *shaper) heir(suits func(wire.StoreID) bool) wire.StoreID {
 	for _, r := range s.state.Range.Replicas {
-		if (r.Role == wire.Replica_VOTER || r.Role == wire.Replica_INCOMING) && r.Store != s.self && s.ready(r.Store) && !slices.Contains(except, r.Store) {
+		if (r.Role == wire.Replica_VOTER || r.Role == wire.Replica_INCOMING) && r.Store != s.self && s.ready(r.Store) && suits(r.Store) {
 			return r.Store
 		}
 	}

@@ -25,9 +25,10 @@ const (
 
 // workload is what a replica knows of the cost of its log.
 type workload struct {
-	// heavy is the last entry applied that was slow or completed heavyBytes, and lightBytes the size of those since.
+	// heavy is the last entry applied that was slow or completed heavyBytes, at heavyAt. lightBytes is the size of those since.
 	heavy      uint64
 	lightBytes int
+	heavyAt    time.Duration
 	// slowSince is when it began on a slow entry, if it has had entries to apply ever since. Otherwise it is zero.
 	slowSince time.Duration
 }
@@ -48,10 +49,24 @@ func (r *Replica) noteWork(entries []raftlog.Entry) {
 		w.lightBytes += len(entries[i].Data)
 	}
 	if w.lightBytes >= heavyBytes || w.slowSince != 0 && r.staged[0].command.Slow() {
-		w.heavy, w.lightBytes, r.unusual = r.machine.Progress.Index, 0, true
+		r.noteHeavy()
 	}
 	if w.slowSince != 0 && r.machine.Progress.Index >= r.group.Status().Commit {
 		w.slowSince = 0
+	}
+}
+
+// noteHeavy is also for a replica that was opened or copied, and so knows nothing of its earlier entries.
+func (r *Replica) noteHeavy() {
+	w := &r.workload
+	w.heavy, w.heavyAt, w.lightBytes, r.unusual = r.machine.Progress.Index, r.env.Mono(), 0, true
+}
+
+// noteReached is told how far a follower has come, or zero. If that is seconds behind, its whole store has work to catch up on.
+// That holds up its loops, and so also the ranges in which it is current.
+func (r *Replica) noteReached(f *wire.Replica, index uint64, now time.Duration) {
+	if w := r.workload; index != 0 && index < w.heavy && now >= w.heavyAt+lagTime && f.Role == wire.Replica_VOTER {
+		r.env.CatchUps.burdens.Store(f.Store, now)
 	}
 }
 

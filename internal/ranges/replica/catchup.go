@@ -35,6 +35,8 @@ type CatchUps struct {
 	limiter *rate.Limiter
 	// behind has, for each store, when one of its followers last had to wait for its turn, or was far behind in it.
 	behind sync.Map
+	// burdens has when one was last found seconds behind with heavy entries.
+	burdens sync.Map
 }
 
 // NewCatchUps returns a store's CatchUps.
@@ -53,6 +55,12 @@ func (c *CatchUps) allow(store wire.StoreID, entries uint64, now time.Duration) 
 func (c *CatchUps) busy(store wire.StoreID, now time.Duration) bool {
 	last, known := c.behind.Load(store)
 	return known && now < last.(time.Duration)+settleTime
+}
+
+// Burdened reports whether a store has been so lately. It should then get only the leases that no other can take.
+func (c *CatchUps) Burdened(store wire.StoreID, now time.Duration) bool {
+	last, known := c.burdens.Load(store)
+	return known && now < last.(time.Duration)+lagTime
 }
 
 // longCatchUp is a follower that was recalled from far behind, until it has reached an index or a time has come.

@@ -198,7 +198,8 @@ func (r *Replica) suspend() {
 
 func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
-	r.workload = workload{heavy: m.Progress.Index}
+	r.workload.slowSince = 0
+	r.noteHeavy()
 	r.sealing.relied.Store(nil)
 	r.saved = m.Progress.Index
 	r.trust.differs.Store(false)

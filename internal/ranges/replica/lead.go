@@ -215,6 +215,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	news := lead.Backed(by.Store, m.Epoch)
 	r.noteSplit(f)
 	r.noteAnswer(f)
+	r.noteReached(by, m.Index, r.env.Mono())
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
 	if h := r.Holder(); h != nil {
@@ -429,6 +430,7 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		if !r.lead.Backs(store, now) || known.doubtful {
 			return
 		}
+		r.noteReached(r.member(f.Serial), f.Match, now)
 		if r.unproven(known) {
 			followers.Unproven = append(followers.Unproven, store)
 			if known.inquiry.failed {

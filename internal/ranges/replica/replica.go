@@ -175,7 +175,8 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
 	r.opened, r.audited, r.unpublished, r.unusual = env.Mono(), env.Mono(), true, true
-	r.saved, r.workload.heavy = m.Progress.Index, m.Progress.Index
+	r.saved = m.Progress.Index
+	r.noteHeavy()
 	r.publish()
 	var err error
 	r.group, err = consensus.Open(env.Log, r.id, &r.machine)

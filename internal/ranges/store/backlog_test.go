@@ -126,3 +126,21 @@ func TestStoreThatMissedTheNoticeOfASlowEntryStillGetsTheLease(t *testing.T) {
 		require.EqualValues(c.T, 3, c.Route("a").Holder)
 	})
 }
+
+func TestStoreWithABacklogInOneRangeIsSparedTheLeasesOfOthers(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Split("1")
+		c.Transfer("0", 1)
+		clearBacklog := returnToBacklog(c, 3)
+		defer clearBacklog()
+		_, err := c.Do(leaseTo(3))
+		require.ErrorContains(c.T, err, "catching up")
+		other := &wire.Request{Key: Key("0"), TransferLease: &wire.TransferLease{Store: 3}}
+		_, err = c.Do(other)
+		require.ErrorContains(c.T, err, "catching up")
+
+		clearBacklog()
+		time.Sleep(3 * time.Second)
+		c.Must(other)
+	})
+}
