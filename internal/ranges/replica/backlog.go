@@ -95,15 +95,21 @@ func (r *Replica) inquire(store wire.StoreID, now time.Duration) {
 	if to == nil || !r.lead.Backs(store, now) {
 		return
 	}
-	q := &r.lead.follower(to.Serial).inquiry
-	if now < q.next {
+	f := r.lead.follower(to.Serial)
+	q := &f.inquiry
+	if now < q.next || !r.unproven(f) {
 		return
 	}
 	// The goal stands for a while, or no follower would reach it during an import.
 	if q.next = now + inquiryGap; now >= q.due {
+		if q.failed && f.match >= q.goal {
+			r.group.Probe() // It may have missed the notice of what is committed.
+		}
 		q.goal, q.due = r.workload.heavy, now+backlogTime
 	}
-	r.group.Probe() // It may not have heard what is committed.
+	if r.group.OwesCommit() {
+		r.group.Announce()
+	}
 	r.sendClaim(to, now)
 }
 
