@@ -58,7 +58,7 @@ func TestLeaseMoveToAStoreWithABacklogIsRefusedIfAnotherCouldServe(t *testing.T)
 		began := time.Now()
 		_, err := c.Do(leaseTo(3))
 		require.ErrorContains(c.T, err, "catching up")
-		c.Transfer("a", 2)
+		c.Must(leaseTo(2))
 		require.Less(c.T, time.Since(began), 2*time.Second)
 		requirePromptReads(c)
 
