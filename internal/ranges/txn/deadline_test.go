@@ -19,3 +19,18 @@ func TestLockIsNotPassedToAWaiterAtItsDeadline(t *testing.T) {
 	require.Nil(t, locks.Acquire(key, b, deadline))
 	require.Nil(t, locks.Acquire(key, a, deadline))
 }
+
+// P10: the oldest would not finish, and by then neither would the next.
+func TestLockGoesToTheLeastLateIfAllAreLate(t *testing.T) {
+	const now = 990 * time.Millisecond
+	var locks Locks
+	key := []byte("k")
+	require.Nil(t, locks.Acquire(key, aged(1), now))
+	for i, o := range []Owner{aged(2), aged(3), aged(4)} {
+		o.Waited, o.Deadline = now, now+[]time.Duration{1, 40, 20}[i]*time.Millisecond
+		require.NotNil(t, locks.Acquire(key, o, now))
+	}
+	locks.Release(key, aged(1), now)
+	owner, _ := locks.OwnerOf(key, now)
+	require.Equal(t, aged(3).ID, owner.ID)
+}

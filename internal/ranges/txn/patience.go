@@ -39,7 +39,10 @@ func (k *lock) next(now time.Duration) *waiter {
 		return w
 	}
 	i := slices.IndexFunc(k.waiters, func(w *waiter) bool { return k.timely(w, now) })
-	if i <= 0 {
+	if i < 0 {
+		return k.leastLate(now)
+	}
+	if i == 0 {
 		return k.waiters[0]
 	}
 	ample := func(w *waiter) bool {
@@ -47,4 +50,16 @@ func (k *lock) next(now time.Duration) *waiter {
 		return k.timely(w, now) && (deadline == 0 || deadline-now >= now-w.came)
 	}
 	return k.waiters[i+max(0, slices.IndexFunc(k.waiters[i:], ample))]
+}
+
+// leastLate returns the waiter with the most time left. If all are nearly out of time, each in turn would otherwise get the lock
+// at its last moment, and none would finish.
+func (k *lock) leastLate(now time.Duration) *waiter {
+	best := k.waiters[0]
+	for _, w := range k.waiters {
+		if w.expires > now && k.deadline(w, now) > k.deadline(best, now) {
+			best = w
+		}
+	}
+	return best
 }
