@@ -45,7 +45,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 			txn.LockOwner, txn.Claim = owner.Id, &wire.Claim{}
 			setClaim(txn.Claim, owner)
 		}
-		resp, err := db.commit(ctx, req.Id, c, false)
+		resp, err := db.commit(ctx, req.Id, c, db.holdsUpOthers(txn))
 		if err == nil {
 			return db.results(ctx, db.shownID(req.Id, c.Id), txn, resp)
 		}
@@ -68,6 +68,11 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 			return nil, err
 		}
 	}
+}
+
+// holdsUpOthers reports whether others probably queue for the locks that a thin client's commit gives up.
+func (db *DB) holdsUpOthers(txn *wire.Txn) bool {
+	return txn.LockOwner != 0 && txn.Small() && slices.ContainsFunc(txn.Writes, func(w *wire.Write) bool { return db.crowded.has(w.Key) })
 }
 
 // identify puts a transaction under the caller's own ID or, without one, a new ID.
