@@ -50,6 +50,8 @@ func (c *crowdedKeys) keep(k crowdedKey) {
 
 func (c *crowdedKeys) has(key []byte) bool { return c.find(key).crowded }
 
+func (c *crowdedKeys) rank(key []byte) uint64 { return wire.Rank(key, c.find(key).heat) }
+
 func (c *crowdedKeys) add(key []byte) {
 	k := c.find(key)
 	k.crowded, k.heat = true, max(k.heat, 1)

@@ -36,15 +36,16 @@ func hasKey(keys [][]byte, key []byte) bool {
 
 // skips reports whether the run is to go without some locks that the function wants at once.
 func (tx *Tx) skips(wanted ...[]byte) bool {
-	if len(wanted) > fewKeys && len(tx.locked)+len(tx.skipped) == 0 {
+	if len(wanted) > maxSights && len(tx.locked)+len(tx.skipped) == 0 {
 		tx.tentative = false
 	}
 	if !tx.tentative {
 		return false
 	}
-	skip := len(tx.skipped) > 0 || slices.ContainsFunc(few(wanted), func(key []byte) bool { return tx.prefersReplay(key, len(wanted) == 1) })
+	wanted = wanted[:min(len(wanted), maxSights)]
+	skip := len(tx.skipped) > 0 || slices.ContainsFunc(wanted, func(key []byte) bool { return tx.prefersReplay(key, len(wanted) == 1) })
 	if skip {
-		tx.skipped = append(tx.skipped, few(wanted)...)
+		tx.skipped = append(tx.skipped, wanted...)
 	}
 	return skip
 }
@@ -67,7 +68,7 @@ func (tx *Tx) heardOfLock(key []byte, resp *wire.Response) {
 	tx.urgent = tx.urgent || resp.Contended
 	if resp.Unlocked {
 		tx.skipped = append(tx.skipped, key)
-		if len(tx.locked) <= fewKeys {
+		if len(tx.locked) <= maxSights {
 			tx.forgetLock(key)
 		}
 	}
@@ -92,7 +93,7 @@ func (tx *Tx) readsOn(lock bool) error {
 // replayable reports whether the run has read only a few single keys.
 func (tx *Tx) replayable() bool {
 	reads := tx.snapshot.reads
-	return len(reads) <= fewKeys && !slices.ContainsFunc(reads, func(read *wire.Span) bool { return len(read.End) > 0 })
+	return len(reads) <= maxSights && !slices.ContainsFunc(reads, func(read *wire.Span) bool { return len(read.End) > 0 })
 }
 
 // exposed reports whether a replay could follow, and the run has read without a lock some key that others want and that matters.

@@ -15,7 +15,9 @@ import (
 const (
 	// maxReplays bounds those of one Update. Later runs take their locks by age, so that none starves (X10).
 	maxReplays = 8
-	// maxClimbs is how often one replay may be refused a lock.
+	// maxSights bounds the keys of a replay. Holders look no closer at a commit that reads and writes more.
+	maxSights = 32
+	// maxClimbs is how often one replay may find that it takes its locks in the wrong order.
 	maxClimbs = 4
 	// From firstHeat on, a key's lock is too often taken to be left until the hottest key's turn has begun.
 	firstHeat = 16
@@ -124,7 +126,7 @@ func (tx *Tx) stage(s *script) error {
 }
 
 // climb takes the locks of the contended keys from cool to hot, so that the hottest is held for the shortest time.
-// It reports false if it is refused one.
+// It reports false if it is refused one, or has learnt meanwhile that another key is the hottest.
 func (tx *Tx) climb() (bool, error) {
 	var holds uint64
 	for i := range len(tx.script.sights) - 1 {
@@ -135,6 +137,9 @@ func (tx *Tx) climb() (bool, error) {
 			}
 			// Nobody can read that key early, so each wait for a batch would be a wait for its whole queue.
 			holds, tx.urgent = max(holds, wire.Rank(s.key, resp.Heat)), true
+			if tx.db.crowded.rank(s.key) > tx.db.crowded.rank(tx.script.hottest().key) {
+				return false, nil
+			}
 		}
 	}
 	return tx.lockHottest(holds)
