@@ -46,11 +46,9 @@ func (inc *incarnation) condition() *wire.Member {
 	if inc.members.Has(protocol.Vitals) && !faulty {
 		m.SlowCause, m.OnProbation = string(speed.Cause), speed.OnProbation
 	}
-	// A file system that cannot say is never full. Blocks that are reserved for root do not count.
-	if disk, err := inc.cfg.FS.GetDiskUsage(inc.cfg.Dir); err == nil {
-		m.DiskUsedBytes, m.DiskTotalBytes = disk.UsedBytes, disk.UsedBytes+disk.AvailBytes
-		m.DiskFull = m.DiskTotalBytes > 0 && m.DiskUsedBytes >= diskspace.NewData.Of(m.DiskTotalBytes)
-	}
+	m.DiskUsedBytes, m.DiskTotalBytes = inc.storage.disk.Used()
+	// A file system that cannot say is never full.
+	m.DiskFull = m.DiskTotalBytes > 0 && m.DiskUsedBytes >= diskspace.NewData.Of(m.DiskTotalBytes)
 	return m
 }
 

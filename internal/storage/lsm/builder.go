@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
@@ -39,6 +40,7 @@ type Builder struct {
 	// The rest describes the table that is being written, if w is not nil.
 	w      *table.Writer
 	file   vfs.File
+	raw    *diskspace.DoublingFile
 	number uint64
 	first  []byte
 }
@@ -70,7 +72,10 @@ func (b *Builder) prepare(key []byte) error {
 		if err != nil {
 			return err
 		}
-		b.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+		if b.raw = (&diskspace.DoublingFile{File: file}); b.category == CompactionWrites || b.category == ReclaimWrites {
+			b.raw.Disk = b.db.opts.Disk
+		}
+		b.file = vfs.NewSyncingFile(b.raw, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 		b.w, b.first = table.NewWriter(b.file, b.blockBytes), bytes.Clone(key)
 		if b.folders {
 			b.w.ListFolders()
@@ -104,7 +109,7 @@ func (b *Builder) take() (made []slice) {
 func (b *Builder) Discard() {
 	if b.w != nil {
 		_ = b.file.Close() // its content no longer matters
-		b.w, b.made = nil, append(b.made, slice{file: b.db.newFile(b.number, table.Info{})})
+		b.w, b.made = nil, append(b.made, slice{file: b.db.newFile(b.number, table.Info{FileBytes: b.raw.Bytes})})
 	}
 	for _, s := range b.take() {
 		b.db.remove(s.file)

@@ -161,6 +161,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 		v.Close()
 		if worked {
 			db.sweep() // the next may need the space
+			db.opts.Disk.EndCompaction()
 		}
 		giveBack()
 		db.editing.Lock()

@@ -12,13 +12,9 @@ import (
 
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/test/bubble"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestCompactionAloneMakesNoDiskCountAsFull(t *testing.T) {
-	if known.Issue(t, "A compaction can make a nearly full disk refuse writes for a moment") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		shared := &sharedDisk{FS: vfs.NewMem(), total: diskBytes, allocated: map[string]int64{}}
 		disk := diskspace.New(shared, "tree", 1)

@@ -48,7 +48,10 @@ func (db *DB) newFile(number uint64, info table.Info) *file {
 // remove deletes a table. What it cannot, the next Open does.
 func (db *DB) remove(f *file) {
 	f.Close()
-	_ = db.opts.FS.Remove(db.tablePath(f.number))
+	if f.dropped == 0 { // It never was the tree's.
+		db.opts.Disk.Obsolete(uint64(f.FileBytes))
+	}
+	db.opts.Disk.Remove(uint64(f.FileBytes), func() { _ = db.opts.FS.Remove(db.tablePath(f.number)) })
 }
 
 // save makes the present tree durable. Its tables' contents are so already.

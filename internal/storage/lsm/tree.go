@@ -170,6 +170,9 @@ func (db *DB) edit(flushed int, change func(*edit)) {
 	e.generation, e.runs = e.generation+1, slices.Clone(e.runs)
 	change(&e)
 	next, dropped := e.finish()
+	for _, f := range dropped {
+		db.opts.Disk.Obsolete(uint64(f.FileBytes))
+	}
 
 	db.mu.Lock()
 	defer db.mu.Unlock()

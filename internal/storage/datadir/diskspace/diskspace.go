@@ -61,6 +61,8 @@ type Disk struct {
 	reserved uint64
 	// released is closed, and replaced, at each release.
 	released chan struct{}
+
+	doubles doubles
 }
 
 // New returns the reservations of the disk that holds a node's directory.
@@ -114,11 +116,16 @@ func (d *Disk) FitsWithin(bytes uint64, limit Limit) bool { return d == nil || d
 
 // room is unbounded if the file system cannot say. Blocks that are kept for root do not count.
 func (d *Disk) room(limit Limit) uint64 {
-	usage, err := d.fs.GetDiskUsage(d.dir)
-	total := usage.UsedBytes + usage.AvailBytes
-	if err != nil || total == 0 {
+	var used, total uint64
+	if limit == NewData {
+		used, total = d.Used()
+	} else {
+		size, free := d.usage()
+		used, total = size-free, size
+	}
+	if total == 0 {
 		return math.MaxUint64
 	}
 	most := limit.Of(total)
-	return most - min(usage.UsedBytes, most)
+	return most - min(used, most)
 }
