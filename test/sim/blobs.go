@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -19,6 +20,18 @@ func (w *world) beforeBlob(ctx context.Context, _ blobtest.Call) error {
 		return blobtest.Unreachable()
 	}
 	return nil
+}
+
+func (p *process) openBlobs(ctx context.Context, url string) (blob.Store, error) {
+	door := blobtest.NewFaulty(p.world.blobs.Open)
+	door.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if p.denied.Load() && !call.Applied {
+			return api.Errorf(api.Code_PERMISSION_DENIED, "the blob server does not know the key of %s", p.address)
+		}
+		return nil
+	})
+	store, err := door.Open(ctx, url)
+	return mortalStore{store, p}, err
 }
 
 // mortalStore takes no changes from a process that has crashed.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 const (
@@ -161,6 +163,10 @@ func (d ailingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		size := d.p.size.Load()
 		used := min(tableBytes(d.p.disk, dataDir), size)
 		return vfs.DiskUsage{TotalBytes: size, UsedBytes: used, AvailBytes: size - used}, nil
+	case d.p.crowded.Load():
+		const leastRoom = 16 << 10 // A new store has no tables yet.
+		used := diskspace.NewData.Of(total) - max(tableBytes(d.p.disk, dataDir)/2, leastRoom)
+		return vfs.DiskUsage{TotalBytes: total, UsedBytes: used, AvailBytes: total - used}, nil
 	case d.p.world.harsh:
 		return vfs.DiskUsage{TotalBytes: total, AvailBytes: total}, nil
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -30,6 +28,10 @@ type machine struct {
 	zone    string
 	// size, unless zero, is the bytes that the disk says it has.
 	size atomic.Uint64
+	// crowded has other files leave the disk room for half as much again as its tables take.
+	crowded atomic.Bool
+	// weak leaves it half the others' cores, and denied has the blob server refuse its key.
+	weak, denied atomic.Bool
 	// skew is how far the wall clock is ahead, and syncTime the most that a sync of the log takes.
 	skew, syncTime atomic.Int64
 	// full counts the faults that keep the log from growing.
@@ -103,7 +105,7 @@ func (m *machine) start(fuse int64) {
 	p.node, err = server.Start(server.Config{
 		FS: ailingFS{errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.beforeDisk)), p}, Dir: storeDir,
 		Listener: p.socket.listener, Join: join, Dial: p.socket.dial, Wall: p.wall, Blobs: p.openBlobs,
-		Fatal: p.failed, Limits: w.limits, Protocol: m.speaks, Zone: m.zone,
+		Fatal: p.failed, Limits: w.limits, Protocol: m.speaks, Zone: m.zone, Cores: m.cores,
 		Logger: slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: w.logLevel, ReplaceAttr: dropTime})),
 	})
 	if err != nil {
@@ -225,7 +227,9 @@ func dropTime(_ []string, a slog.Attr) slog.Attr {
 	return a
 }
 
-func (p *process) openBlobs(ctx context.Context, url string) (blob.Store, error) {
-	store, err := p.world.blobs.Open(ctx, url)
-	return mortalStore{store, p}, err
+func (m *machine) cores() int {
+	if m.weak.Load() {
+		return 1
+	}
+	return 2
 }

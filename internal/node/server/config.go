@@ -62,6 +62,8 @@ type Config struct {
 	Blobs blob.Opener
 	// Stolen sums the time that the machine's host has kept from each core. By default that is none.
 	Stolen func() time.Duration
+	// Cores is what placement weighs the node by, by default those that the process may use.
+	Cores func() int
 	// BackupKeys defaults to the file that the environment names.
 	BackupKeys archive.Keys
 	// Protocol defaults to the versions that this program speaks.

@@ -65,7 +65,7 @@ func (inc *incarnation) startServices(n *Node) {
 
 	keeper := maintenance.New(maintenance.Config{
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Garbage: inc.storage.engine, Logger: inc.log,
-		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling,
+		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling, Cores: inc.cfg.Cores,
 		ReadHolds:  inc.readHolds,
 		ReadPolicy: readPolicy,
 	})

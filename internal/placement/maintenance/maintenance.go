@@ -91,6 +91,8 @@ type Config struct {
 	Defaults policy.Values
 	// NoLevelling makes the store plan as a strained one does, with only the moves that cannot wait. It is for tests that place replicas.
 	NoLevelling bool
+	// Cores defaults to those that the process may use.
+	Cores func() int
 	// ReadPolicy and ReadHolds read the cluster's own tables.
 	ReadPolicy func(context.Context) (*wire.Policy, error)
 	ReadHolds  func(context.Context) (Holds, error)
@@ -119,6 +121,9 @@ type Maintainer struct {
 // New returns a keeper that does nothing until it runs.
 func New(c Config) *Maintainer {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Cores == nil {
+		c.Cores = processCores
+	}
 	return &Maintainer{Config: c}
 }
 

@@ -257,10 +257,13 @@ func (k *Maintainer) measure(ctx context.Context) {
 		m.WritesPerS, m.ProposalsPerS = uint32(writes), uint32(proposals)
 		if weighs {
 			m.SurchargePerS = uint32(max(surcharge, latestSurcharge))
-			m.Cores = uint32(min(cores.Available(), runtime.NumCPU())) // a small machine runs more threads than it has cores
+			m.Cores = uint32(k.Cores())
 		}
 	})
 }
+
+// processCores allows for a small machine, which runs more threads than it has cores.
+func processCores() int { return min(cores.Available(), runtime.NumCPU()) }
 
 func (k *Maintainer) flushForSizes() {
 	m := &k.meter
