@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Certs *auth.Certs
 	// Places returns where new ranges should go.
 	Places func() splitmerge.Places
+	// Placement returns the stores as placement sees them.
+	Placement func() *balance.Cluster
 	// Held returns the ranges that this node serves.
 	Held   func() []*wire.Descriptor
 	Census *Census

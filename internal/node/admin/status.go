@@ -32,6 +32,7 @@ type findings struct {
 	tablesErr  error
 	now        hlc.Timestamp
 	settings   policy.Values
+	placement  func() *balance.Cluster
 }
 
 // Status implements api.Admin.
@@ -41,7 +42,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil, err
 	}
 	defer leave()
-	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy())}
+	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
 	var wg sync.WaitGroup
 	wg.Go(func() { f.nodes = s.nodes(ctx) })
 	wg.Go(func() {
@@ -101,7 +102,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeCurrent(r)
-	f.noteSharedZones(r)
+	f.judgeSharedZones(r)
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	r.Problems = append(r.Problems, f.purges...)

@@ -40,8 +40,8 @@ func (f findings) judgeZones(r report) {
 	}
 }
 
-// noteSharedZones tells of the ranges that one zone's loss would stop, though there are zones enough.
-func (f findings) noteSharedZones(r report) {
+// judgeSharedZones tells of the ranges that one zone's loss would stop, though there are zones enough.
+func (f findings) judgeSharedZones(r report) {
 	zones := map[string]bool{}
 	for _, n := range f.nodes {
 		zones[n.Zone] = true
@@ -50,19 +50,27 @@ func (f findings) noteSharedZones(r report) {
 		return
 	}
 	all := rosterOf(f.nodes)
-	var exposed []*wire.Descriptor
+	var moving, stuck []*wire.Descriptor
 	for _, route := range f.ranges {
 		clear(zones)
 		stores := slices.DeleteFunc(voters(route.Range), func(store wire.StoreID) bool { return all[store] == nil })
 		for _, store := range stores {
 			zones[all[store].Zone] = true
 		}
-		if len(stores) == balance.Replicas && len(zones) < len(stores) {
-			exposed = append(exposed, route.Range)
+		switch {
+		case len(stores) != balance.Replicas || len(zones) == len(stores):
+		case f.placement().WillSpread(route.Range, route.Holder):
+			moving = append(moving, route.Range)
+		default:
+			stuck = append(stuck, route.Range)
 		}
 	}
-	if len(exposed) > 0 {
-		r.note("One zone has most replicas of %s: %s. Take no zone down until they have moved, which needs room in three zones.",
-			count(len(exposed), "range"), examples(exposed))
+	if len(moving) > 0 {
+		r.problem("One zone has most replicas of %s: %s. They are being moved. Take no zone down meanwhile.", count(len(moving), "range"), examples(moving))
+	}
+	// These may stay so for good, and a rolling restart waits until there is no problem.
+	if len(stuck) > 0 {
+		r.note("One zone has most replicas of %s: %s. They cannot move at present, which takes live replicas and a node with room in a third zone. "+
+			"Take no zone down until they have.", count(len(stuck), "range"), examples(stuck))
 	}
 }

@@ -7,30 +7,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/test/known"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
-// statusInZones judges four nodes, of which the first three have a range.
-func statusInZones(zones ...string) *api.StatusResponse {
-	f := healthy()
+const sharesAZone = "One zone has most replicas of 1 range: range 7"
+
+// inZones has four nodes, of which the first three have a range. Placement knows the rest of the fourth.
+func inZones(fourth balance.Store, zones ...string) findings {
+	f, stores := healthy(), []balance.Store{3: fourth}
 	f.nodes = append(f.nodes, &api.Node{Id: 4, Live: true})
 	for i, zone := range zones {
 		f.nodes[i].Zone = zone
+		stores[i].ID, stores[i].Zone, stores[i].Live = wire.StoreID(i+1), zone, true
 	}
-	return f.judge()
+	f.placement = func() *balance.Cluster { return balance.NewCluster(stores, balance.Limits{RangeSize: 1 << 20}) }
+	return f
 }
 
-func TestRangeThatNeedlesslySharesAZoneIsNoted(t *testing.T) {
-	notes := func(zones ...string) string { return strings.Join(statusInZones(zones...).Notes, "\n") }
-	require.NotContains(t, notes(), "zone")
-	require.NotContains(t, notes("a", "b", "c", "a"), "zone")
-	require.NotContains(t, notes("a", "a", "b", "b"), "zone")
-	require.Contains(t, notes("a", "a", "b", "c"), "One zone has most replicas of 1 range: range 7")
+func TestRangeInAsManyZonesAsThereAreIsNotMentioned(t *testing.T) {
+	for _, zones := range [][]string{nil, {"a", "b", "c", "a"}, {"a", "a", "b", "b"}} {
+		status := inZones(balance.Store{}, zones...).judge()
+		require.Empty(t, status.Problems)
+		require.NotContains(t, strings.Join(status.Notes, "\n"), "zone")
+	}
 }
 
 func TestRangeThatNeedlesslySharesAZoneIsUnhealthy(t *testing.T) {
-	if known.Issue(t, "The status can be healthy while a range has two replicas in one zone") {
-		return
+	f := inZones(balance.Store{Room: 1 << 30}, "a", "a", "b", "c")
+	require.Contains(t, strings.Join(f.judge().Problems, "\n"), sharesAZone)
+	d := f.ranges[0].Range
+	d.Replicas = append(d.Replicas, &wire.Replica{Store: 4, Role: wire.Replica_LEARNER})
+	require.Contains(t, strings.Join(f.judge().Problems, "\n"), sharesAZone, "during the move")
+}
+
+func TestRangeThatCannotLeaveASharedZoneHoldsUpNoRestart(t *testing.T) {
+	for _, fourth := range []balance.Store{{Bytes: 3 << 30, Room: 1 << 29}, {Draining: true}} {
+		status := inZones(fourth, "a", "a", "b", "c").judge()
+		require.Empty(t, status.Problems)
+		require.Contains(t, strings.Join(status.Notes, "\n"), sharesAZone)
 	}
-	require.NotEmpty(t, statusInZones("a", "a", "b", "c").Problems)
 }

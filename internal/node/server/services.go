@@ -77,8 +77,8 @@ func (inc *incarnation) startServices(n *Node) {
 	census := &admin.Census{Self: inc.identity.Store, Held: inc.held, Submit: inc.store.Submit}
 	wire.RegisterCensusServer(inc.server, census)
 	inc.admin = admin.New(admin.Config{
-		Census: census,
-		DB:     inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
+		Census: census, Placement: keeper.Cluster,
+		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
 		Mismatches: inc.startChecks().Problems,
 		Backups:    backups.Health, Purges: imports.ScheduleProblems, Vouched: inc.store.Vouched, Describe: inc.describe, Standby: inc.standby,

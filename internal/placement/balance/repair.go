@@ -192,12 +192,9 @@ func (r *planning) tidy(c *candidate) {
 	if !r.mayMoveReplica() || !c.healthy() {
 		return
 	}
-	if _, zones := remaining(c.voters); zones < r.cluster.zones {
-		from := r.leastNeeded(c)
-		if to := r.placeIn(c.home, c, c.voters, 0, welcome); to != nil {
-			r.start(c, Move{Add: to.ID, Remove: from.ID, Why: "two replicas share a zone"})
-			return
-		}
+	if to := r.inAnotherZone(c); to != nil {
+		r.start(c, Move{Add: to.ID, Remove: r.leastNeeded(c).ID, Why: "two replicas share a zone"})
+		return
 	}
 	for _, from := range c.voters {
 		if from.cell == c.home || from == r.self {

@@ -12,17 +12,17 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
-// Places returns where new ranges should go.
-func (k *Maintainer) Places() splitmerge.Places {
+// Cluster returns the stores as placement sees them now.
+func (k *Maintainer) Cluster() *balance.Cluster {
 	cluster, _ := k.cluster()
 	return cluster
 }
 
+// Places returns where new ranges should go.
+func (k *Maintainer) Places() splitmerge.Places { return k.Cluster() }
+
 // Cells numbers each store's cell, from 1.
-func (k *Maintainer) Cells() map[wire.StoreID]uint32 {
-	cluster, _ := k.cluster()
-	return cluster.Cells()
-}
+func (k *Maintainer) Cells() map[wire.StoreID]uint32 { return k.Cluster().Cells() }
 
 // Room returns a disk's [balance.Store.Room].
 func Room(used, total uint64) float64 {
