@@ -66,8 +66,9 @@ func TestLeftoversOfMergedRangesGoSoonAfterTheirNodeIsBack(t *testing.T) {
 			require.NoError(t, err)
 			return nodes[2].Replicas
 		}
-		require.Greater(t, replicas(5*time.Second), ranges/2)
-		require.Less(t, replicas(20*time.Second), 10)
+		require.Greater(t, replicas(time.Second), ranges/2)
+		require.Less(t, replicas(7*time.Second), 10)
+		require.Empty(t, s.status().Problems)
 	})
 }
 

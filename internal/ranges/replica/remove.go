@@ -16,6 +16,9 @@ var removedByAudit = probe.New("replica_removed_by_audit")
 const (
 	// lonelyTime is how often a replica without a leader asks whether it is still a member.
 	lonelyTime = 10 * time.Second
+	// returnedTime takes its place in a store's first lonelyTime, for a replica that nobody has vouched for. The range may
+	// have been merged away meanwhile, and the store stays in doubt until the replica has gone. Most hear a leader sooner.
+	returnedTime = 2 * time.Second
 	// auditPause is the least time between two such questions.
 	auditPause = time.Second
 )
@@ -55,8 +58,12 @@ func (r *Replica) auditIfLonely(now time.Duration) {
 		r.Audit()
 	}
 	if now >= e.auditDue {
+		wait := lonelyTime
+		if r.Unvouched() && now < r.opened+lonelyTime {
+			wait = returnedTime
+		}
 		// In step, the same few replicas would always get the store's allowance.
-		e.auditDue = now + lonelyTime + rand.N(lonelyTime/2)
+		e.auditDue = now + wait + rand.N(wait/2)
 	}
 }
 
