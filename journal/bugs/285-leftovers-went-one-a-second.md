@@ -7,6 +7,6 @@ A clean restart beside a dead node in that time made their shared ranges wait. N
 
 **Fix.** A replica whose keys the directory has in later ranges that do without this store asks under a limit of its own, of 200 a second. The answer is judged as before, and R6 is unchanged. The same scene was then healthy 16 s after the node's return.
 
-**Cost.** More questions after such a return. The first still comes after 10 to 15 s, and a restart in those seconds waits as before.
+**Cost.** More questions after such a return. The first still came after 10 to 15 s, until [bug 1110](1110-leftover-waited-to-ask.md) was fixed.
 
 **Test.** `TestLeftoversOfMergedRangesGoSoonAfterTheirNodeIsBack`, which has 97 left without the fix.

@@ -7,6 +7,6 @@ Here that was 48 MB of the ledger's first load. Their flushes brought on a compa
 
 **Fix.** The index is also saved once an entry's size, times the entries since the last save, reaches 64 KiB. Nothing changes for entries under 1 KiB. The restarted stores then grew to 74 MB, like the others.
 
-The drill still fails for a second reason, which is [bug 965](965-compaction-counts-as-full.md).
+The drill still failed for a second reason, which was [bug 965](965-compaction-counts-as-full.md).
 
 **Test.** `TestCrashLeavesFewLargeEntriesToApplyTwice`.

@@ -1,11 +1,16 @@
-# 965. A compaction can make a nearly full disk refuse writes for a moment
+# 965. A compaction made a nearly full disk refuse writes for a moment
 
-**Open.** A compaction's new files count as used while its old ones are still there. If they take the disk past its limit, writes fail with `disk_full` until it ends. Nothing is lost.
+**How it showed.** The drill `zone-lost-crowded --full-size --shipments 400000` failed in all of four runs, with 13 to 27 refused requests. Each store has 65 MB of tables, and 32 MB of room below its limit.
+A compaction rewrites all of so small a tree at once, and disks counted as full for about 0.3 s. Nothing was lost.
 
-**How it shows.** The drill `zone-lost-crowded --full-size --shipments 400000` failed in all of three runs, with 13 to 27 refused requests. Each store has 65 MB of tables, and 32 MB of room below its limit.
-A compaction just after the zone's loss rewrites all of so small a tree at once, and disks count as full for about 0.3 s.
+**Cause.** A compaction's new files counted as used while its old ones were still there.
 
-**A fix** would leave a running compaction's files out when a node decides that its disk has become full. The room above the limit is meant for them.
-Gossip, fetches and placement's room would all have to agree, and a full disk must not seem free between the old files' removal and the compaction's end. It has not been tried.
+**Fix.** They are left out until as much has been removed. When the compaction ends, all counts again but the old files that readers still hold. Gossip, fetches, imports and placement now take their figure from one place, `Disk.Used`.
+The drill, unchanged, then passed three runs of three.
 
-**Test.** `TestCompactionAloneMakesNoDiskCountAsFull` is expected to fail.
+- **No more than a third of the room above the limit is left out.** So writes stop by 96.7% of a large disk, or with 128 MiB left of a small one, even if a compaction frees nothing. The limits for replicas and compactions count every byte, as before.
+- **A look at the disk can overlap a write or a removal,** and may or may not show it. Both bounds are computed, and the last answer stands if it lies between them. A lock would be simpler, but a fetch would then wait for a removal.
+
+Making compactions stop at the limit was not tried: they would never run on a full disk, where they are what frees space.
+
+**Tests.** `TestCompactionAloneMakesNoDiskCountAsFull`, and those of `diskspace/doubles_test.go`.

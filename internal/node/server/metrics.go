@@ -94,7 +94,7 @@ func (s scrape) node(inc *incarnation) {
 	s.gauge("shelf_bytes", "Disk space in old entries that are kept for absent nodes.", float64(inc.storage.raft.ShelvedBytes()))
 	s.emit(prometheus.CounterValue, "log_syncs_total", "Syncs of the store's log.", float64(inc.storage.raft.Position()))
 	s.gauge("sorted_runs", "Runs of tables that a scan merges. Above about 15, compaction is behind and writes are slowed.", float64(engine.Runs))
-	s.gauge("disk_used_bytes", "Used space on the store's file system.", float64(own.DiskUsedBytes))
+	s.gauge("disk_used_bytes", "Used space on the store's file system, less what a compaction holds twice.", float64(own.DiskUsedBytes))
 	s.gauge("disk_total_bytes", "Used and available space on it.", float64(own.DiskTotalBytes))
 	s.gauge("disk_full", "1 if writes are refused for lack of space.", oneIf(own.DiskFull))
 	s.gauge("slow", "1 if the node is much slower than most peers, or keeps failing, so that it gives its leases away.", oneIf(own.Slow))
