@@ -6,5 +6,6 @@
 The wait only spares a cluster questions. The answer is judged the same whenever it comes, since a freeze for a merge is on disk before the merge goes on.
 
 **Fix.** In a store's first 10 s, a replica that has no leader and is not vouched for asks every 2 to 3 s. The store's limits on such questions are unchanged.
+In one run each of that check's restarts beside an absent node, for 100 s on a shared machine, the longest wait was 13.8 s before and 3.6 s after.
 
 **Test.** `TestLeftoversOfMergedRangesGoSoonAfterTheirNodeIsBack` now demands a healthy status 8 s after the start. Without the fix, all 119 leftovers are still there then.

@@ -161,8 +161,12 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 		v.Close()
 		if worked {
 			db.sweep() // the next may need the space
-			db.opts.Disk.EndCompaction()
 		}
+		var toFree int64
+		if worked && err == nil { // The next follows at once, and may free the tables of which this one has rewritten parts.
+			toFree = max(db.state.Load().waste(), 0)
+		}
+		db.opts.Disk.EndCompaction(uint64(toFree))
 		giveBack()
 		db.editing.Lock()
 		defer db.editing.Unlock()

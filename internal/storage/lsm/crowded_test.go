@@ -5,16 +5,34 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestCompactionAloneMakesNoDiskCountAsFull(t *testing.T) {
+	compactOnCrowdedDisk(t, (*DB).Compact)
+}
+
+// The first step frees no table, since each still has a slice.
+func TestCompactionInStepsMakesNoDiskCountAsFull(t *testing.T) {
+	compactOnCrowdedDisk(t, func(db *DB) error {
+		most := span.Span{End: numbered(smallRows * 9 / 10)}
+		_, err := db.compact(func(t *tree) (compaction, error) {
+			return compaction{jobs: []job{{target: len(t.runs) - 1, merged: most, emptied: most}}, workers: 1, urgent: true}, nil
+		})
+		time.Sleep(time.Second)
+		return err
+	})
+}
+
+func compactOnCrowdedDisk(t *testing.T, compact func(*DB) error) {
 	bubble.Test(t, func(t *testing.T) {
 		shared := &sharedDisk{FS: vfs.NewMem(), total: diskBytes, allocated: map[string]int64{}}
 		disk := diskspace.New(shared, "tree", 1)
@@ -33,8 +51,8 @@ func TestCompactionAloneMakesNoDiskCountAsFull(t *testing.T) {
 			require.NoError(t, db.Flush())
 		}
 		synctest.Wait()
-		shared.leave(diskBytes - int64(diskspace.NewData.Of(diskBytes)) + onDisk(t, shared)/2)
-		require.NoError(t, db.Compact())
+		shared.leave(diskBytes - int64(diskspace.NewData.Of(diskBytes)) + onDisk(t, shared)/4)
+		require.NoError(t, compact(db))
 		require.False(t, disk.Full(), "afterwards")
 		require.False(t, full.Load(), "meanwhile")
 	})

@@ -214,12 +214,18 @@ func (t *tree) stretch(first, target int, key []byte) (end []byte) {
 	return end
 }
 
-// shedWaste rewrites the emptiest table's slices where they are, if too much of the tables is unused.
-func (db *DB) shedWaste(t *tree) compaction {
+// waste returns how much of the tables is in no slice.
+func (t *tree) waste() int64 {
 	waste := t.dataBytes
 	for i := range t.runs {
 		waste -= t.runs[i].bytes
 	}
+	return waste
+}
+
+// shedWaste rewrites the emptiest table's slices where they are, if too much of the tables is unused.
+func (db *DB) shedWaste(t *tree) compaction {
+	waste := t.waste()
 	if waste < max(t.dataBytes/shortWasteRatio, db.idleBytes()) || waste < t.dataBytes/wasteRatio && !db.opts.Disk.Full() {
 		return compaction{}
 	}

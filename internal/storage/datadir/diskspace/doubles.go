@@ -87,11 +87,12 @@ func (d *Disk) Remove(bytes uint64, remove func()) {
 	d.count(func(c *doubles) { c.settled.ended += settled })
 }
 
-// EndCompaction makes its new files count, but for what the removal of the obsolete ones will still give back.
-func (d *Disk) EndCompaction() {
+// EndCompaction makes its new files count, but for what the removal of the obsolete ones will still give back,
+// and for so many bytes as the next compaction may free. That one must end too, even if it finds nothing to do.
+func (d *Disk) EndCompaction(toFree uint64) {
 	d.count(func(c *doubles) {
 		doubled := c.written.ended - c.settled.begun
-		kept := doubled - min(doubled, c.obsolete)
+		kept := doubled - min(doubled, c.obsolete+toFree)
 		c.settled = progress{c.settled.begun + kept, c.settled.ended + kept}
 	})
 }

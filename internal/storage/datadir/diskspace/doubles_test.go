@@ -56,7 +56,7 @@ func TestCompactionChangesTheUseOfADiskAtNoMoment(t *testing.T) {
 		fs.double(t, d, 20)
 		d.Obsolete(20)
 		d.Remove(15, func() { fs.become(fs.used - 15) })
-		d.EndCompaction() // A reader still has the other file.
+		d.EndCompaction(0) // A reader still has the other file.
 		d.Remove(5, func() { fs.become(fs.used - 5) })
 		check()
 	}
@@ -68,7 +68,7 @@ func TestWhatACompactionDoesNotFreeCountsOnceItEnds(t *testing.T) {
 	fs.double(t, d, 20)
 	d.Obsolete(5)
 	require.False(t, d.Full())
-	d.EndCompaction()
+	d.EndCompaction(0)
 	used, _ := d.Used()
 	require.EqualValues(t, 205, used)
 }
