@@ -23,7 +23,7 @@ So it is for a copy of the only survivor of a recovery, and for a copy of a clus
 Only the flags lie outside the disk. So a cluster [grows only under flags that name another node](327-member-with-nobody-to-ask.md).
 Noting the files' inode numbers would tell a copy by `cp` from its original, but not from a store that has moved, and a volume's snapshot keeps them.
 
-The check goes by positions, as for learners. If the copy was made within 250 ms of a crash of all the other nodes, and a range gained its second voter in that time, they may not remember.
+The check goes by positions, as for learners. A crash could once cost those that mattered ([1181](1181-copy-beside-a-second-voter.md)).
 
 **Cost.** A cluster of one whose list names a node that is yet to come no longer serves after a restart until that node answers or is taken off the list. After `recover`, a range with one
 replica waits for all survivors. With nobody silent a restart takes no longer, since the node already waits 1.8 s for its old promises to lapse.

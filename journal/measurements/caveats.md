@@ -28,8 +28,8 @@ Each page now says what the last column does.
 | Several | An own ID "counts as new"; a restore "brings no outcomes" | A repeat applies twice. The runbook advised repeats without that condition |
 | Command line, bulk changes | After a revert or a restore in place, outcomes "stay" | A repeat reports success and writes nothing |
 
-Two of these could be narrowed by code, and are not. A replica that is known to differ could be refused the lease. And a copy that was made within 250 ms of both a range's second voter and the crash of all other nodes
-[goes unnoticed](../bugs/121-disk-of-a-single-node.md), though that voter's disk could tell. No test shows that case.
+Two of these could be narrowed by code. A replica that is known to differ could be refused the lease. And a copy that was made within 250 ms of both a range's second voter and the crash of all other nodes
+went unnoticed. A test then showed it losing a write, and [it is fixed](../bugs/1181-copy-beside-a-second-voter.md).
 
 ## Why the others are no bugs
 

@@ -50,6 +50,11 @@ var leaseBugs = []bug{
 	},
 	successorWritesBeneathRead,
 	{
+		"R4", "a learner stores an only voter's position at its next tick",
+		[]edit{{"internal/ranges/replica/messages.go", "r.rememberOnlyVoter(store)", ""}},
+		storeTests, "TestCopyOfAnOnlyVoterLosesNoWriteThatASecondVoterTook/after_2ms",
+	},
+	{
 		"R6", "a vote in doubt counts as any other",
 		[]edit{{"internal/ranges/lease/doubt.go", "n[Doubtful] == 0 ||", "true ||"}},
 		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/cut_off$",

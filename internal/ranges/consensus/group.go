@@ -36,6 +36,8 @@ type Group struct {
 	unsynced, unsyncedSteady int
 	// handed is the last index given out as committed, and applied the last that came back.
 	handed, applied uint64
+	// decided is the index of the last change of replicas that this replica made as the only voter.
+	decided uint64
 	// stored is the state that the log has. Its commit index may be behind.
 	stored raftlog.HardState
 

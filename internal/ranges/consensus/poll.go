@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -99,6 +100,7 @@ func (g *Group) pollNode(out *Output, prompt bool) {
 			entries := raftlog.EntriesOf(m.Entries...)
 			if len(entries) > 0 {
 				g.written = entries
+				g.decideAlone(entries)
 			}
 			wrote := g.write(g.state, entries)
 			if wrote || len(m.Responses) > 0 {
@@ -128,6 +130,19 @@ func (g *Group) saveCommit(out *Output) {
 	if !out.Held.due {
 		out.Held.due = true
 		g.unsynced++
+	}
+}
+
+// decideAlone has an only voter store a change of replicas as committed, in the write whose sync commits it. A copy of its disk
+// from before a second write would elect itself alone, though the new voter may have taken entries since (R6).
+func (g *Group) decideAlone(entries []raftlog.Entry) {
+	i := slices.IndexFunc(entries, changesReplicas)
+	if i < 0 {
+		return
+	}
+	status := g.node.Status()
+	if voters := slices.Collect(maps.Keys(status.Config.Voters.IDs())); status.Lead == status.ID && slices.Equal(voters, []uint64{status.ID}) {
+		g.decided = entries[i].Index
 	}
 }
 
@@ -161,6 +176,7 @@ func (g *Group) write(state raftlog.HardState, entries []raftlog.Entry) bool {
 		return false
 	}
 	write := raftlog.Write{Group: g.log, Entries: entries}
+	state.Commit = max(state.Commit, g.decided)
 	if state != g.stored {
 		g.stored, write.State = state, &g.stored
 	}

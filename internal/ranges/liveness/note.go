@@ -139,3 +139,18 @@ func (m *machine) synced(now instant) {
 	}
 	m.flush(now)
 }
+
+// StorePositions adds the peers' positions to the log now, where they would otherwise wait for the next tick.
+func (t *Table) StorePositions() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	select {
+	case <-t.closing:
+		return
+	default:
+	}
+	if !t.machine.stale {
+		t.machine.writeNote(promisesNote, t.machine.promises())
+		t.cfg.Disk.SetNote(promisesNote, t.machine.takeOutput().notes[0].value, nil)
+	}
+}

@@ -147,6 +147,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		r.heedSeal(store, m.Seal)
 	}
 	r.noticeSync()
+	r.rememberOnlyVoter(store)
 	var from *wire.Replica
 	if r.storeOf(m.From) == 0 {
 		from = &wire.Replica{Store: store, Serial: m.From}

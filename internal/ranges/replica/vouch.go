@@ -22,7 +22,9 @@ var (
 
 // trust is what a replica knows of its own past.
 type trust struct {
-	vouched atomic.Bool
+	// onlyVoter is the store that was a majority by itself when it was last heard from, or zero.
+	onlyVoter wire.StoreID
+	vouched   atomic.Bool
 	// differs says that a comparison has found its rows wrong, and asked that it has asked for a copy.
 	differs, asked atomic.Bool
 	// heldUp says that no leader has been known since a vote in doubt fell short of electing this replica.
