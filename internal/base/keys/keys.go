@@ -57,6 +57,12 @@ func UserSpan(from, to []byte) span.Span {
 	return span.Span{Start: User(from), End: User(to)}
 }
 
+// IsUser is Users.Contains, for loops over many keys.
+func IsUser(key []byte) bool { return len(key) > 0 && key[0] == userTag }
+
+// IsTxn is the same for Txns.
+func IsTxn(key []byte) bool { return len(key) > 0 && key[0] == txnTag }
+
 // Bare returns a key or a span's bound as users see it. Both ends of Users come out empty.
 func Bare(key []byte) []byte { return key[1:] }
 

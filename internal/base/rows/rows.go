@@ -84,7 +84,10 @@ func (e Entry) WithOrigin(origin uint64) Entry {
 }
 
 // Append adds e to a block.
-func Append(block []byte, e Entry) []byte {
+func Append(block []byte, e Entry) []byte { return e.AppendTo(block) }
+
+// AppendTo is [Append] with no copy of the entry.
+func (e *Entry) AppendTo(block []byte) []byte {
 	size := uint64(len(e.Value)) << 1
 	if e.Deleted {
 		size |= 1

@@ -19,7 +19,7 @@ func (p *Protocol) NewMirror(ctx context.Context, job uint64, until hlc.Timestam
 // Mirror is Add for a version that has appeared, whatever import it came from. A key may have several.
 func (w *Writer) Mirror(v rows.Entry) error {
 	v.Import, v.Attributes, w.Author = 0, 0, v.Author
-	return w.add(v)
+	return w.add(&v)
 }
 
 func (w *Writer) step() *wire.ImportStep {

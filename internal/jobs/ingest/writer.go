@@ -98,17 +98,17 @@ func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows 
 }
 
 // Add copies one row, whose key must be above all earlier ones. It waits while too much is in flight.
-func (w *Writer) Add(key, value []byte) error { return w.AddFrom(0, key, value) }
+func (w *Writer) Add(key, value []byte) error { return w.add(&rows.Entry{Key: key, Value: value}) }
 
 // AddFrom is Add for a row whose origin an ExistsError should give. That is stored with the row, as a varint.
 func (w *Writer) AddFrom(origin uint64, key, value []byte) error {
-	return w.add(rows.Entry{Key: key, Value: value}.WithOrigin(origin))
+	return w.add(new(rows.Entry{Key: key, Value: value}.WithOrigin(origin)))
 }
 
 // Delete is Add for a deletion. It counts as written, whatever the import's rule.
-func (w *Writer) Delete(key []byte) error { return w.add(rows.Deletion(key)) }
+func (w *Writer) Delete(key []byte) error { return w.add(new(rows.Deletion(key))) }
 
-func (w *Writer) add(row rows.Entry) error {
+func (w *Writer) add(row *rows.Entry) error {
 	key := row.Key
 	if w.keepsAuthors {
 		row.Author = w.Author
@@ -122,7 +122,7 @@ func (w *Writer) add(row rows.Entry) error {
 		}
 	}
 	w.reserve(len(key) + len(row.Value) + len(row.Author))
-	w.block = rows.Append(w.block, row)
+	w.block = row.AppendTo(w.block)
 	w.added, w.inBlock = w.added+1, w.inBlock+1
 	w.last = append(w.last[:0], key...)
 	return nil

@@ -51,7 +51,7 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 		if err != nil {
 			return nil, err
 		}
-		if keys.Txns.Contains(e.Key) {
+		if keys.IsTxn(e.Key) {
 			if err := add(e.Key, e.Value, e.Author); err != nil {
 				return nil, err
 			}

@@ -83,7 +83,7 @@ func checkBound(key []byte) error {
 
 // checkKey checks the key of a row.
 func checkKey(key []byte) error {
-	if !keys.Users.Contains(key) {
+	if !keys.IsUser(key) {
 		return checkRead(key, nil)
 	}
 	if n := len(keys.Bare(key)); n == 0 || n > api.MaxKeyBytes {
@@ -145,11 +145,15 @@ func checkImportStep(step *wire.ImportStep) error {
 		return invalid("an import's commit needs a timestamp")
 	}
 	var last []byte
-	for row, err := range rows.All(step.Block) {
-		if err != nil {
+	for rest, row := step.Block, new(rows.Entry); len(rest) > 0; {
+		var err error
+		if rest, err = row.Cut(rest); err != nil {
 			return invalid("the import's block of rows is malformed")
 		}
-		if err := cmp.Or(checkKey(row.Key), checkValue(row.Key, row.Value)); err != nil {
+		if err := checkKey(row.Key); err != nil {
+			return err
+		}
+		if err := checkValue(row.Key, row.Value); err != nil {
 			return err
 		}
 		if order := bytes.Compare(last, row.Key); order > 0 || order == 0 && step.Step != wire.ImportStep_MIRROR {

@@ -287,7 +287,8 @@ func (h *importer) applyRule(id uint64, state *command.State, block []byte, resp
 // rowsIn returns the run of a block's rows that lie in s. A bad block must be caught here, because
 // every replica would fail on it.
 func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
-	var last []byte
+	// The keys between last and plainUntil lie both in s and in covered.
+	var last, plainUntil []byte
 	from, to := 0, 0
 	for rest, e := block, new(rows.Entry); len(rest) > 0; {
 		after, err := e.Cut(rest)
@@ -297,10 +298,14 @@ func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 		if bytes.Compare(e.Key, last) <= 0 || e.Deleted != e.Deletes() || e.Timestamp != 0 {
 			return nil, api.Errorf(api.Code_INVALID, "imported rows must be values or deletions with no timestamp, in key order, each key once")
 		}
-		if bytes.Compare(e.Key, s.End) >= 0 {
+		plain := bytes.Compare(e.Key, plainUntil) < 0
+		if !plain && bytes.Compare(e.Key, s.End) >= 0 {
 			break
 		}
 		last, rest, to = e.Key, after, len(block)-len(after)
+		if plain {
+			continue
+		}
 		if bytes.Compare(e.Key, s.Start) < 0 {
 			from = to
 			continue
@@ -311,6 +316,7 @@ func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 		if len(covered) == 0 || !covered[0].Contains(e.Key) {
 			return nil, api.Errorf(api.Code_REFUSED, "key %q lies outside the import's span", keys.Bare(e.Key))
 		}
+		plainUntil = s.Intersect(covered[0]).End
 	}
 	return block[from:to], nil
 }

@@ -42,7 +42,7 @@ func TestAuthorOutlastsTheSettlingOfItsImport(t *testing.T) {
 	for _, row := range []rows.Entry{{Key: []byte("k"), Value: []byte("v")}, rows.Deletion([]byte("k"))} {
 		row = row.By([]byte("loader")).WithOrigin(300)
 		c, b := &cursor{}, e.NewBatch()
-		require.NoError(t, decodeVersion(&c.Entry, entry.Append(nil, appendVersionKey(nil, row.Key), 5, appendTag(nil, row, 7), row.Value)))
+		require.NoError(t, decodeVersion(&c.Entry, entry.Append(nil, appendVersionKey(nil, row.Key), 5, appendTag(nil, &row, 7), row.Value)))
 		require.True(t, settleRow(c, b, func(uint64) uint64 { return 9 }))
 		var settled rows.Entry
 		for stored := range b.b.All() {

@@ -32,7 +32,7 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 			}
 			runtime.Gosched()
 		}
-		b.addVersion(row.Key, ts, appendTag(b.head[:0], row, importID), row.Value)
+		b.addVersion(row.Key, ts, appendTag(b.head[:0], &row, importID), row.Value)
 		if row.Timestamp != 0 && row.Timestamp < ts {
 			b.eraseVersion(row.Key, row.Timestamp)
 		}
@@ -51,8 +51,9 @@ func checkIngest(block []byte, ts hlc.Timestamp, importID uint64) error {
 // blockSpan checks that a block is well formed and in key order, and returns the span of its keys.
 func blockSpan(block []byte) (span.Span, error) {
 	var first, last []byte
-	for row, err := range rows.All(block) {
-		if err != nil {
+	for row := new(rows.Entry); len(block) > 0; {
+		var err error
+		if block, err = row.Cut(block); err != nil {
 			return span.Span{}, err
 		}
 		if first == nil {

@@ -52,7 +52,7 @@ func versionBounds(s span.Span) span.Span {
 }
 
 // appendTag appends what comes before the value of a row that an import ingests.
-func appendTag(dst []byte, row rows.Entry, importID uint64) []byte {
+func appendTag(dst []byte, row *rows.Entry, importID uint64) []byte {
 	flags := len(dst)
 	dst = binary.BigEndian.AppendUint64(append(dst, taggedFlag), importID)
 	if row.Deleted {

@@ -146,7 +146,7 @@ func (x *exporter) exportHeld() (finished bool) {
 		if added > 0 && x.full() {
 			return false
 		}
-		x.add(v)
+		x.add(&v)
 		added++
 		if old {
 			break
@@ -155,7 +155,7 @@ func (x *exporter) exportHeld() (finished bool) {
 	return true
 }
 
-func (x *exporter) add(v rows.Entry) {
+func (x *exporter) add(v *rows.Entry) {
 	v.Attributes &^= rows.DeletesFlag
 	if !x.Authors {
 		v.Author = nil
@@ -163,5 +163,5 @@ func (x *exporter) add(v rows.Entry) {
 	if x.page.Block == nil && x.MaxBytes > rows.SpareBytes/2 {
 		x.page.Block = rows.Spare()
 	}
-	x.page.Block = rows.Append(rows.Reserve(x.page.Block, len(v.Key)+len(v.Value)+len(v.Author)), v)
+	x.page.Block = v.AppendTo(rows.Reserve(x.page.Block, len(v.Key)+len(v.Value)+len(v.Author)))
 }
