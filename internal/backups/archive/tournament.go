@@ -4,26 +4,25 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 )
 
 // tournament picks, among streams of ascending keys, the one whose key is least, and of equals the first.
 // It is a tree of losers, so a new key costs one comparison a level, which is half of what a heap takes.
 type tournament struct {
 	// keys holds each stream's current key, or nil once it has ended.
-	keys [][]byte
-	// heads holds the eight bytes of each key after the shared ones, which mostly decide.
-	heads  []uint64
+	keys   [][]byte
 	shared int
 	// losers holds the stream that lost at each inner node, and at 0 the winner.
-	losers []int
+	losers []player
 }
+
+// player is a stream, with the eight bytes of its key after the shared ones, which mostly decide.
+type player struct{ stream, head uint64 }
 
 // newTournament is for streams whose keys all start with the same shared bytes.
 func newTournament(keys [][]byte, shared int) *tournament {
-	t := &tournament{keys, make([]uint64, len(keys)), shared, make([]int, len(keys))}
-	for i, key := range keys {
-		t.heads[i] = t.head(key)
-	}
+	t := &tournament{keys, shared, make([]player, len(keys))}
 	if len(keys) > 0 {
 		t.losers[0] = t.play(1)
 	}
@@ -31,12 +30,12 @@ func newTournament(keys [][]byte, shared int) *tournament {
 }
 
 // play fills in the subtree of a node, and returns its winner. The leaves follow the inner nodes.
-func (t *tournament) play(node int) int {
-	if node >= len(t.keys) {
-		return node - len(t.keys)
+func (t *tournament) play(node int) player {
+	if stream := node - len(t.keys); stream >= 0 {
+		return player{uint64(stream), t.head(t.keys[stream])}
 	}
 	winner, loser := t.play(2*node), t.play(2*node+1)
-	if t.beats(loser, winner) {
+	if t.beats(loser.stream, winner.stream) {
 		winner, loser = loser, winner
 	}
 	t.losers[node] = loser
@@ -44,6 +43,9 @@ func (t *tournament) play(node int) int {
 }
 
 func (t *tournament) head(key []byte) uint64 {
+	if len(key) >= t.shared+8 {
+		return binary.BigEndian.Uint64(key[t.shared:])
+	}
 	if key == nil {
 		return math.MaxUint64
 	}
@@ -52,14 +54,7 @@ func (t *tournament) head(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-func (t *tournament) beats(a, b int) bool {
-	if x, y := t.heads[a], t.heads[b]; x != y {
-		return x < y
-	}
-	return t.beatsByKey(a, b)
-}
-
-func (t *tournament) beatsByKey(a, b int) bool {
+func (t *tournament) beats(a, b uint64) bool {
 	if t.keys[a] == nil || t.keys[b] == nil {
 		return t.keys[a] != nil
 	}
@@ -72,17 +67,23 @@ func (t *tournament) winner() (int, bool) {
 	if len(t.keys) == 0 {
 		return 0, false
 	}
-	return t.losers[0], t.keys[t.losers[0]] != nil
+	stream := t.losers[0].stream
+	return int(stream), t.keys[stream] != nil
 }
 
 // replace gives the winner its next key, or nil.
 func (t *tournament) replace(key []byte) {
-	winner := t.losers[0]
-	t.keys[winner], t.heads[winner] = key, t.head(key)
-	for node := (winner + len(t.keys)) / 2; node > 0; node /= 2 {
-		if t.beats(t.losers[node], winner) {
-			t.losers[node], winner = winner, t.losers[node]
+	winner := player{t.losers[0].stream, t.head(key)}
+	t.keys[winner.stream] = key
+	for node := (winner.stream + uint64(len(t.keys))) / 2; node > 0; node /= 2 {
+		loser := &t.losers[node]
+		_, upset := bits.Sub64(loser.head, winner.head, 0)
+		if loser.head == winner.head && t.beats(loser.stream, winner.stream) {
+			upset = 1
 		}
+		// After an upset the two change places. A branch here would be guessed wrong half the time.
+		stream, head := (loser.stream^winner.stream)&-upset, (loser.head^winner.head)&-upset
+		*loser, winner = player{loser.stream ^ stream, loser.head ^ head}, player{winner.stream ^ stream, winner.head ^ head}
 	}
 	t.losers[0] = winner
 }

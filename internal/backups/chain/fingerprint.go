@@ -21,7 +21,7 @@ func (s *StateSum) Add(e *rows.Entry) {
 		return
 	}
 	s.decided = append(s.decided[:0], e.Key...)
-	if !e.Deleted && keys.Users.Contains(e.Key) {
+	if !e.Deleted && keys.IsUser(e.Key) {
 		s.live.Add(keys.Bare(e.Key), e.Value)
 	}
 }

@@ -6,12 +6,16 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // knownFlags are those of [rows.FlagBits] that this release's readers heed.
 const knownFlags = 0
+
+// prefetchBytes is how much of a block is kept ready. A merge reads more blocks in turn than the processor can follow by itself.
+const prefetchBytes = 320
 
 // Reader steps through one link's versions of some keys, fetching ahead of its caller.
 type Reader struct {
@@ -59,6 +63,7 @@ func (r *Reader) Next() bool {
 			return false
 		}
 		r.rest = rest
+		prefetch.Slice(rest[:min(len(rest), prefetchBytes)])
 		if r.wanted {
 			return true
 		}
