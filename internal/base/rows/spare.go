@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/slab"
 )
 
 // SpareBytes is the room in a spare block.
@@ -18,7 +19,7 @@ func Spare() []byte { return spares.Get().(*[SpareBytes]byte)[:0] }
 // A large spare has room for a full page and the largest row.
 const largeBytes = SpareBytes + api.MaxValueBytes + 64<<10
 
-var largeSpares = sync.Pool{New: func() any { return new([largeBytes]byte) }}
+var largeSpares slab.Large[[largeBytes]byte]
 
 // Reserve returns a block with room for a row of so many bytes, if moving a spare to a large one makes that.
 func Reserve(block []byte, size int) []byte {
@@ -27,7 +28,7 @@ func Reserve(block []byte, size int) []byte {
 		return block
 	}
 	defer Recycle(block)
-	return append(largeSpares.Get().(*[largeBytes]byte)[:0], block...)
+	return append(largeSpares.Get()[:0], block...)
 }
 
 // A bulk spare has room for one of an import's full blocks, unless its last row is large.

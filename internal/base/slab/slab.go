@@ -1,4 +1,4 @@
-// Package slab cuts small byte slices from shared blocks, so that few of its callers allocate.
+// Package slab cuts small byte slices from shared blocks, so that few of its callers allocate. [Large] keeps large buffers.
 //
 // During a garbage collection, a goroutine that allocates anything must first do a fixed share of the marking.
 // With a goroutine for each of thousands of calls, those shares take every core until the collection ends,

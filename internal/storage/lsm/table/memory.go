@@ -2,20 +2,19 @@ package table
 
 import (
 	"slices"
-	"sync"
+
+	"github.com/tallowmere/waybill/internal/base/slab"
 )
 
 // keptBytes is the size up to which an iterator keeps memory for the next table. All share what is larger.
 const keptBytes = 2 * mostAhead
 
-var largeBuffers sync.Pool
+var largeBuffers slab.Large[[]byte]
 
 // roomFor returns b, emptied, or else other memory that has room for so many bytes.
 func roomFor(b []byte, size int) []byte {
 	if size > max(cap(b), keptBytes) {
-		if spare, ok := largeBuffers.Get().(*[]byte); ok {
-			b = *spare
-		}
+		b = *largeBuffers.Get()
 	}
 	return slices.Grow(b[:0], size)
 }
