@@ -42,13 +42,17 @@ const (
 
 // UnitBytes returns a size of unit with which total bytes of a plan keep some number of merges busy.
 func UnitBytes(plan *chainpb.Plan, total uint64, merges int) uint64 {
-	each := total / uint64(max(merges, 1))
+	each, room := total/uint64(max(merges, 1)), roomForIncrements(plan.Layers)
 	// Every merge gets the same number of units, or most would stand idle during the last.
 	units := min(max(each/max(uint64(len(plan.Layers))*minBytesPerLayer, minUnitBytes), 1), unitsPerMerge)
-	return min(max(each/units, minUnitBytes), maxUnitBytes+roomForIncrements(plan.Layers))
+	// Large requests are worth fewer units, but with only one each, the slowest would decide.
+	if roomy := each / max(room, 1); roomy > 1 {
+		units = min(units, roomy)
+	}
+	return min(max(each/units, minUnitBytes), maxUnitBytes+room)
 }
 
-// roomForIncrements lets a unit have all that a heavy chain holds of one large range.
+// roomForIncrements lets a unit have all that a heavy chain holds of one large range, or of several small ones.
 func roomForIncrements(layers []*chainpb.Layer) uint64 {
 	var heaviest uint64
 	for _, layer := range layers {
@@ -74,6 +78,7 @@ func Units(ctx context.Context, src pack.Source, plan *chainpb.Plan, unitBytes u
 	var c cutter
 	err := OrOriginals(plan, func(plan *chainpb.Plan) error {
 		c = cutter{units: []Unit{{Span: chain.Hull(chainpb.Set(plan.Spans))}}, unitBytes: unitBytes, few: max(len(plan.Layers)/8, 4)}
+		c.roomy = unitBytes >= roomForIncrements(plan.Layers)
 		return sweep(ctx, src, plan.Layers, unitBytes, c.add)
 	})
 	return c.units, err
@@ -84,6 +89,8 @@ func Units(ctx context.Context, src pack.Source, plan *chainpb.Plan, unitBytes u
 type cutter struct {
 	units     []Unit
 	unitBytes uint64
+	// roomy says that a unit may hold several runs that one node wrote. Those lie side by side, and share a request.
+	roomy bool
 	// ends has, in order, those of the runs that have begun and not ended. A cut may go through few of them.
 	ends [][]byte
 	few  int
@@ -99,8 +106,8 @@ func (c *cutter) add(ref *chainpb.Ref) {
 	enough := c.unitBytes
 	if len(c.ends) > c.few {
 		c.crowded, enough = true, (rangeUnits+1)*c.unitBytes
-	} else if c.crowded {
-		enough /= 8 // A cut here costs no request, and small units end at about the same time.
+	} else if c.crowded && !c.roomy {
+		enough /= 8 // A cut here costs few requests, and small units end at about the same time.
 	}
 	if last := &c.units[len(c.units)-1]; last.Weight >= enough && last.Contains(ref.Start) && !bytes.Equal(ref.Start, last.Start) {
 		rest := Unit{Span: span.Span{Start: ref.Start, End: last.End}}
