@@ -39,8 +39,18 @@ its own ranges, so what a link has of some keys lies in one *run* for each range
 So a read is as large as a range's share of a link. The chain of 20 GB came to 815 KiB a read, which misses the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
 Only sending all of a stretch of keys to one writer would make reads independent of ranges. That would send most of every incremental over the network, and ask each idle range from another node, for a restore that already meets its time. It was not built.
 
-One node's runs lie side by side in its object, so a unit of several ranges could read them together. Letting a unit grow to 6 MiB for each link cut 192 requests to 48 in a test with one writer.
-On three real nodes, with 45 links of 0.7 GB, it cut 1,793 to 1,768, and took 4.7 to 5.3 s against 4.5 to 4.6, three times each in turn on three busy cores. It was not kept. It was not tried at 20 GB, where a unit could hold more ranges.
+One node's runs lie side by side in its object, so a unit of several ranges reads them together. A first trial gained nothing (1,793 reads became 1,768), because its chain had hardly more ranges than units.
+A scale model has the same bytes in each run as the chain of 20 GB: 15 links of 1.5 GB in all, on a ledger split 95 times.
+
+| Units | Reads in the model |
+|---|---|
+| One range each, as before | 1,932 of 782 KiB |
+| Up to 6 MiB for each link, three for each merge | 1,552 of 974 KiB |
+| Up to 8 MiB for each link, two for each merge | 1,403 of 1,077 KiB |
+| **Two whole shares for each merge** | 1,373 of 1,101 KiB |
+
+Their times, 6 to 9 s on busy cores, did not tell them apart. Units grow only where each merge still gets two, since with one the slowest would decide. So a small chain keeps its small reads.
+The gain also fades with more nodes, since fewer of a unit's ranges then have the same writer.
 
 ## Prefixes, listings and deletions
 
@@ -72,16 +82,34 @@ The aim of 60 MB a core-second is missed: it was 40 before the count went by foo
 | Decoding a row in place, with a short path for common lengths | `BenchmarkMerge` of one link: 148 ms became 99. Kept |
 | Using an ingest's blocks again, at sender and holder | They were a third of the bytes allocated. With the line above, 37.8 MB a core-second became 39.0, idle. Kept |
 | Counting a table's staged rows by its footer (I8), and two fewer passes over each block | On a chain of 0.8 GB and four busy cores, twice in turn: one full backup went from 30.3 and 30.5 MB a core-second to 36.1 and 34.7, and the chain from 19.8 and 18.9 to 22.8 and 21.2. The count had been 13% of a profile. Kept |
+| Hashing sixteen rows at once with AVX-512 | 322 ns a row became 157 on a busy core. In a profile, 13.6% of one full backup's restore became 6.0. Kept |
+| Decoding in place in a block's three checks, and one bound for each key in place of five | Those checks went from 8.3% of that profile to 5.6. Kept |
+| A tournament whose nodes hold the keys' heads and swap without branches, with a prefetch instruction for each link's next row | `BenchmarkMerge` of 170 links, three times in turn on busy cores: 541 to 578 ms became 439 to 475. They were not timed apart. Kept |
 | Comparing 16 bytes of key without branches (`3804bfde`) | 289 to 325 ms for 170 links, against 251 to 319. Taken out |
 | Touching a link's next row ahead of its turn | 306 to 453 ms. Not kept |
 | Hashing a row with one write in place of three | 202 to 230 ns against 218. Not kept |
 
 The footer counts only if the table is whole, has one timestamp and no erasure, and no other entry lies among its keys. Otherwise the rows are read as before.
 
-The rest of the profile is flat: 16% in the kernel, 13% in SHA-256, 13% in copies and 8% in compression. A table is copied twice on its way into Raft, and three times more for each follower. Two hashes
-at once would take about 6% off on AMD's cores, by estimate, but no library offers that. Even with all the copies gone, the aim would barely be met for one full backup, and not for a chain.
+The hashing is our own assembly. No library that I know hashes many short messages at once.
+A sum needs no order, so rows wait in groups of one padded length and no lane is wasted. Other processors hash a row at a time, as do the tests' and benchmarks' own records.
 
-On three busy cores of an Intel Xeon, a chain of 0.8 GB gave 33 MB a core-second, and one full backup 49 and 53. There, three checks of each block on its way to a table took about a tenth of the latter's CPU, and ordering the links' keys 12% of the former's.
+On four busy cores of an Intel Xeon, with a chain of 1.6 GB and stores in memory, three runs each in turn gave these MB a core-second:
+
+| | One full backup | The chain |
+|---|---|---|
+| Before those three changes | 53.9, 48.4, 47.7 | 32.0, 29.5, 30.4 |
+| With the hashing alone | 53.7, 51.6, 55.3 | 31.9, 32.0, 33.7 |
+| With all three | 53.2, 52.4, 53.2 | 35.7, 33.8, 36.2 |
+
+What is left of one full backup's restore is flat: 21% to build tables, 20% to replicate them, 14% to write them, 11% to check and decode the backup's blocks, and 6% for the fingerprint. A table is copied twice on its way
+into Raft, and three times more for each follower. A chain adds 9% for ordering keys and 6% for the spool. Even with all the copies gone, a chain would miss the aim.
+
+## An export's memory
+
+With values of 1 MiB, exports took 64 to 72 MiB on eight cores. A heap profile had 20 MiB in the engine's large buffers and 16 in large pages, where the budget has 12 and 15. Both came from a `sync.Pool`,
+which sets one aside for each core and keeps them through a collection. They now come from one list of weak pointers, so there are only as many as were in use at once. Holding less of each object would have saved as much,
+but sent every incremental through the spool. In eight runs on a busy machine, with 8 and 32 cores, the live heap grew by 49 to 58 MiB.
 
 ## The fingerprint
 
