@@ -479,7 +479,7 @@ type ScanRequest struct {
 	// Zero means no limit.
 	Limit   uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Reverse bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	// End with a message that has a cursor.
+	// End with a message that has a cursor. A node of an earlier release sends none.
 	WithCursor    bool `protobuf:"varint,5,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -618,7 +618,7 @@ type ChangesRequest struct {
 	// The period is (since, until]. A zero until is the present.
 	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
 	Until uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
-	// Go on without end. Then until must be zero, and a zero since is the present.
+	// Go on without end. Then until must be zero, and for Changes a zero since is the present.
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	// In place of until and follow, to read a period that was cut short again: the resolving that came with its versions, or
 	// else their newest timestamp. It gives way to the end that a cursor within a period names.
@@ -1732,12 +1732,13 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"NowRequest\"+\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xf2\x03\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xb5\x04\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12<\n" +
 	"\x05Count\x12\x18.waybill.v1.CountRequest\x1a\x19.waybill.v1.CountResponse\x12D\n" +
-	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
+	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x12A\n" +
+	"\x04Feed\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
 	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x129\n" +
 	"\x04Lock\x12\x17.waybill.v1.LockRequest\x1a\x18.waybill.v1.LockResponse\x12H\n" +
 	"\tTxnStatus\x12\x1c.waybill.v1.TxnStatusRequest\x1a\x1d.waybill.v1.TxnStatusResponse\x126\n" +
@@ -1806,20 +1807,22 @@ var file_api_kv_proto_depIdxs = []int32{
 	8,  // 19: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
 	6,  // 20: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
 	10, // 21: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	13, // 22: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	15, // 23: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	18, // 24: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	20, // 25: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 26: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	9,  // 27: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	7,  // 28: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
-	11, // 29: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	17, // 30: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	16, // 31: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	19, // 32: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	21, // 33: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
+	10, // 22: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
+	13, // 23: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	15, // 24: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	18, // 25: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	20, // 26: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 27: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	9,  // 28: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	7,  // 29: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	11, // 30: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	11, // 31: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
+	17, // 32: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	16, // 33: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	19, // 34: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	21, // 35: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name

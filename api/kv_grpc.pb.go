@@ -23,6 +23,7 @@ const (
 	KV_Scan_FullMethodName      = "/waybill.v1.KV/Scan"
 	KV_Count_FullMethodName     = "/waybill.v1.KV/Count"
 	KV_Changes_FullMethodName   = "/waybill.v1.KV/Changes"
+	KV_Feed_FullMethodName      = "/waybill.v1.KV/Feed"
 	KV_Txn_FullMethodName       = "/waybill.v1.KV/Txn"
 	KV_Lock_FullMethodName      = "/waybill.v1.KV/Lock"
 	KV_TxnStatus_FullMethodName = "/waybill.v1.KV/TxnStatus"
@@ -45,8 +46,11 @@ type KVClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanResponse], error)
 	// Count counts a span's rows in one snapshot, on the nodes that hold them.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
-	// Changes streams every version of a span in a period, each key's oldest first.
+	// Changes streams every version of a span in a period, each key's oldest first. It takes no cursor and no part.
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error)
+	// Feed is Changes that takes those too. A node of an earlier release would ignore them, and lacks this call.
+	// It needs a cursor or since, so that a consumer whose cursor is empty does not follow from the present.
+	Feed(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error)
 	// Txn commits a transaction, at most once. If the call itself breaks, whatever the status says,
 	// the outcome is unknown; with an id, the request is then safe to send again.
 	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
@@ -123,6 +127,25 @@ func (c *kVClient) Changes(ctx context.Context, in *ChangesRequest, opts ...grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type KV_ChangesClient = grpc.ServerStreamingClient[ChangesResponse]
 
+func (c *kVClient) Feed(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[2], KV_Feed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ChangesRequest, ChangesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_FeedClient = grpc.ServerStreamingClient[ChangesResponse]
+
 func (c *kVClient) Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TxnResponse)
@@ -179,8 +202,11 @@ type KVServer interface {
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanResponse]) error
 	// Count counts a span's rows in one snapshot, on the nodes that hold them.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
-	// Changes streams every version of a span in a period, each key's oldest first.
+	// Changes streams every version of a span in a period, each key's oldest first. It takes no cursor and no part.
 	Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error
+	// Feed is Changes that takes those too. A node of an earlier release would ignore them, and lacks this call.
+	// It needs a cursor or since, so that a consumer whose cursor is empty does not follow from the present.
+	Feed(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error
 	// Txn commits a transaction, at most once. If the call itself breaks, whatever the status says,
 	// the outcome is unknown; with an id, the request is then safe to send again.
 	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
@@ -210,6 +236,9 @@ func (UnimplementedKVServer) Count(context.Context, *CountRequest) (*CountRespon
 }
 func (UnimplementedKVServer) Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error {
 	return status.Error(codes.Unimplemented, "method Changes not implemented")
+}
+func (UnimplementedKVServer) Feed(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error {
+	return status.Error(codes.Unimplemented, "method Feed not implemented")
 }
 func (UnimplementedKVServer) Txn(context.Context, *TxnRequest) (*TxnResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Txn not implemented")
@@ -301,6 +330,17 @@ func _KV_Changes_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type KV_ChangesServer = grpc.ServerStreamingServer[ChangesResponse]
+
+func _KV_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ChangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(KVServer).Feed(m, &grpc.GenericServerStream[ChangesRequest, ChangesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_FeedServer = grpc.ServerStreamingServer[ChangesResponse]
 
 func _KV_Txn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TxnRequest)
@@ -415,6 +455,11 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Changes",
 			Handler:       _KV_Changes_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Feed",
+			Handler:       _KV_Feed_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -90,6 +90,10 @@ func grpcExamples(now uint64) map[string][]example[proto.Message] {
 			{toRead, func(p string) m { return &api.ChangesRequest{Span: spanUnder(p), Since: now} }},
 			{wholeCluster, func(string) m { return &api.ChangesRequest{Since: now} }},
 		},
+		api.KV_Feed_FullMethodName: {
+			{toRead, func(p string) m { return &api.ChangesRequest{Span: spanUnder(p), Since: now, Part: 1, Parts: 2} }},
+			{wholeCluster, func(string) m { return &api.ChangesRequest{Since: now} }},
+		},
 		api.KV_Txn_FullMethodName: {
 			{toWrite, func(p string) m { return &api.TxnRequest{Writes: []*api.TxnRequest_Write{{Key: key(p)}}} }},
 			{toRead, func(p string) m { return &api.TxnRequest{Writes: own, Gets: one(p)} }},

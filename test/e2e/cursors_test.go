@@ -42,7 +42,7 @@ func partByGRPC(t *testing.T, n *dev.Node, part uint32, cursor string) (lines []
 	conn, err := grpc.NewClient(n.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer conn.Close()
-	stream, err := api.NewKVClient(conn).Changes(t.Context(), &api.ChangesRequest{Cursor: cursor, Part: part, Parts: feedParts})
+	stream, err := api.NewKVClient(conn).Feed(t.Context(), &api.ChangesRequest{Cursor: cursor, Part: part, Parts: feedParts})
 	require.NoError(t, err)
 	for {
 		resp, err := stream.Recv()

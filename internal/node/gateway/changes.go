@@ -26,9 +26,23 @@ const (
 	feedBytes = (feedAhead + 8) * feed.PageBytes
 )
 
-var errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
+var (
+	errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
+	errNeedsFeed = api.Errorf(api.Code_INVALID, "Changes takes no cursor and no part, since a node of an earlier release would ignore them; call Feed")
+	errNoStart   = api.Errorf(api.Code_INVALID, "Feed needs a cursor or since; Now gives the present")
+)
 
 func (s *service) Changes(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
+	if req.Cursor != "" || req.Part != 0 || req.Parts != 0 {
+		return errNeedsFeed
+	}
+	return s.changes(stream.Context(), req, rpc.Writing[*api.ChangesResponse](stream))
+}
+
+func (s *service) Feed(req *api.ChangesRequest, stream grpc.ServerStreamingServer[api.ChangesResponse]) error {
+	if req.Cursor == "" && req.Since == 0 {
+		return errNoStart
+	}
 	return s.changes(stream.Context(), req, rpc.Writing[*api.ChangesResponse](stream))
 }
 

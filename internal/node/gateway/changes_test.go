@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
@@ -72,6 +73,31 @@ func TestPlainStubFollowsChanges(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.Equal(t, committed.Timestamp, resp.Versions[0].Timestamp)
+}
+
+// A node of an earlier release has Changes too, and would follow all keys from the present.
+func TestOnlyTheCallThatOldNodesLackTakesACursorOrAPart(t *testing.T) {
+	t.Parallel()
+	addr := servertest.Start(t, 1).Endpoints()[0]
+	client, b := stub(t, addr), openBatch(t, addr)
+	cursor := b.ok(&api.Call{Cursor: &api.CursorRequest{}}).Cursor
+	written := b.put("k", nil)
+	first := func(feed grpc.ServerStreamingClient[api.ChangesResponse], err error) (resp *api.ChangesResponse, _ error) {
+		for err == nil && len(resp.GetVersions()) == 0 && resp.GetResolved() < written {
+			resp, err = feed.Recv()
+		}
+		return resp, err
+	}
+	for _, req := range []*api.ChangesRequest{{Follow: true, Cursor: cursor}, {Follow: true, Part: 1, Parts: 2}} {
+		_, err := first(client.Changes(t.Context(), req))
+		require.ErrorContains(t, err, "call Feed")
+	}
+	_, err := first(client.Feed(t.Context(), &api.ChangesRequest{Follow: true}))
+	require.ErrorContains(t, err, "needs a cursor or since")
+	resp, err := first(client.Feed(t.Context(), &api.ChangesRequest{Follow: true, Cursor: cursor}))
+	require.NoError(t, err)
+	require.Len(t, resp.Versions, 1)
+	require.Equal(t, written, resp.Versions[0].Timestamp)
 }
 
 func TestFeedIsChargedToItsAccountWhileItSends(t *testing.T) {

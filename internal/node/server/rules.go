@@ -48,6 +48,7 @@ var rules = map[string]rule{
 	api.KV_Get_FullMethodName:         reading,
 	api.KV_Scan_FullMethodName:        reading,
 	api.KV_Changes_FullMethodName:     reading,
+	api.KV_Feed_FullMethodName:        reading,
 	api.KV_Count_FullMethodName:       reading,
 	api.Batch_Stream_FullMethodName:   reading,
 	api.KV_Now_FullMethodName:         reading,

@@ -129,7 +129,7 @@ class Stream:
     def changes(self, request: kv_pb2.ChangesRequest) -> "grpc._CallIterator[kv_pb2.ChangesResponse]":
         try:
             method = self._channel.unary_stream(
-                "/waybill.v1.KV/Changes", kv_pb2.ChangesRequest.SerializeToString, kv_pb2.ChangesResponse.FromString
+                "/waybill.v1.KV/Feed", kv_pb2.ChangesRequest.SerializeToString, kv_pb2.ChangesResponse.FromString
             )
             return cast("grpc._CallIterator[kv_pb2.ChangesResponse]", method(request, metadata=(("waybill-cluster", self.cluster),)))
         except ValueError:

@@ -14,7 +14,7 @@ import waybill.v1.Kv;
 /** A feed that goes on at another node, with no gap and no repeat. */
 final class Feed extends Batches<Change> {
   private static final MethodDescriptor<Kv.ChangesRequest, Kv.ChangesResponse> CHANGES = Connection.method(
-      MethodDescriptor.MethodType.SERVER_STREAMING, "waybill.v1.KV/Changes",
+      MethodDescriptor.MethodType.SERVER_STREAMING, "waybill.v1.KV/Feed",
       Kv.ChangesRequest.getDefaultInstance(), Kv.ChangesResponse.getDefaultInstance());
 
   private final Reader db;
