@@ -6,6 +6,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
@@ -26,6 +28,7 @@ var (
 	nodeCPUs  = flag.String("node-cpus", "", "keep the nodes to these CPUs, such as 0-5")
 	shipments = flag.Int("shipments", 100_000, "how many TestNodesCost loads; with fewer, the hottest is hotter")
 	offered   = flag.String("rates", "20000,60000,120000", "the requests a second that TestNodesCost offers")
+	profiles  = flag.String("profiles", "", "a directory for the nodes' CPU profiles of each run of TestNodesCost")
 )
 
 func measuring(t *testing.T) {
@@ -44,6 +47,27 @@ func (c *cluster) coreSeconds(t *testing.T) (total float64) {
 		total += float64(number(fields[userTicks])+number(fields[systemTicks])) / ticksPerSecond
 	}
 	return total
+}
+
+// watch lets a run's time pass, and profiles the nodes meanwhile if that was asked for.
+func (c *cluster) watch(t *testing.T, run string) {
+	if *profiles == "" {
+		time.Sleep(time.Duration(*seconds) * time.Second)
+		return
+	}
+	var all errgroup.Group
+	for i, node := range c.Nodes {
+		all.Go(func() error {
+			resp, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", node.HTTP, *seconds))
+			if err != nil {
+				return err
+			}
+			defer resp.Body.Close()
+			profile, err := io.ReadAll(resp.Body)
+			return errors.Join(err, os.WriteFile(fmt.Sprintf("%s/%s-%d.pprof", *profiles, run, i+1), profile, 0o600))
+		})
+	}
+	require.NoError(t, all.Wait())
 }
 
 func (c *cluster) spreadLeases(t *testing.T, splits []string) {
@@ -68,7 +92,7 @@ func TestNodesCost(t *testing.T) {
 			}
 			l.SendThrough(stores[j])
 			before, traffic := c.coreSeconds(t), l.Start(t.Context(), float64(number(rate)))
-			time.Sleep(time.Duration(*seconds) * time.Second)
+			c.watch(t, name+"-"+rate)
 			tally := traffic.Stop().Calm
 			if i > 0 { // The first only warms up.
 				fmt.Printf("%s at %s/s: %.1f us, p99 %v and %v, %d missed\n",
