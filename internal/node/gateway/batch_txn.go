@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -118,25 +119,25 @@ func (t *transaction) end(at uint64, err error) {
 	default:
 	}
 	if t.current.call != nil {
-		t.reply(&holding{service: t.service}, &api.Answer{Timestamp: at}, err)
+		t.reply(&holding{service: t.service}, &api.Answer{Timestamp: at}, err, withTheNext)
 	}
 }
 
-func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
+func (t *transaction) reply(h *holding, answer *api.Answer, err error, patience time.Duration) {
 	current := t.current
 	t.current = step{}
 	current.message.done()
 	t.mu.Lock()
 	t.busy = false
 	t.mu.Unlock()
-	t.answer(current.call, h, answer, err)
+	t.answer(current.call, h, answer, err, patience)
 }
 
 // run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.
 func (t *transaction) run(tx *kv.Tx) error {
 	t.kept = 0
 	if t.current.call != nil {
-		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
+		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil, withItsRead)
 	}
 	for {
 		if err := t.awaitStep(tx); err != nil {
@@ -150,7 +151,11 @@ func (t *transaction) run(tx *kv.Tx) error {
 			return err
 		}
 		answer.Timestamp = tx.ReadTimestamp()
-		t.reply(h, answer, nil)
+		patience := withItsRead
+		if tx.HoldsUpOthers() {
+			patience = atOnce
+		}
+		t.reply(h, answer, nil, patience)
 	}
 }
 
