@@ -11,64 +11,74 @@ const dismissEvery = time.Second
 
 // workers runs a stream's calls on goroutines that keep their stacks. Growing a new one costs more than a small call.
 type workers struct {
-	ctx  context.Context
-	work chan func()
-
-	mu      sync.Mutex // orders the start of a goroutine before stop
+	ctx     context.Context
 	running sync.WaitGroup
+
+	mu sync.Mutex // orders the start of a goroutine before stop
+	// idle has what each idle goroutine waits on. The last goes first, since the processor's cache may still have its stack.
+	idle []chan func()
 	// count is how many goroutines there are. While there are some, dismissing is set.
 	count      int
 	dismissing *time.Timer
 }
 
-func newWorkers(ctx context.Context) *workers { return &workers{ctx: ctx, work: make(chan func())} }
+func newWorkers(ctx context.Context) *workers { return &workers{ctx: ctx} }
 
 // run does not wait, unless the stream has ended. Then work ends at once.
 func (w *workers) run(work func()) {
-	select {
-	case w.work <- work:
-		return
-	default:
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.ctx.Err() != nil {
+	switch last := len(w.idle) - 1; {
+	case last >= 0:
+		w.idle[last] <- work
+		w.idle = w.idle[:last]
+	case w.ctx.Err() != nil:
 		work()
-		return
-	}
-	w.count++
-	if w.dismissing == nil {
-		w.dismissing = time.AfterFunc(dismissEvery, w.dismiss)
-	}
-	w.running.Go(func() {
-		for work != nil {
-			work()
-			select {
-			case work = <-w.work:
-			case <-w.ctx.Done():
-				return
-			}
+	default:
+		w.count++
+		if w.dismissing == nil {
+			w.dismissing = time.AfterFunc(dismissEvery, w.dismissIdle)
 		}
-	})
+		w.running.Go(func() {
+			for next := make(chan func(), 1); work != nil; work = <-next {
+				work()
+				w.rest(next)
+			}
+		})
+	}
 }
 
-func (w *workers) dismiss() {
+// rest has next given more work, or closed.
+func (w *workers) rest(next chan func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for ; w.count > 0 && w.ctx.Err() == nil; w.count-- {
-		select {
-		case w.work <- nil:
-		default:
-			w.dismissing.Reset(dismissEvery)
-			return
-		}
+	if w.idle = append(w.idle, next); w.ctx.Err() != nil {
+		w.dismiss()
 	}
-	w.dismissing = nil
+}
+
+func (w *workers) dismissIdle() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.dismiss(); w.count > 0 && w.ctx.Err() == nil {
+		w.dismissing.Reset(dismissEvery)
+	} else {
+		w.dismissing = nil
+	}
+}
+
+// dismiss needs mu.
+func (w *workers) dismiss() {
+	for _, next := range w.idle {
+		close(next)
+	}
+	w.count, w.idle = w.count-len(w.idle), nil
 }
 
 // stop waits for all work. The stream must have ended.
 func (w *workers) stop() {
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.dismiss()
+	w.mu.Unlock()
 	w.running.Wait()
 }
