@@ -88,9 +88,11 @@ func (h *holding) takePages(ctx context.Context) error {
 	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes}, 0)
 }
 
-// takePage is takePages for a scan that reads none ahead.
+// takePage is takePages for a scan that reads none ahead. Most such pages are far smaller than their room, so the caller
+// awaits the collector for what it has read.
 func (h *holding) takePage(ctx context.Context) error {
-	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
+	_, err := h.reserve(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
+	return err
 }
 
 func (h *holding) takeRows(ctx context.Context, rows int) error {
@@ -103,25 +105,33 @@ func (h *holding) takeRows(ctx context.Context, rows int) error {
 	return nil
 }
 
-// take has the unread start of the request on its account while it waits. Nothing takes more than half of the
-// budget's bytes, so that the largest request need not wait for all other work to end.
+// take is reserve for work that will allocate about as much as its cost.
 func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost, unread int) error {
+	cost, err := h.reserve(ctx, class, cost, unread)
+	if err == nil {
+		h.budget.AwaitCollector(cost)
+	}
+	return err
+}
+
+// reserve has the unread start of the request on its account while it waits. Nothing takes more than half of the
+// budget's bytes, so that the largest request need not wait for all other work to end.
+func (h *holding) reserve(ctx context.Context, class admission.Class, cost admission.Cost, unread int) (taken admission.Cost, _ error) {
 	cost.Bytes = min(cost.Bytes, h.budget.Limit().Bytes/2)
 	if !h.budget.TryAcquire(class, cost) {
 		start := account.Of(ctx).Hold(account.Call)
 		defer start.Release()
 		if fits := start.Try(unread); !fits {
-			return errOverloaded
+			return taken, errOverloaded
 		}
 		ctx, cancel := withDeadline(ctx)
 		defer cancel()
 		if h.budget.Acquire(ctx, class, cost) != nil {
-			return errOverloaded
+			return taken, errOverloaded
 		}
 	}
 	h.held[class] = h.held[class].Plus(cost)
-	h.budget.AwaitCollector(cost)
-	return nil
+	return cost, nil
 }
 
 func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
