@@ -137,7 +137,7 @@ func Writing[M proto.Message](stream grpc.ServerStream) (send func(M) error) {
 	ctx := stream.Context()
 	return func(message M) error {
 		written := make(chan struct{})
-		if err := stream.SendMsg(Watched{Message: message, Conn: ConnOf(ctx), Freed: func() { close(written) }, pooled: true}); err != nil {
+		if err := stream.SendMsg(Watched{Message: message, Conn: ConnOf(ctx), Freed: func() { close(written) }}); err != nil {
 			return err
 		}
 		select {

@@ -17,16 +17,10 @@ type Watched struct {
 	// Encoded, unless nil, is told how many bytes gRPC keeps for it.
 	Encoded func(bytes int)
 	Freed   func()
-	// pooled is for a stream that has one message at a time, since a pooled buffer may be twice the size that is charged.
-	pooled bool
 }
 
 // leastPooled is the capacity from which gRPC gives a buffer back to its pool.
 var leastPooled = sort.Search(MaxMessageBytes, func(size int) bool { return !mem.IsBelowBufferPoolingThreshold(size) })
-
-const leastBorrowed, mostBorrowed = 4 << 10, 64 << 10
-
-var buffers = mem.NewTieredBufferPool(leastBorrowed, 8<<10, 16<<10, 32<<10, mostBorrowed)
 
 // onFree is a pool that only learns when its one buffer comes back.
 type onFree func()
@@ -35,14 +29,7 @@ func (onFree) Get(size int) *[]byte { return new(make([]byte, size)) }
 func (f onFree) Put(*[]byte)        { f() }
 
 func (w Watched) marshal() (mem.BufferSlice, error) {
-	var borrowed *[]byte
-	data, err := encode(w.Message, func(size int) []byte {
-		if !w.pooled || size <= leastBorrowed/2 || size > mostBorrowed {
-			return make([]byte, size, max(size, leastPooled))
-		}
-		borrowed = buffers.Get(size)
-		return *borrowed
-	})
+	data, err := encode(w.Message, leastPooled)
 	if err != nil {
 		w.Freed()
 		return nil, err
@@ -63,9 +50,6 @@ func (w Watched) marshal() (mem.BufferSlice, error) {
 	dropped := runtime.AddCleanup(&data, w.Conn.dropped.add, freed)
 	return mem.BufferSlice{mem.NewBuffer(&data, onFree(func() {
 		dropped.Stop()
-		if borrowed != nil { // Only this shows that gRPC reads it no more.
-			buffers.Put(borrowed)
-		}
 		freed()
 	}))}, nil
 }
@@ -102,20 +86,21 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	case Watched:
 		return m.marshal()
 	case proto.Message:
-		data, err := encode(m, func(size int) []byte { return make([]byte, size) })
+		data, err := encode(m, 0)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	default:
 		return nil, fmt.Errorf("cannot encode a %T", v)
 	}
 }
 
-// encode returns a message in a buffer that it gets for its size.
-func encode(message proto.Message, buffer func(size int) []byte) ([]byte, error) {
+// encode returns a message in a new buffer of at least some capacity.
+func encode(message proto.Message, capacity int) ([]byte, error) {
 	m, generated := message.(Message)
 	if !generated {
-		return proto.MarshalOptions{}.MarshalAppend(buffer(0), message)
+		return proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, capacity), message)
 	}
-	data := buffer(m.SizeVT())
+	size := m.SizeVT()
+	data := make([]byte, size, max(size, capacity))
 	_, err := m.MarshalToSizedBufferVT(data)
 	return data, err
 }

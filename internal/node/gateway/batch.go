@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -86,11 +87,10 @@ func (b *batchStream) read() error {
 		}
 		m := &message{holding: holding{service: b.service}}
 		m.users.Store(1)
-		got, err := m.receive(b.ctx)
+		calls, err := m.receive(b.ctx)
 		if err == nil {
-			b.intake.Count(len(got.calls))
-			err = b.serve(got.calls, m)
-			got.release()
+			b.intake.Count(len(calls))
+			err = b.serve(calls, m)
 		}
 		m.done()
 		if err != nil {
@@ -115,7 +115,7 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 			b.refuse(call, err)
 		case call.Step != nil:
 			b.step(call, m)
-		case peekable(call.Get):
+		case b.local.Peek != nil && peekable(call.Get):
 			plain = append(plain, call)
 		default:
 			b.start(call, m)
@@ -225,7 +225,7 @@ func (m *message) done() {
 }
 
 // receive reads the next calls once there is room for their bytes, and decodes them once there is room for their rows.
-func (m *message) receive(ctx context.Context) (*decoded, error) {
+func (m *message) receive(ctx context.Context) ([]*api.Call, error) {
 	m.budget.AwaitCollector(admission.Cost{Calls: 1})
 	data, err := m.read(ctx)
 	if err != nil {
@@ -240,5 +240,29 @@ func (m *message) receive(ctx context.Context) (*decoded, error) {
 			return nil, err
 		}
 	}
-	return decode(data)
+	var calls api.Calls
+	if err := calls.UnmarshalVT(data); err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "the calls are not valid: %v", err)
+	}
+	return calls.Calls, nil
+}
+
+// rowsIn counts the fields of the messages that lie some levels down in an encoded one.
+func rowsIn(encoded []byte, depth int) (rows int) {
+	if depth == 0 {
+		return wire.Fields(encoded)
+	}
+	for len(encoded) > 0 {
+		_, kind, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			break
+		}
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			inner, _ := protowire.ConsumeBytes(encoded[tag:])
+			rows += rowsIn(inner, depth-1)
+		}
+		encoded = encoded[size:]
+	}
+	return rows
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -18,7 +17,7 @@ import (
 const (
 	// A stream is read no further while unsentBytes of its answers wait, and a message takes no more once it has so many.
 	unsentBytes = 256 << 10
-	// getBytes is what a waiting get counts as, beyond its key.
+	// getBytes is what a decoded get takes beyond its encoding.
 	getBytes = 256
 	// beatEvery is how often a stream with nothing to say shows that its node is there.
 	beatEvery = 400 * time.Millisecond
@@ -49,8 +48,6 @@ type outbox struct {
 	unsent int
 	// patience is the least that a queued answer came with, or atOnce when that has run out.
 	patience time.Duration
-	// lastGets is how many the last parcel with any had.
-	lastGets int
 }
 
 // parcel is the answers of one message.
@@ -58,13 +55,13 @@ type parcel struct {
 	answers []*api.Answer
 	// gets are answered only when it is their turn to be written. However many messages brought them, they then wait for
 	// memory together, and the reader has got further, so that fewer packets leave.
-	gets    []waitingGet
+	gets    []*api.Call
 	bytes   int
 	written chan struct{}
 }
 
 // peekFunc appends answers to some of the gets, as the fields of an api.Answers, and returns those that it has not dealt with.
-type peekFunc func(gets []waitingGet, found *rpc.Frame) (rest []waitingGet)
+type peekFunc func(gets []*api.Call, found *rpc.Frame) (rest []*api.Call)
 
 // send has the parcel written, with all that is unsent on the account meanwhile.
 func (p *parcel) send(peek peekFunc, hold *account.Hold, unsent int, send func(*api.Answers) error) (err error) {
@@ -122,7 +119,7 @@ func (o *outbox) add(answer *api.Answer, patience time.Duration) (written <-chan
 	return p.written
 }
 
-// addGets queues copies of plain gets, of which there may be none.
+// addGets queues plain gets, of which there may be none.
 func (o *outbox) addGets(gets []*api.Call) {
 	if len(gets) == 0 {
 		return
@@ -130,11 +127,8 @@ func (o *outbox) addGets(gets []*api.Call) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, call := range gets {
-		p := o.parcelFor(getBytes + len(call.Get.Key))
-		if p.gets == nil {
-			p.gets = make([]waitingGet, 0, o.lastGets+len(gets))
-		}
-		p.gets = append(p.gets, copyGet(call))
+		p := o.parcelFor(getBytes + call.SizeVT())
+		p.gets = append(p.gets, call)
 	}
 	o.sendWithin(withItsRead)
 }
@@ -173,7 +167,6 @@ func (o *outbox) next(sent int) (p *parcel, unsent int) {
 	o.unsent -= sent
 	if o.patience == atOnce {
 		p, o.queue[0], o.queue = o.queue[0], nil, o.queue[1:]
-		o.lastGets = cmp.Or(len(p.gets), o.lastGets)
 	}
 	if len(o.queue) == 0 {
 		o.patience = never

@@ -24,7 +24,7 @@ func TestAnswersWaitForCompanyOnlyOnABusyStream(t *testing.T) {
 		defer end()
 		o, sent := newOutbox(ctx, &intake, reactor.New()), make(chan int, 1)
 		writer.Go(func() {
-			_ = o.write(&api.Answers{}, func([]waitingGet, *rpc.Frame) []waitingGet { return nil }, func(m *api.Answers) error {
+			_ = o.write(&api.Answers{}, func([]*api.Call, *rpc.Frame) []*api.Call { return nil }, func(m *api.Answers) error {
 				sent <- len(m.Answers)
 				return nil
 			})

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
-	"github.com/tallowmere/waybill/internal/base/slab"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -38,64 +36,39 @@ func peekable(get *api.GetRequest) bool {
 	return get != nil && get.AsOf == 0 && len(get.Keys) == 0 && len(get.Key) > 0 && len(get.Key) <= api.MaxKeyBytes
 }
 
-// waitingGet is all that counts of a call whose get is peekable.
-type waitingGet struct {
-	id             uint64
-	tagged         []byte
-	timeoutMs      uint32
-	hint, answered bool
-}
-
-func copyGet(call *api.Call) waitingGet {
-	key := call.Get.Key
-	return waitingGet{id: call.Id, tagged: keys.AppendUser(slab.Make(1+len(key)), key), timeoutMs: call.TimeoutMs, hint: call.Hint}
-}
-
-// call has a key of its own, since it may wait long, and a slab's would keep a whole block.
-func (g waitingGet) call() *api.Call {
-	return &api.Call{Id: g.id, TimeoutMs: g.timeoutMs, Hint: g.hint, Get: &api.GetRequest{Key: bytes.Clone(keys.Bare(g.tagged))}}
-}
-
 // peek answers what gets it can from the store's memory, and starts the others, until a message is full. It returns those that
 // it has not come to. An answer from memory costs less than a refusal, so it takes no budget.
-func (b *batchStream) peek(gets []waitingGet, found *rpc.Frame) (rest []waitingGet) {
+func (b *batchStream) peek(calls []*api.Call, found *rpc.Frame) (rest []*api.Call) {
 	p := peekers.Get().(*peeker)
 	defer peekers.Put(p)
-	for len(gets) > 0 && found.Size() < unsentBytes {
-		some := gets[:min(len(gets), peekCalls)]
-		if b.local.Peek != nil {
-			p.answerFrom(b.local, some, found)
+	for len(calls) > 0 && found.Size() < unsentBytes {
+		began, some, answered := time.Now(), calls[:min(len(calls), peekCalls)], 0
+		for i, call := range some {
+			p.tagged[i] = keys.AppendUser(p.tagged[i][:0], call.Get.Key)
 		}
-		for _, get := range some {
-			if !get.answered {
-				b.start(get.call(), &message{}) // Its key is covered by what it takes of the account.
+		b.local.Peek(p.tagged[:len(some)], func(i int, v rows.Entry, at hlc.Timestamp) {
+			if len(v.Value) <= peekBytes {
+				p.encode(found, some[i], v, at)
+				some[i] = nil
+				answered++
+			}
+		})
+		if answered > 0 {
+			b.local.CountGets(answered, time.Since(began))
+		}
+		for _, call := range some {
+			if call != nil {
+				b.start(call, &message{}) // Its key is covered by what it takes of the account.
 			}
 		}
-		gets = gets[len(some):]
+		calls = calls[len(some):]
 	}
-	return gets
+	return calls
 }
 
-func (p *peeker) answerFrom(local Local, gets []waitingGet, found *rpc.Frame) {
-	began, answered, tagged := time.Now(), 0, p.tagged[:len(gets)]
-	defer clear(tagged)
-	for i, get := range gets {
-		tagged[i] = get.tagged
-	}
-	local.Peek(tagged, func(i int, v rows.Entry, at hlc.Timestamp) {
-		if len(v.Value) <= peekBytes {
-			p.encode(found, &gets[i], v, at)
-			answered++
-		}
-	})
-	if answered > 0 {
-		local.CountGets(answered, time.Since(began))
-	}
-}
-
-func (p *peeker) encode(into *rpc.Frame, get *waitingGet, v rows.Entry, at hlc.Timestamp) {
-	p.answer.Id, p.answer.Timestamp, get.answered = get.id, at, true
-	p.row.Key, p.row.Absent = keys.Bare(get.tagged), v.Deleted
+func (p *peeker) encode(into *rpc.Frame, call *api.Call, v rows.Entry, at hlc.Timestamp) {
+	p.answer.Id, p.answer.Timestamp = call.Id, at
+	p.row.Key, p.row.Absent = call.Get.Key, v.Deleted
 	if !v.Deleted {
 		p.row.Value, p.row.Timestamp = v.Value, v.Timestamp
 	}
