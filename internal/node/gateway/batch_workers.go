@@ -52,7 +52,8 @@ func (w *workers) run(work func()) {
 func (w *workers) rest(next chan func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.idle = append(w.idle, next); w.ctx.Err() != nil {
+	w.idle = append(w.idle, next)
+	if w.ctx.Err() != nil {
 		w.dismiss()
 	}
 }
@@ -60,7 +61,8 @@ func (w *workers) rest(next chan func()) {
 func (w *workers) dismissIdle() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.dismiss(); w.count > 0 && w.ctx.Err() == nil {
+	w.dismiss()
+	if w.count > 0 && w.ctx.Err() == nil {
 		w.dismissing.Reset(dismissEvery)
 	} else {
 		w.dismissing = nil
