@@ -1,13 +1,16 @@
 package store
 
 import (
-	"encoding/binary"
-	"math/bits"
+	"bytes"
+	"math"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // keyMap is an unchanging copy of the index by key.
@@ -26,11 +29,11 @@ func text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 func (a *keyMap) find(key []byte, reverse bool) (found *replica.Replica) {
 	k := text(key)
 	if flat := a.flat.Load(); flat != nil {
-		s := flat.begin()
-		for s.low < s.high {
-			flat.narrow(&s, k, reverse)
+		at := 0
+		for level := range flat.levels {
+			at = flat.descend(level, at, key, reverse)
 		}
-		return flat.owners[s.low]
+		return flat.owners[at]
 	}
 	if a.searches.Add(1) == int64(a.tree.Len()) {
 		a.flat.Store(flatten(a.tree))
@@ -56,103 +59,108 @@ func (a *keyMap) findAll(keys [][]byte, found *[prefetchKeys]*replica.Replica) {
 		}
 		return
 	}
-	var searches [prefetchKeys]search
-	for i := range keys {
-		searches[i] = flat.begin()
-	}
-	for left := len(flat.bounds); left > 0; left /= 2 {
+	var at [prefetchKeys]int
+	for level := range flat.levels {
 		for i, key := range keys {
-			if searches[i].low < searches[i].high {
-				flat.narrow(&searches[i], text(key), false)
-			}
+			at[i] = flat.descend(level, at[i], key, false)
 		}
 	}
 	for i := range keys {
-		found[i] = flat.owners[searches[i].low]
+		found[i] = flat.owners[at[i]]
 	}
 }
 
-// flatMap cuts the key space at the bounds of the store's ranges. Its binary search compares one word at each step.
+// flatMap cuts the key space at the bounds of the store's ranges.
 type flatMap struct {
-	bounds []string
+	bounds [][]byte
 	// owners has the replica, or nil, below each bound and above the last.
 	owners []*replica.Replica
-	// steps is the search's tree, in which 2i and 2i+1 follow i.
-	steps []searchStep
+	// levels is a search tree, from its root down. The last has all bounds, and each other the last bound of every full fork below.
+	levels [][]fork
 }
 
-// searchStep has the word of its bound that follows the bytes which all keys that get so far have in common.
-type searchStep struct {
-	word   uint64
-	offset int
-}
+const (
+	forkBits   = 4
+	forkBounds = 1 << forkBits
+)
 
-// search says that from low to high bounds lie below a key.
-type search struct{ low, high, step int }
+// fork tells neighbouring bounds of a level apart by the word that follows what they all have in common.
+type fork struct {
+	prefix []byte
+	bounds int
+	// words is filled up with the highest number.
+	words [forkBounds]uint64
+	// shortPrefix holds the prefix if it fits.
+	shortPrefix [32]byte
+}
 
 func flatten(tree *slots) *flatMap {
 	f := &flatMap{owners: []*replica.Replica{nil}}
 	tree.Scan(func(start string, s *slot) bool {
-		if n := len(f.bounds); n == 0 || f.bounds[n-1] != start {
-			f.bounds, f.owners = append(f.bounds, start), append(f.owners, nil)
+		if n := len(f.bounds); n == 0 || text(f.bounds[n-1]) != start {
+			f.bounds, f.owners = append(f.bounds, []byte(start)), append(f.owners, nil)
 		}
 		f.owners[len(f.bounds)] = s.replica
-		f.bounds, f.owners = append(f.bounds, text(s.desc.End)), append(f.owners, nil)
+		f.bounds, f.owners = append(f.bounds, s.desc.End), append(f.owners, nil)
 		return true
 	})
-	f.steps = make([]searchStep, 1<<bits.Len(uint(len(f.bounds))))
-	f.plan(f.begin())
+	for bounds := f.bounds; len(bounds) > 0; {
+		level := make([]fork, len(bounds)/forkBounds+1)
+		var above [][]byte
+		for i := range level {
+			own := bounds[i*forkBounds : min((i+1)*forkBounds, len(bounds))]
+			if level[i].fill(own); len(own) == forkBounds {
+				above = append(above, own[forkBounds-1])
+			}
+		}
+		f.levels, bounds = slices.Insert(f.levels, 0, level), above
+	}
 	return f
 }
 
-func (f *flatMap) plan(s search) {
-	if s.low == s.high {
-		return
+func (k *fork) fill(bounds [][]byte) {
+	if k.bounds = len(bounds); k.bounds > 0 {
+		k.prefix = append(k.shortPrefix[:0], bounds[0][:entry.Shared(bounds[0], bounds[k.bounds-1])]...)
 	}
-	middle, shared := (s.low+s.high)/2, 0
-	if s.low > 0 && s.high < len(f.bounds) {
-		for a, b := f.bounds[s.low-1], f.bounds[s.high]; shared < min(len(a), len(b)) && a[shared] == b[shared]; {
-			shared++
+	for i := range k.words {
+		if k.words[i] = math.MaxUint64; i < k.bounds {
+			k.words[i] = entry.Abbreviate(bounds[i][len(k.prefix):])
 		}
 	}
-	f.steps[s.step] = searchStep{wordAt(f.bounds[middle], shared), shared}
-	f.plan(search{s.low, middle, 2 * s.step})
-	f.plan(search{middle + 1, s.high, 2*s.step + 1})
 }
 
-func (f *flatMap) begin() search { return search{0, len(f.bounds), 1} }
+// place returns how many of the fork's bounds are below a key, at least and at most.
+func (k *fork) place(key []byte) (least, most int) {
+	rest, ok := bytes.CutPrefix(key, k.prefix)
+	if !ok {
+		if bytes.Compare(key, k.prefix) < 0 {
+			return 0, 0
+		}
+		return k.bounds, k.bounds
+	}
+	word := entry.Abbreviate(rest)
+	least = entry.Rank(k.words[:], word)
+	for most = least; most < k.bounds && k.words[most] == word; {
+		most++
+	}
+	return least, most
+}
 
-// narrow takes one step of a search that has not ended.
-func (f *flatMap) narrow(s *search, key string, reverse bool) {
-	// The four steps that may come after the next share a cache line.
-	if ahead := 4 * s.step; ahead < len(f.steps) {
-		prefetch.Shared(&f.steps[ahead])
+// descend takes a search through the fork of a level that it is at. It returns how many of that level's bounds the key has
+// passed, which is the number of its fork in the next level or, after the last, of its owner.
+func (f *flatMap) descend(level, at int, key []byte, reverse bool) int {
+	least, most := f.levels[level][at].place(key)
+	passed, levelsBelow := at*forkBounds+least, len(f.levels)-1-level
+	if most > least {
+		passed += sort.Search(most-least, func(i int) bool {
+			order := bytes.Compare(key, f.bounds[(passed+i+1)<<(forkBits*levelsBelow)-1])
+			return order < 0 || reverse && order == 0
+		})
+	}
+	if levelsBelow > 0 {
+		prefetch.Shared(&f.levels[level+1][passed])
 	} else {
-		prefetch.Shared(&f.owners[s.low])
+		prefetch.Shared(&f.owners[passed])
 	}
-	middle, step := (s.low+s.high)/2, f.steps[s.step]
-	word := wordAt(key, step.offset)
-	// Arithmetic, since a branch would be mispredicted every other time.
-	_, above := bits.Sub64(step.word, word, 0)
-	if word == step.word && (key > f.bounds[middle] || !reverse && key == f.bounds[middle]) {
-		above = 1
-	}
-	s.low += (middle + 1 - s.low) * int(above)
-	s.high = middle + (s.high-middle)*int(above)
-	s.step = 2*s.step + int(above)
-}
-
-// wordAt returns eight bytes of a key, with zeros past its end.
-func wordAt(key string, offset int) uint64 {
-	if offset+8 <= len(key) {
-		return binary.BigEndian.Uint64([]byte(key[offset : offset+8]))
-	}
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) << (8 * (offset + 8 - len(key)))
-	}
-	var word uint64
-	for i := offset; i < len(key); i++ {
-		word |= uint64(key[i]) << (56 - 8*(i-offset))
-	}
-	return word
+	return passed
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +40,11 @@ func TestFlatMapAgreesWithTheTreeOnKeysThatShareMuch(t *testing.T) {
 		}
 		return key
 	}
+	sizes := []int{600, 2000} // These have three levels.
 	for size := range 200 {
+		sizes = append(sizes, size)
+	}
+	for _, size := range sizes {
 		var bounds []string
 		for range size {
 			bounds = append(bounds, randomKey())
@@ -58,7 +64,38 @@ func TestFlatMapAgreesWithTheTreeOnKeysThatShareMuch(t *testing.T) {
 				for _, reverse := range []bool{false, true} {
 					require.Same(t, (&keyMap{tree: tree}).find([]byte(key), reverse), flat.find([]byte(key), reverse), "%q", key)
 				}
+				var found [prefetchKeys]*replica.Replica
+				flat.findAll([][]byte{nil, []byte(key)}, &found)
+				require.Same(t, flat.find([]byte(key), false), found[1], "%q", key)
 			}
 		}
 	}
+}
+
+// BenchmarkFindAll times the search for a batch's ranges, once other work has had the core's caches.
+func BenchmarkFindAll(b *testing.B) {
+	const ranges, perRange = 1500, 1000
+	key := func(shipment int) []byte { return fmt.Appendf(nil, "\x04ledger-xrf5m/s/%09d", shipment) }
+	tree := &slots{}
+	for i := range ranges {
+		tree.Set(string(key(i*perRange)), &slot{desc: &wire.Descriptor{End: key((i + 1) * perRange)}, replica: &replica.Replica{}})
+	}
+	a := &keyMap{}
+	a.flat.Store(flatten(tree))
+	otherWork, keys := make([]byte, 4<<20), make([][]byte, 14)
+	var found [prefetchKeys]*replica.Replica
+	var took []time.Duration
+	for b.Loop() {
+		for line := range slices.Chunk(otherWork, 64) {
+			line[0]++
+		}
+		for i := range keys {
+			keys[i] = append(key(rand.IntN(ranges*perRange)), "/h"...)
+		}
+		start := time.Now()
+		a.findAll(keys, &found)
+		took = append(took, time.Since(start))
+	}
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)/2])/float64(len(keys)), "ns/op")
 }
