@@ -23,7 +23,7 @@ func (v View) Find(key []byte, likely bool) *Iterator {
 	it := iterators.Get().(*Iterator)
 	l, runs := &it.lookup, v.state.used
 	it.key, l.hash, l.brief = key, entry.Hash(key), v.Brief
-	it.touched += v.state.active.TouchFilter(l.hash)
+	v.state.active.PrefetchFilter(l.hash)
 	for i := range runs {
 		if s := runs[i].holding(key); s != nil {
 			if l.slices = append(l.slices, s); likely && i == len(runs)-1 {

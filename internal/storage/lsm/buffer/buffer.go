@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
@@ -40,10 +41,9 @@ type Buffer struct {
 	bytes  atomic.Int64
 
 	// The rest is the writer's. used is how much of the last chunk is.
-	used    int
-	newest  uint64
-	path    []step
-	touched uint64
+	used   int
+	newest uint64
+	path   []step
 }
 
 // bytesPerFilterWord gives a key of the smallest entries about ten bits.
@@ -73,10 +73,10 @@ func (b *Buffer) MayHold(hash uint64) bool {
 	return word.Load()&bits == bits
 }
 
-// TouchFilter starts to fetch from memory what MayHold would read, and returns a byte of it.
-func (b *Buffer) TouchFilter(hash uint64) byte {
+// PrefetchFilter starts to fetch from memory what MayHold would read.
+func (b *Buffer) PrefetchFilter(hash uint64) {
 	word, _ := b.filterBits(hash)
-	return byte(word.Load())
+	prefetch.Shared(word)
 }
 
 // Add copies a sequence of entries. Readers see all of them or none.

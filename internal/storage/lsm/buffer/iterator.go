@@ -3,6 +3,7 @@ package buffer
 import (
 	"bytes"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
@@ -24,9 +25,8 @@ type Iterator struct {
 	// leaves counts those that were entered since the last seek.
 	leaves int
 
-	key     []byte
-	after   []byte
-	touched byte
+	key   []byte
+	after []byte
 }
 
 // Reset makes the iterator walk the keys within bounds of the entries below end. Unless above is zero, it may leave
@@ -181,6 +181,9 @@ func (it *Iterator) nextLeaf() bool {
 		s.child++
 		it.enter(depth, false)
 		if it.i, it.leaves = 0, it.leaves+1; it.leaves > 1 && it.from == 0 {
+			if last := it.path[len(it.path)-1]; last.child < int(last.node.n) {
+				prefetch.Shared(last.node.children[last.child+1].Load())
+			}
 			it.fetchLeaf()
 		}
 		return true
@@ -188,21 +191,15 @@ func (it *Iterator) nextLeaf() bool {
 	return false
 }
 
-// fetchLeaf brings a leaf's entries into the processor's cache together. A long walk would wait for each in turn.
+// fetchLeaf asks for a leaf's entries together. A long walk would wait for each in turn.
 func (it *Iterator) fetchLeaf() {
-	const lineBytes, mostBytes = 64, 512
-	var entries [fanout]entry.Entry
-	var touched byte
-	for i, at := range it.leaf[:it.n] {
-		entries[i] = it.b.entry(at)
-		touched += entries[i][0]
+	for _, at := range it.leaf[:it.n] {
+		it.b.prefetchKey(at)
 	}
-	for _, e := range entries[:it.n] {
-		for at := min(e.Len(), mostBytes) - 1; at > 0; at -= lineBytes {
-			touched += e[at]
-		}
+	for _, at := range it.leaf[:it.n] {
+		e := it.b.entry(at)
+		prefetch.Slice(e[:e.Len()])
 	}
-	it.touched = touched
 }
 
 func (it *Iterator) previousLeaf() bool {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
@@ -44,11 +45,12 @@ func (b *Buffer) rank(n *node, key []byte, ts uint64) int {
 	x := entry.Abbreviate(key[n.shared:])
 	low := entry.Rank(n.abbreviations[:], x)
 	high := low
-	for high < int(n.n) && n.abbreviations[high] == x {
-		high++
-	}
-	if high-low > 1 && n.inner != nil {
-		low, high = b.narrow(n, low, high, key)
+	if n.inner != nil && low+1 < int(n.n) && n.abbreviations[low+1] == x {
+		low, high = b.narrow(n, key)
+	} else {
+		for high < int(n.n) && n.abbreviations[high] == x {
+			high++
+		}
 	}
 	// The first is tried first, since a key's new version goes before all its others.
 	for middle := low; low < high; middle = (low + high) / 2 {
@@ -80,9 +82,7 @@ func (b *Buffer) insert(group []Position) {
 	var hashes [groupEntries]uint64
 	for i, at := range group {
 		hashes[i] = entry.Hash(b.entry(at).Key())
-	}
-	for _, hash := range hashes[:len(group)] {
-		b.touched += uint64(b.TouchFilter(hash))
+		b.PrefetchFilter(hashes[i])
 	}
 	var leaves [groupEntries]*node
 	b.findLeaves(group, leaves[:len(group)])
@@ -127,28 +127,29 @@ func (b *Buffer) findLeaves(group []Position, nodes []*node) {
 	for nodes[0].inner != nil {
 		for i, at := range group {
 			nodes[i] = child(nodes[i], at)
-		}
-		for _, n := range nodes {
-			b.touched += n.touch()
+			prefetch.Shared(nodes[i])
 		}
 	}
 	if common.inner != nil {
-		b.touchTies(group, nodes)
+		b.prefetchTies(group, nodes)
 	}
 }
 
-// touchTies fetches the entry that each of a group will be compared with first, if its abbreviation is not enough.
-func (b *Buffer) touchTies(group []Position, leaves []*node) {
-	ties := make([]entry.Entry, 0, groupEntries)
+// prefetchTies fetches the entry that each of a group will be compared with first, if its abbreviation is not enough.
+func (b *Buffer) prefetchTies(group []Position, leaves []*node) {
 	for i, n := range leaves {
 		x := entry.Abbreviate(b.entry(group[i]).Key()[n.shared:])
 		if place := entry.Rank(n.abbreviations[:], x); place < int(n.n) && n.abbreviations[place] == x {
-			ties = append(ties, b.entry(n.entries[place]))
+			b.prefetchKey(n.entries[place])
 		}
 	}
-	for _, e := range ties {
-		b.touched += uint64(e[0])
-	}
+}
+
+// prefetchKey asks for as much of an entry as a usual key and its timestamp take.
+func (b *Buffer) prefetchKey(at Position) {
+	const usualBytes = 56
+	e := b.entry(at)
+	prefetch.Slice(e[:min(len(e), usualBytes)])
 }
 
 // ordered reports whether there are several entries, with rising keys.
@@ -160,12 +161,6 @@ func (b *Buffer) ordered(group []Position) bool {
 		}
 	}
 	return len(group) >= fewest
-}
-
-// touch reads from each of a node's cache lines.
-func (n *node) touch() uint64 {
-	a, e := &n.abbreviations, &n.entries
-	return uint64(n.n) + a[7] + a[15] + a[23] + a[31] + a[39] + a[47] + a[55] + a[63] + a[71] + uint64(e[15]+e[31]+e[47]+e[63])
 }
 
 func (n *node) put(i int, key []byte, at Position) {
@@ -196,14 +191,17 @@ func (b *Buffer) split(full *node, path []step) {
 		last := path[len(path)-1]
 		parent, child, path = b.part(last.node, 0, int(last.node.n), int(last.node.shared)), last.child, path[:len(path)-1]
 	}
-	for i := int(parent.n); i > child; i-- {
-		parent.children[i+1].Store(parent.children[i].Load())
-	}
+	copy(parent.children[child+1:], parent.children[child:]) // No reader has it yet.
 	copy(parent.differsAt[child+1:], parent.differsAt[child:])
 	copy(parent.differing[child+1:], parent.differing[child:])
 	parent.put(child, key, separator)
 	b.noteDifference(parent, child)
 	b.noteDifference(parent, child+1)
+	for _, n := range [...]*node{left, right, parent} {
+		if n.inner != nil {
+			n.trunk = n.branch(0, int(n.n))
+		}
+	}
 	parent.children[child].Store(left)
 	parent.children[child+1].Store(right)
 	switch {
@@ -237,6 +235,9 @@ func (b *Buffer) part(of *node, from, to, shared int) *node {
 	if n.shared == of.shared {
 		copy(n.abbreviations[:], of.abbreviations[from:to])
 	} else {
+		for _, at := range n.entries[:n.n] {
+			b.prefetchKey(at)
+		}
 		for i, at := range n.entries[:n.n] {
 			n.abbreviations[i] = entry.Abbreviate(b.entry(at).Key()[shared:])
 		}
@@ -245,9 +246,7 @@ func (b *Buffer) part(of *node, from, to, shared int) *node {
 		n.inner = new(inner)
 		copy(n.differsAt[:], of.differsAt[from:to])
 		copy(n.differing[:], of.differing[from:to])
-		for i := from; i <= to; i++ {
-			n.children[i-from].Store(of.children[i].Load())
-		}
+		copy(n.children[:], of.children[from:to+1])
 	}
 	return n
 }
