@@ -167,6 +167,18 @@ func (it *Iterator) SeekLT(key []byte) bool {
 	return it.choose(-1)
 }
 
+// prefetch has the first seek wait for all runs' indexes at once, and not for one after another.
+func (it *Iterator) prefetch(key []byte) {
+	if it.key != nil || it.usedRuns < 2 {
+		return
+	}
+	for _, over := range it.runs[:it.usedRuns] {
+		if i := over.run.from(key); i < len(over.run.slices) {
+			it.touched += over.run.slices[i].file.TouchIndex(key)
+		}
+	}
+}
+
 // Next moves to the following key. It may follow only SeekGE or itself.
 func (it *Iterator) Next() bool {
 	for _, i := range it.here {

@@ -28,6 +28,9 @@ func (v View) Find(key []byte, likely bool) *Iterator {
 		if s := runs[i].holding(key); s != nil {
 			if l.slices = append(l.slices, s); likely && i == len(runs)-1 {
 				l.unfiltered = s
+				it.touched += s.file.TouchIndex(key)
+			} else {
+				it.touched += s.file.TouchFilter(l.hash)
 			}
 		}
 	}

@@ -47,9 +47,7 @@ type newestShard struct {
 	floor uint64
 	// voided is the head of the last void.
 	voided uint64
-	// lastHead is head, for those that hold no lock.
-	lastHead atomic.Uint64
-	_        [8]byte // keeps shards on cache lines of their own
+	_      [16]byte // keeps shards on cache lines of their own
 }
 
 // void spoils the entries of a span that were written before head.
@@ -133,21 +131,23 @@ func (n *newestCache) fetch(hashes ...uint64) {
 	}
 }
 
-// fetchEntry follows fetch. It asks for a key's entry or, if that seems not to be cached, for the place where fill would put it.
-// It takes no lock, which at worst fetches the wrong memory.
-func (n *newestCache) fetchEntry(hash uint64) (seemsCached bool) {
+// fetchEntries follows fetch. It looks at the buckets with no lock, which at worst fetches the wrong memory.
+func (n *newestCache) fetchEntries(hashes []uint64) {
 	const entryBytes = 320
-	s := n.shard(hash)
-	head, capacity := s.lastHead.Load(), uint64(len(s.ring))
-	for slot := s.bucket(hash); len(slot) > 0; slot = slot[slotBytes:] {
-		if packed := binary.LittleEndian.Uint64(slot); (packed^hash)<<(64-tagBits) == 0 && head-packed>>tagBits <= capacity {
-			entry := s.ring[packed>>tagBits%capacity:]
-			prefetch.Slice(entry[:min(entryBytes, len(entry))])
-			return true
+	starts := make([]uint64, 0, fetchedAtOnce)
+	for _, hash := range hashes {
+		bucket, indexBytes := n.bucketAt(hash), n.buckets*bucketBytes
+		for at := bucket; at < bucket+bucketBytes; at += slotBytes {
+			if packed := binary.LittleEndian.Uint64(n.memory[at:]); (packed^hash)<<(64-tagBits) == 0 {
+				ring := n.shardOf(hash)*indexBytes*indexShare + indexBytes
+				starts = append(starts, ring+packed>>tagBits%(indexBytes*(indexShare-1)))
+				break
+			}
 		}
 	}
-	prefetch.Room(s.ring[:head%capacity], entryBytes)
-	return false
+	for _, start := range starts {
+		prefetch.Slice(n.memory[start:min(start+entryBytes, uint64(len(n.memory)))])
+	}
 }
 
 func (n *newestCache) lock(hash uint64) *newestShard {
@@ -209,7 +209,6 @@ func (s *newestShard) put(slot []byte, hash uint64, v rows.Entry) {
 	binary.LittleEndian.PutUint64(slot, s.head<<tagBits|hash&(1<<tagBits-1))
 	s.write(slot, v)
 	s.head += size
-	s.lastHead.Store(s.head)
 }
 
 func (s *newestShard) write(slot []byte, v rows.Entry) {

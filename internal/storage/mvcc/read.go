@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -41,6 +42,21 @@ func (e *Engine) Get(key []byte, at hlc.Timestamp, outcomes Outcomes) (rows.Entr
 func (e *Engine) Peek(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes) (v rows.Entry, ok bool) {
 	v, err := e.get(key, buffer, at, outcomes, true)
 	return v, err == nil && !v.Deleted
+}
+
+// Prefetch makes Peeks of several keys wait for memory together.
+func (e *Engine) Prefetch(keys [][]byte) {
+	if len(keys) < 2 || !e.newest.ready.Load() {
+		return
+	}
+	var hashes [fetchedAtOnce]uint64
+	for group := range slices.Chunk(keys, len(hashes)) {
+		for i, key := range group {
+			hashes[i] = e.newest.hash(key)
+		}
+		e.newest.fetch(hashes[:len(group)]...)
+		e.newest.fetchEntries(hashes[:len(group)])
+	}
 }
 
 func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, brief bool) (rows.Entry, error) {

@@ -100,12 +100,6 @@ func (x *index) compare(i int, key []byte) int {
 	return bytes.Compare(x.suffix(i), rest)
 }
 
-// group returns the items among which an abbreviation belongs, and the number of the first.
-func (x *index) group(abbreviation uint64) (first int, _ []item) {
-	first = entry.Rank(x.summary, abbreviation) * groupItems
-	return first, x.items[first:min(first+groupItems, len(x.items))]
-}
-
 // search returns the first item whose last entry is not before the key and timestamp, or the number of items.
 // In the current stream, ts must be entry.Latest.
 func (x *index) search(key []byte, ts uint64) int {
@@ -117,8 +111,8 @@ func (x *index) search(key []byte, ts uint64) int {
 		return len(x.items)
 	}
 	abbreviation := entry.Abbreviate(rest)
-	low, group := x.group(abbreviation)
-	for _, item := range group {
+	low := entry.Rank(x.summary, abbreviation) * groupItems
+	for _, item := range x.items[low:min(low+groupItems, len(x.items))] {
 		if item.abbreviation < abbreviation {
 			low++
 		}
