@@ -109,7 +109,8 @@ func flatten(tree *slots) *flatMap {
 		var above [][]byte
 		for i := range level {
 			own := bounds[i*forkBounds : min((i+1)*forkBounds, len(bounds))]
-			if level[i].fill(own); len(own) == forkBounds {
+			level[i].fill(own)
+			if len(own) == forkBounds {
 				above = append(above, own[forkBounds-1])
 			}
 		}
