@@ -111,6 +111,12 @@ func (h *heavy) build(ctx context.Context, source *system.Waybill) error {
 		return err
 	}
 	fmt.Printf("%d MB in %d objects of %.1f MiB\n", full.Bytes/1e6, objects, float64(full.Bytes)/float64(objects<<20))
+	// The rest is not timed, and would spend half of its time waiting for these.
+	for _, rate := range []string{"backup_rate", "import_rate"} {
+		if _, err := source.DB.SetSetting(ctx, rate, "256MiB"); err != nil {
+			return err
+		}
+	}
 	return h.history.extend(ctx, source.DB, url)
 }
 
