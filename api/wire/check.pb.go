@@ -127,10 +127,12 @@ func (x *DigestPage) GetIndex() uint64 {
 }
 
 type DigestResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          *DigestPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
-	Versions      uint64                 `protobuf:"varint,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Page     *DigestPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Sum      uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	Versions uint64                 `protobuf:"varint,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	// An earlier finding stands against this replica.
+	Odd           bool `protobuf:"varint,4,opt,name=odd,proto3" json:"odd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,103 @@ func (x *DigestResponse) GetVersions() uint64 {
 	return 0
 }
 
+func (x *DigestResponse) GetOdd() bool {
+	if x != nil {
+		return x.Odd
+	}
+	return false
+}
+
+// Finding replaces all earlier ones about the compared keys.
+type Finding struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Compared *Span                  `protobuf:"bytes,1,opt,name=compared,proto3" json:"compared,omitempty"`
+	// The callee's differences lie among these keys. It is unset if there are none.
+	Odd           *Span `protobuf:"bytes,2,opt,name=odd,proto3" json:"odd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_api_wire_check_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_check_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_api_wire_check_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Finding) GetCompared() *Span {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
+func (x *Finding) GetOdd() *Span {
+	if x != nil {
+		return x.Odd
+	}
+	return nil
+}
+
+type JudgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgeResponse) Reset() {
+	*x = JudgeResponse{}
+	mi := &file_api_wire_check_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeResponse) ProtoMessage() {}
+
+func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_check_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
+func (*JudgeResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_check_proto_rawDescGZIP(), []int{3}
+}
+
 type ReplaceReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -195,7 +294,7 @@ type ReplaceReplicaRequest struct {
 
 func (x *ReplaceReplicaRequest) Reset() {
 	*x = ReplaceReplicaRequest{}
-	mi := &file_api_wire_check_proto_msgTypes[2]
+	mi := &file_api_wire_check_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +306,7 @@ func (x *ReplaceReplicaRequest) String() string {
 func (*ReplaceReplicaRequest) ProtoMessage() {}
 
 func (x *ReplaceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_check_proto_msgTypes[2]
+	mi := &file_api_wire_check_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +319,7 @@ func (x *ReplaceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_check_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_check_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplaceReplicaRequest) GetRange() uint64 {
@@ -238,7 +337,7 @@ type ReplaceReplicaResponse struct {
 
 func (x *ReplaceReplicaResponse) Reset() {
 	*x = ReplaceReplicaResponse{}
-	mi := &file_api_wire_check_proto_msgTypes[3]
+	mi := &file_api_wire_check_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +349,7 @@ func (x *ReplaceReplicaResponse) String() string {
 func (*ReplaceReplicaResponse) ProtoMessage() {}
 
 func (x *ReplaceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_check_proto_msgTypes[3]
+	mi := &file_api_wire_check_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +362,7 @@ func (x *ReplaceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_check_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_check_proto_rawDescGZIP(), []int{5}
 }
 
 // Mismatch is a row of the table of ranges whose replicas differ.
@@ -283,7 +382,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_api_wire_check_proto_msgTypes[4]
+	mi := &file_api_wire_check_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +394,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_check_proto_msgTypes[4]
+	mi := &file_api_wire_check_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +407,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_api_wire_check_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_check_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mismatch) GetVersion() uint32 {
@@ -357,7 +456,7 @@ var File_api_wire_check_proto protoreflect.FileDescriptor
 
 const file_api_wire_check_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/check.proto\x12\fwaybill.wire\"\xce\x01\n" +
+	"\x14api/wire/check.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\"\xce\x01\n" +
 	"\n" +
 	"DigestPage\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1f\n" +
@@ -368,11 +467,16 @@ const file_api_wire_check_proto_rawDesc = "" +
 	"\x06oldest\x18\x05 \x01(\x06R\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x06 \x01(\x06R\x06newest\x12\x14\n" +
 	"\x05range\x18\a \x01(\x04R\x05range\x12\x14\n" +
-	"\x05index\x18\b \x01(\x04R\x05index\"l\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\"~\n" +
 	"\x0eDigestResponse\x12,\n" +
 	"\x04page\x18\x01 \x01(\v2\x18.waybill.wire.DigestPageR\x04page\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x1a\n" +
-	"\bversions\x18\x03 \x01(\x04R\bversions\"-\n" +
+	"\bversions\x18\x03 \x01(\x04R\bversions\x12\x10\n" +
+	"\x03odd\x18\x04 \x01(\bR\x03odd\"_\n" +
+	"\aFinding\x12.\n" +
+	"\bcompared\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\bcompared\x12$\n" +
+	"\x03odd\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x03odd\"\x0f\n" +
+	"\rJudgeResponse\"-\n" +
 	"\x15ReplaceReplicaRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\"\x18\n" +
 	"\x16ReplaceReplicaResponse\"\x95\x01\n" +
@@ -383,9 +487,10 @@ const file_api_wire_check_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x10\n" +
 	"\x03odd\x18\x05 \x03(\rR\x03odd\x12\x1f\n" +
 	"\vno_majority\x18\x06 \x01(\bR\n" +
-	"noMajority2\xa2\x01\n" +
+	"noMajority2\xdf\x01\n" +
 	"\bReplicas\x12@\n" +
-	"\x06Digest\x12\x18.waybill.wire.DigestPage\x1a\x1c.waybill.wire.DigestResponse\x12T\n" +
+	"\x06Digest\x12\x18.waybill.wire.DigestPage\x1a\x1c.waybill.wire.DigestResponse\x12;\n" +
+	"\x05Judge\x12\x15.waybill.wire.Finding\x1a\x1b.waybill.wire.JudgeResponse\x12T\n" +
 	"\aReplace\x12#.waybill.wire.ReplaceReplicaRequest\x1a$.waybill.wire.ReplaceReplicaResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
@@ -400,25 +505,32 @@ func file_api_wire_check_proto_rawDescGZIP() []byte {
 	return file_api_wire_check_proto_rawDescData
 }
 
-var file_api_wire_check_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_wire_check_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_wire_check_proto_goTypes = []any{
 	(*DigestPage)(nil),             // 0: waybill.wire.DigestPage
 	(*DigestResponse)(nil),         // 1: waybill.wire.DigestResponse
-	(*ReplaceReplicaRequest)(nil),  // 2: waybill.wire.ReplaceReplicaRequest
-	(*ReplaceReplicaResponse)(nil), // 3: waybill.wire.ReplaceReplicaResponse
-	(*Mismatch)(nil),               // 4: waybill.wire.Mismatch
+	(*Finding)(nil),                // 2: waybill.wire.Finding
+	(*JudgeResponse)(nil),          // 3: waybill.wire.JudgeResponse
+	(*ReplaceReplicaRequest)(nil),  // 4: waybill.wire.ReplaceReplicaRequest
+	(*ReplaceReplicaResponse)(nil), // 5: waybill.wire.ReplaceReplicaResponse
+	(*Mismatch)(nil),               // 6: waybill.wire.Mismatch
+	(*Span)(nil),                   // 7: waybill.wire.Span
 }
 var file_api_wire_check_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.DigestResponse.page:type_name -> waybill.wire.DigestPage
-	0, // 1: waybill.wire.Replicas.Digest:input_type -> waybill.wire.DigestPage
-	2, // 2: waybill.wire.Replicas.Replace:input_type -> waybill.wire.ReplaceReplicaRequest
-	1, // 3: waybill.wire.Replicas.Digest:output_type -> waybill.wire.DigestResponse
-	3, // 4: waybill.wire.Replicas.Replace:output_type -> waybill.wire.ReplaceReplicaResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 1: waybill.wire.Finding.compared:type_name -> waybill.wire.Span
+	7, // 2: waybill.wire.Finding.odd:type_name -> waybill.wire.Span
+	0, // 3: waybill.wire.Replicas.Digest:input_type -> waybill.wire.DigestPage
+	2, // 4: waybill.wire.Replicas.Judge:input_type -> waybill.wire.Finding
+	4, // 5: waybill.wire.Replicas.Replace:input_type -> waybill.wire.ReplaceReplicaRequest
+	1, // 6: waybill.wire.Replicas.Digest:output_type -> waybill.wire.DigestResponse
+	3, // 7: waybill.wire.Replicas.Judge:output_type -> waybill.wire.JudgeResponse
+	5, // 8: waybill.wire.Replicas.Replace:output_type -> waybill.wire.ReplaceReplicaResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_check_proto_init() }
@@ -426,13 +538,14 @@ func file_api_wire_check_proto_init() {
 	if File_api_wire_check_proto != nil {
 		return
 	}
+	file_api_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_check_proto_rawDesc), len(file_api_wire_check_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Replicas_Digest_FullMethodName  = "/waybill.wire.Replicas/Digest"
+	Replicas_Judge_FullMethodName   = "/waybill.wire.Replicas/Judge"
 	Replicas_Replace_FullMethodName = "/waybill.wire.Replicas/Replace"
 )
 
@@ -31,6 +32,8 @@ const (
 type ReplicasClient interface {
 	// Digest sums up one page of a range.
 	Digest(ctx context.Context, in *DigestPage, opts ...grpc.CallOption) (*DigestResponse, error)
+	// Judge tells the callee where a majority has agreed against it, and returns once that is durable.
+	Judge(ctx context.Context, in *Finding, opts ...grpc.CallOption) (*JudgeResponse, error)
 	// Replace returns once the callee's replica has taken a new copy.
 	Replace(ctx context.Context, in *ReplaceReplicaRequest, opts ...grpc.CallOption) (*ReplaceReplicaResponse, error)
 }
@@ -47,6 +50,16 @@ func (c *replicasClient) Digest(ctx context.Context, in *DigestPage, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DigestResponse)
 	err := c.cc.Invoke(ctx, Replicas_Digest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicasClient) Judge(ctx context.Context, in *Finding, opts ...grpc.CallOption) (*JudgeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JudgeResponse)
+	err := c.cc.Invoke(ctx, Replicas_Judge_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +84,8 @@ func (c *replicasClient) Replace(ctx context.Context, in *ReplaceReplicaRequest,
 type ReplicasServer interface {
 	// Digest sums up one page of a range.
 	Digest(context.Context, *DigestPage) (*DigestResponse, error)
+	// Judge tells the callee where a majority has agreed against it, and returns once that is durable.
+	Judge(context.Context, *Finding) (*JudgeResponse, error)
 	// Replace returns once the callee's replica has taken a new copy.
 	Replace(context.Context, *ReplaceReplicaRequest) (*ReplaceReplicaResponse, error)
 	mustEmbedUnimplementedReplicasServer()
@@ -85,6 +100,9 @@ type UnimplementedReplicasServer struct{}
 
 func (UnimplementedReplicasServer) Digest(context.Context, *DigestPage) (*DigestResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Digest not implemented")
+}
+func (UnimplementedReplicasServer) Judge(context.Context, *Finding) (*JudgeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Judge not implemented")
 }
 func (UnimplementedReplicasServer) Replace(context.Context, *ReplaceReplicaRequest) (*ReplaceReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Replace not implemented")
@@ -128,6 +146,24 @@ func _Replicas_Digest_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replicas_Judge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Finding)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicasServer).Judge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replicas_Judge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicasServer).Judge(ctx, req.(*Finding))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replicas_Replace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReplaceReplicaRequest)
 	if err := dec(in); err != nil {
@@ -156,6 +192,10 @@ var Replicas_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Digest",
 			Handler:    _Replicas_Digest_Handler,
+		},
+		{
+			MethodName: "Judge",
+			Handler:    _Replicas_Judge_Handler,
 		},
 		{
 			MethodName: "Replace",

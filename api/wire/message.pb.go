@@ -200,6 +200,8 @@ type RangeMessage struct {
 	Doubtful bool `protobuf:"varint,23,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// RAFT: an append of a range whose commits have stalled. Even a follower that is short of room takes it.
 	Awaited bool `protobuf:"varint,24,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// BACKING: a majority has agreed against the follower's rows, so it takes no lease. It repeats this while that lasts.
+	Odd bool `protobuf:"varint,25,opt,name=odd,proto3" json:"odd,omitempty"`
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
 	Withheld *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Set on all but replication, if the sender relies on a seal or offers one.
@@ -402,6 +404,13 @@ func (x *RangeMessage) GetDoubtful() bool {
 func (x *RangeMessage) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return false
+}
+
+func (x *RangeMessage) GetOdd() bool {
+	if x != nil {
+		return x.Odd
 	}
 	return false
 }
@@ -677,7 +686,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x81\a\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x93\a\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -707,7 +716,8 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x06notice\x18\x15 \x01(\bR\x06notice\x12\x18\n" +
 	"\ahandoff\x18\x16 \x01(\bR\ahandoff\x12\x1a\n" +
 	"\bdoubtful\x18\x17 \x01(\bR\bdoubtful\x12\x18\n" +
-	"\aawaited\x18\x18 \x01(\bR\aawaited\x122\n" +
+	"\aawaited\x18\x18 \x01(\bR\aawaited\x12\x10\n" +
+	"\x03odd\x18\x19 \x01(\bR\x03odd\x122\n" +
 	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\x12*\n" +
 	"\x04seal\x18\x1f \x01(\v2\x16.waybill.wire.SealNoteR\x04seal\"\x86\x01\n" +
 	"\x04Kind\x12\b\n" +

@@ -47,6 +47,7 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.Handoff = m.Handoff
 	r.Doubtful = m.Doubtful
 	r.Awaited = m.Awaited
+	r.Odd = m.Odd
 	r.Withheld = m.Withheld.CloneVT()
 	r.Seal = m.Seal.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -202,6 +203,18 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Odd {
+		i--
+		if m.Odd {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Awaited {
 		i--
@@ -665,6 +678,9 @@ func (m *RangeMessage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Awaited {
+		n += 3
+	}
+	if m.Odd {
 		n += 3
 	}
 	if m.Withheld != nil {
@@ -1277,6 +1293,26 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Odd", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Odd = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
@@ -2410,6 +2446,26 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Odd", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Odd = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)

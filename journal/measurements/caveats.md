@@ -12,7 +12,7 @@ Each page now says what the last column does.
 
 | Page | It said | What happens |
 |---|---|---|
-| Integrity | The odd replica "can hold the lease" | Clients, feeds and backups get its wrong rows, even after the finding. Sound memory was missing from the assumptions |
+| Integrity | The odd replica "can hold the lease" | Clients, feeds and backups get its wrong rows until the finding, and [no longer](../bugs/1190-odd-replica-keeps-its-lease.md) if another replica can serve. Sound memory was missing from the assumptions |
 | Guarantees | A machine resumed with its memory "counts as sound" | That one machine can serve old values and lose writes |
 | Guarantees, log format | An only replica "has nobody to vouch for it"; a bad last frame is "dropped"; nodes "cannot tell a copy" | Acknowledged writes are lost with no error |
 | Guarantees | Abandoning or replacing a disk "assumes" that no other is old | The same, if one is |
@@ -28,7 +28,7 @@ Each page now says what the last column does.
 | Several | An own ID "counts as new"; a restore "brings no outcomes" | A repeat applies twice. The runbook advised repeats without that condition |
 | Command line, bulk changes | After a revert or a restore in place, outcomes "stay" | A repeat reports success and writes nothing |
 
-Two of these could be narrowed by code. A replica that is known to differ could be refused the lease. And a copy that was made within 250 ms of both a range's second voter and the crash of all other nodes
+Two of these have been narrowed by code. A replica that is known to differ is refused the lease. And a copy that was made within 250 ms of both a range's second voter and the crash of all other nodes
 went unnoticed. A test then showed it losing a write, and [it is fixed](../bugs/1181-copy-beside-a-second-voter.md).
 
 ## Why the others are no bugs

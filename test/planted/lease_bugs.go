@@ -155,6 +155,16 @@ var leaseBugs = []bug{
 		storeTests, "TestStoreWithABacklogLeavesAnElectionToTheOther",
 	},
 	{
+		"R12", "an odd replica is handed a lease",
+		[]edit{{"internal/ranges/holder/shape.go", "if slices.Contains(s.followers.Odd, to) {", "if false {"}},
+		storeTests, "TestOddReplicaHasNoLeaseUntilItIsReplaced",
+	},
+	{
+		"R12", "an odd replica serves when it is elected",
+		[]edit{{"internal/ranges/replica/lead.go", "if r.declinesLease() {", "if false {"}},
+		storeTests, "TestOddReplicaThatMustWinAnElectionDoesNotServe",
+	},
+	{
 		"L10", "a store that hears nothing goes on asking for support",
 		[]edit{{"internal/ranges/liveness/support.go", "	r.Probe = p.probed\n", ""}},
 		"./internal/ranges/liveness", "TestDeafStoreLetsItsSupportLapse",

@@ -48,6 +48,8 @@ type comparison struct {
 	versions uint64
 	// mismatch is nil if the replicas agree.
 	mismatch *wire.Mismatch
+	// wereOdd has the stores against which an earlier finding stands.
+	wereOdd []wire.StoreID
 }
 
 // compare takes the keys that the first range among them has. After each page it rests for so many times what that took.
@@ -60,6 +62,11 @@ func (s *Service) compare(ctx context.Context, keys span.Span, rest time.Duratio
 		}
 		page := p.answers[0].Page
 		c.keys.End, c.versions = c.keys.Intersect(p.desc.Span()).End, c.versions+p.answers[0].Versions
+		for i, store := range p.stores {
+			if p.answers[i].Odd && !slices.Contains(c.wereOdd, store) {
+				c.wereOdd = append(c.wereOdd, store)
+			}
+		}
 		if odd := p.odd(); len(odd) > 0 {
 			if c.mismatch == nil {
 				c.mismatch = &wire.Mismatch{Version: tableVersion, Range: page.Range, Start: page.Start}

@@ -35,7 +35,11 @@ func (s *Service) Digest(ctx context.Context, page *wire.DigestPage) (*wire.Dige
 	select {
 	case s.reading <- struct{}{}:
 		defer func() { <-s.reading }()
-		return s.cfg.Store.Digest(ctx, page)
+		answer, err := s.cfg.Store.Digest(ctx, page)
+		if err == nil {
+			answer.Odd = s.cfg.Store.Odd(page.Start)
+		}
+		return answer, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -45,7 +45,7 @@ func (s *Service) check(ctx context.Context, within span.Span, rest time.Duratio
 	for !within.Empty() {
 		c, err := s.compare(ctx, within, rest)
 		if err == nil {
-			err = s.record(ctx, c)
+			err = s.conclude(ctx, c)
 		}
 		if err == nil {
 			err = visit(c)

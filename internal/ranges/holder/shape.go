@@ -31,6 +31,8 @@ type Followers struct {
 	Copying []wire.StoreID
 	// Damaged ones have asked for it, and could not serve.
 	Damaged []wire.StoreID
+	// Odd ones have rows that a majority has agreed against.
+	Odd []wire.StoreID
 }
 
 // backlogPatience is how long a lease move waits for a store with a backlog, if another could take the lease.
@@ -144,11 +146,14 @@ func (s *shaper) transferLease(c *Call) move {
 	if slices.Contains(s.followers.Damaged, to) {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: its replica is damaged, and waits for a copy", wire.NodeOf(to), d.Id))}
 	}
+	if slices.Contains(s.followers.Odd, to) {
+		return s.refuseOdd(c)
+	}
 	if !c.Request.TransferLease.Automatic && s.repairing() {
 		return s.yieldToRepair(c)
 	}
 	switch {
-	case s.keepsUp(to) || s.heir(s.keepsUp) == 0:
+	case s.keepsUp(to) || s.heir(s.fit) == 0:
 		return s.handOff(to)
 	case s.now < c.Began+backlogPatience:
 		return move{inquire: to, verdict: waitFor(Wait{For: 10 * time.Millisecond})}
@@ -156,8 +161,21 @@ func (s *shaper) transferLease(c *Call) move {
 	return move{inquire: to, verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d yet: it is catching up", wire.NodeOf(to), d.Id))}
 }
 
+// refuseOdd takes as long over a balancer's move as for a backlog, since that is what turns a drain to the other replica.
+func (s *shaper) refuseOdd(c *Call) move {
+	req := c.Request.TransferLease
+	if req.Automatic && s.now < c.Began+backlogPatience {
+		return move{verdict: waitFor(Wait{For: longestWait})}
+	}
+	return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: its replica differs from the others", wire.NodeOf(req.Store), s.state.Range.Id))}
+}
+
 func (s *shaper) keepsUp(store wire.StoreID) bool {
 	return !slices.Contains(s.followers.Backlogged, store) && (s.burdened == nil || !s.burdened(store, s.now))
+}
+
+func (s *shaper) fit(store wire.StoreID) bool {
+	return s.keepsUp(store) && !slices.Contains(s.followers.Odd, store)
 }
 
 // heir returns a ready follower that may have the lease and suits, or zero.

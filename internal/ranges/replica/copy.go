@@ -131,7 +131,7 @@ func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 			f := r.lead.follower(to.Serial)
 			f.applied = max(f.applied, index)
 			if index != 0 {
-				f.damagedUntil = 0
+				f.damagedUntil, f.oddUntil = 0, 0
 			}
 			r.group.Copied(to.Serial, term, index)
 			if r.lead.claims = (repeat{}); err != nil {
@@ -202,6 +202,7 @@ func (r *Replica) reopen(m command.Machine) (err error) {
 	r.noteHeavy()
 	r.sealing.relied.Store(nil)
 	r.saved = m.Progress.Index
+	r.env.OddKeys.Clear(r.desc().Span())
 	r.trust.differs.Store(false)
 	r.trust.asked.Store(false)
 	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)

@@ -166,6 +166,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	answer := &wire.RangeMessage{Kind: wire.RangeMessage_BACKING, Term: term, Epoch: epoch, Generation: r.Route().Range.Generation, Doubtful: !r.Vouched()}
 	answer.RejectHint = r.group.LastIndex()
 	answer.Index = r.finished()
+	answer.Odd = r.Odd()
 	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return
@@ -287,7 +288,7 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 // Nobody waits for those, or for a silent store. One with a backlog comes after them, though the others cannot know that.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
-	if r.Unsound() && r.Shared() {
+	if (r.Unsound() || r.Odd()) && r.Shared() {
 		// It would only yield again, and two such would take turns ahead of the sound one. Nor may they split the vote:
 		// they apply no leases, so their next campaigns are stretched to half a minute.
 		return 2*len(replicas) + slices.IndexFunc(replicas, func(m *wire.Replica) bool { return m.Store == r.env.Store })

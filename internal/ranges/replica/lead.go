@@ -80,7 +80,9 @@ type follower struct {
 	failed   failedCopies
 	// damagedUntil is when its last request for a copy in place of its rows lapses.
 	damagedUntil time.Duration
-	unsplit      unsplit
+	// oddUntil is when its last word that it is odd lapses.
+	oddUntil time.Duration
+	unsplit  unsplit
 }
 
 func (l *leadership) follower(serial uint32) *follower {
@@ -215,6 +217,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	news := lead.Backed(by.Store, m.Epoch)
 	r.noteSplit(f)
 	r.noteAnswer(f)
+	r.noteOdd(f, m.Odd)
 	r.noteReached(by, m.Index, r.env.Mono())
 	lead.Reported(by.Store, lease.Report{Lease: lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, Ceiling: m.Ceiling, Exact: m.Exact, Doubtful: m.Doubtful})
 	r.acquireAboveReports()
@@ -237,6 +240,10 @@ func (r *Replica) quorum() lease.Quorum {
 func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machine) {
 	if !accepted {
 		r.askAbout(m)
+		return
+	}
+	if r.declinesLease() {
+		r.stepDown()
 		return
 	}
 	h, err := holder.New(&r.env.Env, m, &r.records, r.quorum(), r.wake)
@@ -422,6 +429,9 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		if (r.copies[f.Serial] == copyUnderWay || now < known.damagedUntil) && r.member(f.Serial).Role != wire.Replica_LEARNER {
 			followers.Copying = append(followers.Copying, store)
 		}
+		if now < known.oddUntil {
+			followers.Odd = append(followers.Odd, store)
+		}
 		if known.failed.persistent() {
 			followers.Failing = append(followers.Failing, store)
 		}
@@ -452,7 +462,7 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 func (r *Replica) runUpkeep(h *holder.Holder, now time.Duration) (due time.Duration) {
 	followers := r.lead.calm.followers
 	tasks, due := h.Tick(followers)
-	if len(followers.Damaged) > 0 {
+	if len(followers.Damaged) > 0 || len(followers.Odd) > 0 {
 		due = now // An idle range would never learn that they are mended.
 	}
 	for _, task := range tasks {

@@ -58,7 +58,12 @@ func (r *Replica) Mend(sound func(wire.StoreID) bool, insists bool) {
 			current = best
 		}
 		key := r.desc().Start
-		r.env.Host.Go(func(ctx context.Context) { r.handOver(ctx, key, current) })
+		r.env.Host.Go(func(ctx context.Context) {
+			r.handOver(ctx, key, current)
+			if len(current) > 0 {
+				r.env.Host.Post(r, r.askForCopy) // That steps down, if none would take the lease.
+			}
+		})
 	}
 }
 
@@ -76,9 +81,6 @@ func (r *Replica) handOver(ctx context.Context, key []byte, candidates []wire.St
 		if _, err := r.env.Host.Ask(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: to}}); err == nil {
 			break
 		}
-	}
-	if len(candidates) > 0 {
-		r.env.Host.Post(r, r.askForCopy) // That steps down, if none would take the lease.
 	}
 }
 

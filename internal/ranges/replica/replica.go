@@ -44,6 +44,7 @@ type Env struct {
 	Leftover       func(*wire.Descriptor) bool
 	LeftoverAudits *rate.Limiter
 	CatchUps       *CatchUps
+	OddKeys        OddKeys
 	Births         Births
 	Elections      Turns
 	Recalls        Turns

@@ -53,7 +53,7 @@ func CheckFormat(e *mvcc.Engine) error {
 }
 
 func (s *Store) load() error {
-	if err := cmp.Or(s.dropped.check(s.cfg.Log, s.cfg.Engine), s.horizon.load(s.cfg.Engine)); err != nil {
+	if err := cmp.Or(s.dropped.check(s.cfg.Log, s.cfg.Engine), s.horizon.load(s.cfg.Engine), s.env.OddKeys.Load(s.cfg.Log)); err != nil {
 		return err
 	}
 	ids, err := replica.Stored(s.cfg.Engine)

@@ -29,6 +29,7 @@ func (s *Store) maintain() {
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(s.tendClaims)
+	s.tasks.Go(s.keepOddAside)
 	s.tasks.Go(func() { pace.Every(s.ctx, outrankTime, s.outrankLostRoutes) })
 	s.tasks.Go(func() { s.env.Seals.Run(s.ctx) })
 	s.tasks.Go(func() {

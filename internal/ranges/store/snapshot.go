@@ -207,6 +207,7 @@ func (s *Store) create(ctx context.Context, id raftlog.GroupID, m command.Machin
 	}
 	if err = staged.Apply(d.Span(), replica.Locals(m)...); err == nil {
 		copyCreated.Hit()
+		s.env.OddKeys.Clear(d.Span())
 		err = s.loadReplica(d.Id)
 	}
 	if err != nil {

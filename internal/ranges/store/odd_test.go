@@ -1,0 +1,107 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/span"
+	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+)
+
+const oddKey = "p"
+
+// judge leaves the time for a finding to take effect.
+func judge(c *Cluster, store wire.StoreID, odd bool) {
+	f := &wire.Finding{Compared: wire.NewSpan(span.Key(Key(oddKey)))}
+	if odd {
+		f.Odd = f.Compared
+	}
+	require.NoError(c.T, c.Store(store).Judge(c.T.Context(), f))
+	time.Sleep(2 * learnTime)
+}
+
+// spoil has store 3 serve a wrong value, which outlasts a crash.
+func spoil(c *Cluster) {
+	written := c.Must(Put(oddKey, "right")).Timestamp
+	c.Transfer(oddKey, 3)
+	c.Outrun()
+	batch := c.Engine(3).NewBatch()
+	batch.Put(Key(oddKey), written, []byte("wrong"))
+	require.NoError(c.T, batch.Commit())
+	require.NoError(c.T, c.Engine(3).Flush())
+	requireServedBy(c, 3, oddKey, "wrong")
+}
+
+func requireKeptFromStore3(c *Cluster) {
+	c.T.Helper()
+	for _, automatic := range []bool{false, true} {
+		require.Equal(c.T, "right", Value(c.Must(Get(oddKey, 0))))
+		_, err := c.Do(&wire.Request{Key: Key(oddKey), TransferLease: &wire.TransferLease{Store: 3, Automatic: automatic}})
+		require.ErrorContains(c.T, err, "differs from the others")
+	}
+}
+
+func TestOddReplicaHasNoLeaseUntilItIsReplaced(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		spoil(c)
+		judge(c, 3, true)
+		requireKeptFromStore3(c)
+		for _, store := range []wire.StoreID{3, 1, 2} {
+			c.Crash(store)
+			c.Restart(store)
+			time.Sleep(10 * time.Second)
+			requireKeptFromStore3(c)
+		}
+
+		c.Must(Put("a", "other"))
+		c.Split("m")
+		time.Sleep(2 * learnTime)
+		requireKeptFromStore3(c)
+		requireServedBy(c, 3, "a", "other")
+
+		require.NoError(c.T, c.Store(3).Replace(c.T.Context(), c.Route(oddKey).Range.Id))
+		requireServedBy(c, 3, oddKey, "right")
+	})
+}
+
+func TestOddReplicaKeepsItsRows(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		spoil(c)
+		judge(c, 3, true)
+		time.Sleep(20 * time.Second)
+		requireKeptFromStore3(c)
+		judge(c, 3, false)
+		requireServedBy(c, 3, oddKey, "wrong")
+	})
+}
+
+func TestOddReplicaThatMustWinAnElectionDoesNotServe(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		spoil(c)
+		judge(c, 3, true)
+		requireServedBy(c, 1, oddKey, "right")
+		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+			return from != 1 || to != 2 || len(m.Entries) == 0
+		})
+		c.Must(Put("a", "on 1 and 3"))
+		c.Crash(1)
+		require.Equal(c.T, "right", Value(c.Must(Get(oddKey, 0))))
+		require.Equal(c.T, "on 1 and 3", Value(c.Must(Get("a", 0))))
+		c.Must(Put("a", "on 2 and 3"))
+	})
+}
+
+func TestRangeWhoseReplicasAreAllOddIsServed(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		for _, store := range []wire.StoreID{1, 2, 3} {
+			judge(c, store, true)
+			c.Must(Put(oddKey, "value"))
+		}
+		c.Crash(c.Route(oddKey).Holder)
+		time.Sleep(15 * time.Second)
+		require.Equal(c.T, "value", Value(c.Must(Get(oddKey, 0))))
+	})
+}
