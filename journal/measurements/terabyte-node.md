@@ -32,11 +32,14 @@ All 106.6 million answers were right, as were 170,820,907 rows at the end, and n
 With the import, the live rows take about 13.0 GB by estimate. Nodes 1 and 2 levelled off, the latter after a peak of 15.05. Node 3 was still growing by 46 MB a minute, 20 minutes after its rebuild.
 Its tiers sink once they hold an eighth of its size, so the run ended too soon to show that.
 
+The engine alone does level off. In one trial at a scale of 64, an empty store was given copies of 13.5 GB in random order beside writes. Headers were then overwritten evenly, with two minutes of history.
+It grew by 47 MB a minute, as that node did, for 45 minutes. Over the next three hours it stayed between 14.9 and 15.8 GB, at most 17% above its start. So a real run needs about 50 minutes after the rebuild.
+
 ### Catching up with more CPU
 
 Three shorter runs had `--rows 6000000 --rates 15000`, all stores in memory, and an absence of four minutes with both imports. In the first two, the returning node [ran out of memory](../bugs/950-catching-up-in-1-gib.md).
 The third had buffers that were sized by the heap, as they now are. Its node caught up on 0.7 GB of shelf in 46 s with no copy, and every answer was right.
-Reads' p99 meanwhile was still 15 s. The node [is given leases before it has applied their ranges' entries](../bugs/951-lease-before-the-log-is-applied.md).
+Reads' p99 meanwhile was still 15 s. In all these runs, the node was [given leases before it had applied their ranges' entries](../bugs/951-lease-before-the-log-is-applied.md), which is now mended.
 
 ## Repair
 
@@ -47,6 +50,12 @@ Reads' p99 meanwhile was still 15 s. The node [is given leases before it has app
 | Ended by the run's time limit of 125 s | 7.8 | 27 | 361 |
 | 196 | 7.8, 8.6 | 25, 33 | 35 |
 | 234 | 6.5, 7.5 | 23, 27 | 4 |
+
+**The setting leaves only 5% above the target.** Two traced runs on a shared machine had a `repair_rate` of 48 MiB, 0.8 GB and 5,000 requests/s. A stored byte took 0.92 on the wire, and the busier sender had 5% more than the mean.
+They reached 98 and 99% of the setting, which would be 264 MB/s at the default. Where the rest goes at that rate was not traced. There are two candidates:
+
+- A loaded node pays eight times for each piece. If it counts as loaded for 2 to 5% of them, that explains 234 to 196. In `bench fullnode`, on five cores, it was 8 to 12%.
+- The limiter saves up only one piece, a millisecond's worth, and four copies of about 100 MB/s each can hardly make up for a pause. Saving up a quarter of a second gave 52 and 53 MB/s in place of 50 and 49. That is mostly its head start, so it was not kept.
 
 ## The model at 4 TB
 
