@@ -97,9 +97,11 @@ func pagesIn(t *testing.T, dir string) []string {
 }
 
 func TestIndexesListEveryPage(t *testing.T) {
+	assert.Contains(t, read(t, "README.md"), "](docs/README.md)")
 	for _, page := range pagesIn(t, "docs") {
-		_, table, _ := strings.Cut(read(t, "README.md"), "## Documentation")
-		assert.True(t, strings.Contains(table, "]("+page+")"), "the README's table lacks %s", page)
+		if name := path.Base(page); name != "README.md" {
+			assert.True(t, strings.Contains(read(t, "docs/README.md"), "]("+name+")"), "docs/README.md lacks %s", name)
+		}
 	}
 	for _, page := range append(pagesIn(t, "journal/decisions"), pagesIn(t, "journal/measurements")...) {
 		name := strings.TrimPrefix(page, "journal/")
