@@ -17,3 +17,32 @@ What the reader stumbled on, all since mended:
 - The events were hard to read beside a standby: [bug 560](../bugs/560-events-buried-by-a-standbys-routine.md).
 
 The accounts of a handoff and an aborted import needed no change, and that of one old disk only a mention of seals.
+
+## A second reading
+
+Another newcomer, a model, had only the README and `docs/` at `16718918`. It wrote four explanations and six predictions of who waits, and then marked them itself against the code. Seven were right, three partly, and none wrong.
+
+| Answer | Mark |
+|---|---|
+| A lease move; one old disk | Both right |
+| An aborted import | Partly: a restore fails on the rows of an unlisted import, and does not drop them. The manual says so |
+| An old disk beside an absent node | Partly: it guessed rightly that a disk which is found out makes the range wait despite a seal. But it took six nodes, or nine for a zone, as needed. Those sizes leave a spare keeper |
+| A get and a put beside a lock; an older locker that holds nothing; a part that only read; a promised import; an import beside a stranded part | All five right, the last two by guessing |
+| A read behind a dead coordinator's part | Partly: it forgot that the anchor may have committed |
+
+Each trial was made once, on three cores of a shared machine. The fingerprints agreed after each of the first three.
+
+| Trial, in three zones | Result |
+|---|---|
+| Nine nodes: a zone is killed, another node crashes and starts, and the zone returns | All rows were read 2 s after that start. Healthy 1 s after the return |
+| The same, but that node starts from an old disk | Its four ranges waited for the zone. Healthy 4 s after the return |
+| The zone is replaced by new nodes | The runbook worked as written |
+| Six nodes: a zone is killed, and then two other nodes crash and start in turn | All rows were read 2 s after each start, which is more than is promised |
+
+The manual now says that such an old disk makes ranges wait, what a small cluster lacks, and which writes hold up a read. The page on imports had not caught up with I14.
+
+Not mended, all in what `status` prints:
+
+- It offers `node decommission N` for each node of a dead zone, where the runbook wants none, or all in one command.
+- It names three silent nodes at most. So it left out the fourth, which was the one to start at once, and blamed the network or overload.
+- It counts a running node with an old disk as silent, and points to `recover`. Only that node's log told the reader why.
