@@ -82,15 +82,20 @@ func TestOddReplicaThatMustWinAnElectionDoesNotServe(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		spoil(c)
 		judge(c, 3, true)
-		requireServedBy(c, 1, oddKey, "right")
-		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
-			return from != 1 || to != 2 || len(m.Entries) == 0
-		})
-		c.Must(Put("a", "on 1 and 3"))
-		c.Crash(1)
-		require.Equal(c.T, "right", Value(c.Must(Get(oddKey, 0))))
-		require.Equal(c.T, "on 1 and 3", Value(c.Must(Get("a", 0))))
-		c.Must(Put("a", "on 2 and 3"))
+		for range 2 {
+			requireServedBy(c, 1, oddKey, "right")
+			c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+				return from != 1 || to != 2 || len(m.Entries) == 0
+			})
+			c.Must(Put("a", "on 1 and 3"))
+			c.Crash(1)
+			require.Equal(c.T, "right", Value(c.Must(Get(oddKey, 0))))
+			require.Equal(c.T, "on 1 and 3", Value(c.Must(Get("a", 0))))
+			c.Must(Put("a", "on 2 and 3"))
+			c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool { return true })
+			c.Restart(1)
+			time.Sleep(10 * time.Second)
+		}
 	})
 }
 
