@@ -464,5 +464,21 @@ Someone who wrote none of them read these from the diff, up to 9f73320d. The com
 | `TestSliversDoNotPileUpBehindALongMerge` allows 21 young runs, not 27 (618baf6c) | Stricter |
 | The tests of the decoder for a block's prefix are gone (6316ff0e) | They went with their code |
 
-Two later changes have had no second reader. The tests of repeats after a recovery keep the leases at the survivor too, with the same assertions: one failed whenever the leases were put at the other node, whose follower's whole time is rightly earlier.
-S9's planted bug about a trusted floor was then missed, since it showed only with a floor that happened to be low. It now has a test of the plan alone.
+### From 9f73320d on
+
+Someone who wrote none of them read these from the diff, up to 16718918.
+
+| Change | Verdict |
+|---|---|
+| The tests of repeats after a recovery keep the leases at the survivor too (02eec42c) | The assertions are the same, and the scene is **narrower**, with reason: a follower's whole time is rightly earlier, so the tests were wrong whenever a lease lay elsewhere. The standby's tests share the change |
+| S9's planted bug about a trusted floor is caught by a test of the plan alone (7fac4673) | As strict: it requires the exact time, and the test on a cluster stays. That one caught the bug only by chance |
+| `TestLeaseMoveBesideAStoreWithABacklogDelaysNoRead` was removed. Its successor timed reads only after the move | Looser for no reason, so it is **back** |
+| `TestLeaseMoveToAStoreWithABacklogDelaysNoRead` reads for 2 s, not 6, and its backlog never ends | As strict, with the same limit for each read. `TestLeaseMoveToTheOnlyOtherStoreAwaitsItsBacklog` times those after a backlog's end |
+| `TestAReplicaThatDiffersIsFoundNamedAndRepaired` retries the move to the repaired replica (16718918) | Looser, with reason: a backing from before the copy can keep it odd to its leader for 2 s. The read after it is the same, and there is one more before |
+| `TestLeftoversOfMergedRangesGoSoonAfterTheirNodeIsBack` looks after 1 s and 7 s, not 5 s and 20 s (9ae0f95d) | Stricter. The first look only shows that there are leftovers |
+| `TestCompactionAloneMakesNoDiskCountAsFull` leaves half as much room (20596737) | Stricter |
+| A range that shares a zone is a problem if it can move, and a note if not (4f6e5533) | That is the new rule. Every old case is still asserted |
+| A part of a feed is read through `Feed`, not `Changes` (93aa1136); planted bugs follow moved code | As strict |
+| The simulator draws from eight spells, not four (83092f71) | No check changed. Each old spell gets half as many seeds, and old seeds run differently |
+
+The tests of a shared zone, a backlog, a compaction's room and a cut-off store's shelf are no longer expected to fail.

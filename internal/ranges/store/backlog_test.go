@@ -44,6 +44,14 @@ func requirePromptReads(c *Cluster) {
 	}
 }
 
+func TestLeaseMoveBesideAStoreWithABacklogDelaysNoRead(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		defer returnToBacklog(c, 3)()
+		c.Start(1, leaseTo(2))
+		requirePromptReads(c)
+	})
+}
+
 func TestLeaseMoveToAStoreWithABacklogDelaysNoRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		defer returnToBacklog(c, 3)()
