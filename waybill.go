@@ -31,7 +31,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -43,7 +42,6 @@ import (
 type DB struct {
 	kv        *kv.DB
 	router    *route.Router
-	starter   *admission.Starter
 	followers feed.Pool
 }
 
@@ -100,7 +98,7 @@ func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{kv: kv.New(router), router: router, starter: admission.NewStarter()}
+	db := &DB{kv: kv.New(router), router: router}
 	db.kv.PageTimeout = o.pageTimeout
 	return db, nil
 }
@@ -116,12 +114,13 @@ func (db *DB) Close() error {
 
 // Go runs fn on a new goroutine, once the program and the cluster have room for it. Use it in place of a go statement
 // for each request. It waits while the goroutines that it has started get no turn to run, and while 16,384 have yet to return.
-// So a backlog stays where the requests come from, and calls under the context that fn is given wait their turn
+// Up to 65,536 more may wait for nodes that are slow or away, so that those do not hold up the requests for the others.
+// Any further backlog stays where the requests come from, and calls under the context that fn is given wait their turn
 // until that ends. Other calls may fail at once with [ErrOverloaded].
 //
 // If ctx ends first, Go returns its error and never runs fn. fn must not wait for a later call of Go, its own included.
 func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {
-	if started := db.starter.Go(ctx, fn); !started {
+	if started := db.router.StartRequest(ctx, fn); !started {
 		return ctx.Err()
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
@@ -192,6 +193,12 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 			}
 			h.store = l.store
 		}
+		if r.node == nil && c.stage(ctx) != admission.Urgent {
+			r.strays.enter()
+			done := r.link(h.store).scouts.await(ctx, c.route.Holder)
+			defer done()
+			r.strays.leave()
+		}
 		probeForwarded.Hit()
 	}
 	return c.responseOf(ctx, c.exchange(ctx, h))
@@ -250,6 +257,9 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 func (c *call) served(h hop, resp *wire.Response) {
 	if !h.forward && h.store != c.route.Holder && resp.Error == nil {
 		c.router.Learn(&wire.Route{Range: c.route.Range, Holder: h.store, Term: c.route.Term})
+	}
+	if h.forward {
+		c.router.noteForwarded(c.route.Holder)
 	}
 	c.router.Learn(resp.Routes...)
 	// The node that passed it on knew better. Without a lookup, every later call would go the same way round.

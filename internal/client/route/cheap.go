@@ -15,6 +15,7 @@ const (
 type callers struct {
 	calls, others atomic.Uint32
 	sampledAt     atomic.Int64
+	ticked        uint32 // calls, as the router's ticker last saw it
 }
 
 // noteCall counts a client's call, whose caller may then have to help.

@@ -32,6 +32,8 @@ type getState struct {
 	learns  bool
 	// left says that the caller's context ended before the reply came.
 	left bool
+	// lookedOut is set if other gets wait for this one.
+	lookedOut func()
 }
 
 // NewGet keeps key until Finish.
@@ -45,14 +47,27 @@ func (r *Router) NewGet(key []byte, at hlc.Timestamp) PendingGet {
 func (p PendingGet) Key() []byte { return p.w.get.key }
 
 // Await sends the first copy and waits for its reply, if the way to the key's holder is known.
+// If that is out of reach, it waits for the next holder, and does so once more.
 func (p PendingGet) Await(ctx context.Context) {
 	w := p.w
 	p.route(ctx)
-	if w.get.session == nil {
-		return
+	for first := true; ; first = false {
+		if w.get.session != nil {
+			w.get.session.enqueue(w)
+			w.get.left = !w.wait(ctx.Done())
+		}
+		if !first || w.get.left || w.reply.answer.Bytes != nil || !p.sitOut(ctx) {
+			return
+		}
+		p.reroute(ctx)
 	}
-	w.get.session.enqueue(w)
-	w.get.left = !w.wait(ctx.Done())
+}
+
+//go:noinline
+func (p PendingGet) reroute(ctx context.Context) {
+	p.w.reply = reply{}
+	p.route(ctx)
+	p.w.stage = max(p.w.stage, admission.Retried)
 }
 
 func (p PendingGet) route(ctx context.Context) {
@@ -87,6 +102,9 @@ func (p PendingGet) Finish(ctx context.Context) (wire.Found, error) {
 // goOn finishes a get whose first copy, if it had one, found nothing.
 func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
 	g, hint := p.w.get, p.w.to.hint
+	if g.lookedOut != nil {
+		defer g.lookedOut()
+	}
 	if g.session == nil {
 		g.router.recycle(p.w)
 		return g.router.getByMessage(ctx, g.key, g.at, hint, hop{}, nil)

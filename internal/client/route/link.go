@@ -46,6 +46,9 @@ type link struct {
 	wanted      chan struct{}
 	tried       chan struct{} // closed when the first connection is made, fails or is overdue
 	noteTried   func()
+	scouts      scouts
+	// servesUntil is how long the store is taken to serve the calls that other nodes forward.
+	servesUntil atomic.Int64
 }
 
 // link returns the store's link, which starts to connect if it is new.

@@ -50,6 +50,8 @@ func (c *call) pause(ctx context.Context) bool {
 	// The budgets let only a trickle through, so Close must end the wait for them.
 	ctx, cancel := r.WhileOpen(ctx)
 	defer cancel()
+	r.strays.enter()
+	defer r.strays.leave()
 	c.waited = true
 	if c.searcher != nil && c.searcher.over.Load() {
 		defer r.searches.leave(c.searcher, false) // only once it has its place in the queue, so that the search goes on

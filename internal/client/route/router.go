@@ -41,11 +41,14 @@ type Router struct {
 	lookups  lookups
 	detours  detours
 	searches holderSearches
+	lookouts lookouts
 	waiters  sync.Pool
 	batcher  batcher
 	relays   relays
 	retries  retries
 	backlog  backlog
+	strays   strays
+	starter  *admission.Starter
 	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
 
@@ -119,7 +122,9 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		started:   time.Now(),
 		batcher:   batcher{pacer: pace.New(narrowHold)},
 		searches:  holderSearches{searches: map[uint64]*search{}},
+		lookouts:  lookouts{byRange: map[table.Hint]<-chan struct{}{}},
 		tasks:     NewTasks(),
+		starter:   admission.NewStarter(),
 	}
 	r.waiters.New = func() any { return &waiter{ended: make(chan struct{}, 1)} }
 	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays

@@ -58,6 +58,7 @@ func (r *Router) watchLinks(ctx context.Context) {
 		}
 		if resting = r.node != nil; !resting {
 			process.Check() // Answers that have come are also taken in first, so that no node is blamed for the client's own delay.
+			r.tickStarter()
 		}
 		offsets = offsets[:0]
 		var flow admission.Flow

@@ -33,7 +33,7 @@ type Store interface {
 	Scan(ctx context.Context, from, to []byte, visit func(Row)) error
 }
 
-// Starter is a Store that has its own way to start a request's goroutine. It fails only once ctx has ended.
+// Starter is a Store that has its own way to start a request's goroutine, which bounds their number. It fails only once ctx has ended.
 type Starter interface {
 	Go(ctx context.Context, request func(context.Context)) error
 }

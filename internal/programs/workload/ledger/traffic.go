@@ -15,7 +15,7 @@ import (
 const (
 	// ratePerLane is what one goroutine schedules with ease.
 	ratePerLane = 25_000
-	// requestsPerLane bounds those in flight. Later ones queue, and their latency shows it.
+	// requestsPerLane bounds those in flight, unless the store's [Starter] does. Later ones queue, and their latency shows it.
 	requestsPerLane = 16384
 	// trialRequestsPerLane is twice what a lane has in flight if all its requests are at the latency limits.
 	trialRequestsPerLane = 640
@@ -75,6 +75,9 @@ type outcome struct {
 // Start begins to send rate requests a second. The caller must call [Traffic.Stop].
 // The rate is that of all the run's shares together.
 func (l *Ledger) Start(ctx context.Context, rate float64) *Traffic {
+	if _, waits := l.starterOf(l.clients[0]); waits {
+		return l.start(ctx, rate, math.MaxInt)
+	}
 	return l.start(ctx, rate, requestsPerLane)
 }
 
@@ -159,9 +162,14 @@ func (ln *lane) schedule(ctx context.Context, random *rand.Rand, rate float64) {
 	}
 }
 
-func (ln *lane) start(ctx context.Context, r request, store Store) {
+func (l *Ledger) starterOf(store Store) (Starter, bool) {
 	starter, ok := store.(Starter)
-	if !ok || ln.ledger.config.NeverWaits {
+	return starter, ok && !l.config.NeverWaits
+}
+
+func (ln *lane) start(ctx context.Context, r request, store Store) {
+	starter, waits := ln.ledger.starterOf(store)
+	if !waits {
 		go ln.send(ctx, r, store)
 		return
 	}
