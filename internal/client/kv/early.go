@@ -37,9 +37,10 @@ func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 }
 
 func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
-	if tx.claim.Conflicts == 0 {
+	// Later runs ask for themselves, since their locks last longer.
+	if tx.claim.Conflicts <= 1 {
 		var from *handover
-		tx.batch, from = tx.db.batches.join(tx.ctx, key, nil)
+		tx.batch, from = tx.db.batches.enter(tx.ctx, key, nil, tx.claim.Conflicts > 0)
 		if from != nil {
 			return tx.takeOver(key, from), nil
 		}
