@@ -61,7 +61,7 @@ func run(ctx context.Context, config dev.Config) (err error) {
 		return err
 	}
 	defer cluster.Close()
-	t := &trial{}
+	t := &trial{keys: map[bool][][]byte{}, share: float64(*paused) / float64(config.Nodes)}
 	if t.db, err = cluster.Open(ctx); err != nil {
 		return err
 	}
@@ -84,9 +84,9 @@ func run(ctx context.Context, config dev.Config) (err error) {
 type trial struct {
 	db      *waybill.DB
 	victims []*dev.Node
-	// keys has the first of each range, and stalls says whether a victim held that at the start.
-	keys   [][]byte
-	stalls []bool
+	// keys has the first of each range, by whether a victim held that at the start. Those get share of the requests, however many they are.
+	keys  map[bool][][]byte
+	share float64
 
 	mu sync.Mutex
 	// The requests, by the phase in which they fell due.
@@ -95,26 +95,32 @@ type trial struct {
 }
 
 func (t *trial) prepare(ctx context.Context) error {
+	var keys [][]byte
 	for i := range ranges {
-		t.keys = append(t.keys, fmt.Appendf(nil, "k%04d", i))
+		keys = append(keys, fmt.Appendf(nil, "k%04d", i))
 	}
-	if err := t.db.Split(ctx, t.keys...); err != nil {
+	if err := t.db.Split(ctx, keys...); err != nil {
 		return err
 	}
-	for _, key := range t.keys {
+	for _, key := range keys {
 		if _, err := t.db.Put(ctx, key, make([]byte, 256)); err != nil {
 			return err
 		}
 	}
-	for r, err := range t.db.Ranges(ctx, waybill.Span{From: t.keys[0]}) {
+	for r, err := range t.db.Ranges(ctx, waybill.Span{From: keys[0]}) {
 		if err != nil {
 			return err
 		}
-		t.stalls = append(t.stalls, slices.ContainsFunc(t.victims, func(n *dev.Node) bool { return n.ID == r.Leaseholder }))
+		stalls := slices.ContainsFunc(t.victims, func(n *dev.Node) bool { return n.ID == r.Leaseholder })
+		t.keys[stalls] = append(t.keys[stalls], keys[0])
 		// A lease that was placed stays for longer than the run.
-		if err := t.db.TransferLease(ctx, t.keys[len(t.stalls)-1], r.Leaseholder); err != nil {
+		if err := t.db.TransferLease(ctx, keys[0], r.Leaseholder); err != nil {
 			return err
 		}
+		keys = keys[1:]
+	}
+	if len(t.victims) > 0 && len(t.keys[true]) == 0 {
+		return errors.New("the nodes to be paused hold no lease")
 	}
 	return nil
 }
@@ -139,9 +145,10 @@ func (t *trial) send(ctx context.Context) error {
 		requests.Add(1)
 		request := func(ctx context.Context) {
 			defer requests.Done()
-			i := rand.N(ranges)
-			err := t.call(ctx, t.keys[i])
-			t.record(t.stalls[i], int(due/phaseTime), time.Since(began)-due, err)
+			stalls := rand.Float64() < t.share
+			keys := t.keys[stalls]
+			err := t.call(ctx, keys[rand.N(len(keys))])
+			t.record(stalls, int(due/phaseTime), time.Since(began)-due, err)
 		}
 		if !*waits {
 			go request(ctx)
