@@ -64,6 +64,7 @@ It sent a request to each range, with a goroutine and a timer, and allocated lis
 For 60,000 ranges on 120 nodes, three calls took 0.64, 0.54 and 0.52 s, against 2.88, 2.57 and 2.34. The nodes' CPU fell from 42–52 s to 9–12. Judging a sound range now allocates nothing; that was not measured apart.
 The target of 2 s is for 1,006 nodes and 503,000 ranges, which **was not run**. A first call there still opens 1,005 connections, and waits 0.3 s for each batch of silent nodes.
 `BenchmarkStatusOfAThousandNodes` has only the asker's matching and judging at that size. That took 0.8 s of CPU on a crowded machine, most of it in the map of claims. The network and the walk through the directory come on top.
+In the simulator, with 2 ms round trips and few ranges, a repeated call took 14 to 17 ms among 30 nodes and among 130, and about 0.4 ms of CPU for each node.
 
 ## Losing a machine
 

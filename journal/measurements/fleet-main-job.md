@@ -53,11 +53,12 @@ It has a price: on the second run's hosts a sixth of the nodes held no leases, n
 
 ## What is left
 
-- **One slow node still delays every request** until it has given its leases away, since a client's bound on calls is for all nodes together. Clients' own machines were robbed of up to 30% too.
-- **The slowest transactions took 37 and 13 s.** They are presumably those of the hottest key, which gets 860 commits a second. That was not traced.
+- **One slow node delayed every request** until it had given its leases away. [The fix](../decisions/stalled-calls.md) has run on one machine only. Clients' own machines were robbed of up to 30% too.
+- **The slowest transactions took 37 and 13 s.** The simulator gives such times for [the hottest key while its lease moves](../bugs/1131-lease-moves-fail-a-hot-keys-commits.md). The run did not record their keys.
 - **The 18 s after the second run's power cut** were not traced either. Another node lost 44% of its CPU to its host in those seconds.
 - **A node that returns from a cut shelves its log** as if its peers were absent: one read 1.7 M entries back in the 30 s after it was healed.
-- **Leases return at about 100 a second** to each node, so a healed zone took a minute to carry its share.
+- **Leases return at about 100 a second** to each node, so a healed zone took a minute to carry its share. A node starts 32 moves in a plan, and rests 25 times as long as that took.
+  That is the likely bound: in the simulator, where a plan takes no time, 2,800 returned in 2 s, though only after 15 s that were not traced.
 
 ## Wrong guesses
 

@@ -20,13 +20,18 @@ func stallOf(waiting, prompt int) (stall Stall) {
 func TestStalledCallsGetSparePlaces(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, finish := NewStarter(), make(chan struct{})
-		defer close(finish)
 		s.running = make(chan struct{}, 1)
 		require.True(t, s.Go(t.Context(), func(ctx context.Context) { <-ctx.Done() }))
+		hold := func(context.Context) {
+			select {
+			case <-finish:
+			case <-t.Context().Done():
+			}
+		}
 		fill := func() (started int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			for s.Go(ctx, func(context.Context) { <-finish }) {
+			for s.Go(ctx, hold) {
 				started++
 			}
 			return started

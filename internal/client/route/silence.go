@@ -58,10 +58,11 @@ func (r *Router) watchLinks(ctx context.Context) {
 		}
 		if resting = r.node != nil; !resting {
 			process.Check() // Answers that have come are also taken in first, so that no node is blamed for the client's own delay.
-			r.tickStarter()
 		}
 		offsets = offsets[:0]
 		var flow admission.Flow
+		var stall admission.Stall
+		stall.Add(int(r.strays.came.Swap(0)), int(r.strays.waiting.Load()))
 		for _, l := range *r.links.Load() {
 			if s := l.session.Load(); s != nil {
 				waiting, dead := s.tick(passed)
@@ -73,13 +74,14 @@ func (r *Router) watchLinks(ctx context.Context) {
 					s.stream.Close() // and with it the session
 				}
 				resting = resting && !waiting
-				offsets, flow = append(offsets, l.clockOffset.Load()), flow.Plus(s.tickCredit(r.backlog.Order()))
+				offsets, flow = append(offsets, l.clockOffset.Load()), flow.Plus(s.tickCredit(r.backlog.Order(), &stall))
 			}
 		}
 		if n := r.local.Load(); n != nil {
 			flow = flow.Plus(n.tick(r, r.backlog.Order()))
 		}
 		r.backlog.tick(r.mono(), flow)
+		r.starter.Tick(stall)
 		resting = resting && flow.Waiting == 0 && r.backlog.Order() == admission.OldestFirst
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
@@ -165,12 +167,13 @@ func (s *session) use() bool {
 	return !s.link.retired.Load()
 }
 
-func (s *session) tickCredit(order admission.Order) admission.Flow {
+func (s *session) tickCredit(order admission.Order, stall *admission.Stall) admission.Flow {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueMu.Lock()
 	flow := s.credit.tick(s.link.router, order)
 	s.queueMu.Unlock()
+	stall.Add(s.callers.sinceLastTick(), s.sent.count()+flow.Waiting)
 	weight := 0
 	for _, w := range s.sent.all {
 		if age := s.ticks - w.sentAt; age >= parkedTicks || w.locks && age >= lockTicks {
