@@ -6,4 +6,4 @@
 
 **Fix.** [Stalled calls are kept apart](../decisions/stalled-calls.md).
 
-**Tests.** `TestCallsForAPausedNodeLeaveTheOthersTheirCredit`, `TestGetsForAPausedNodeTakeNeitherTheOthersPlacesNorTheirTime`, `TestStalledCallsGetSparePlaces`.
+**Tests.** `TestCallsForAPausedNodeLeaveTheOthersTheirCredit`, `TestGetsForAPausedNodeTakeNeitherTheOthersPlacesNorTheirTime`, `TestGetsForASlowNodeLeaveTheOthersTheirPlaces`, `TestStalledCallsGetSparePlaces`.

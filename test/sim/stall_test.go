@@ -16,8 +16,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// slowestBesideAPause reads from the ranges of all nodes, and pauses the last. It returns the slowest read of another node's range.
-func (s stage) slowestBesideAPause(start func(func(context.Context)), read func(ctx context.Context, key []byte) error) time.Duration {
+// slowestBeside reads from the ranges of all nodes, and harms the paths of the last. It returns the slowest read of another node's range.
+func (s stage) slowestBeside(harm func([]path) (heal func()), start func(func(context.Context)), read func(ctx context.Context, key []byte) error) time.Duration {
 	// The reads end before the failover, whose backlog those of the next holder share.
 	const perMillisecond, lasting = 6, time.Second
 	keys := numbered(len(s.machines))
@@ -34,7 +34,7 @@ func (s stage) slowestBesideAPause(start func(func(context.Context)), read func(
 	var mu sync.Mutex
 	var waits []time.Duration
 	var calls sync.WaitGroup
-	defer s.network.block(s.pathsOf(s.node(len(keys))))()
+	defer harm(s.pathsOf(s.node(len(keys))))()
 	for began, due := time.Now(), time.Duration(0); due < lasting; due += time.Millisecond {
 		time.Sleep(due - time.Since(began))
 		for range perMillisecond {
@@ -74,21 +74,34 @@ func (s stage) getOne(ctx context.Context, key []byte) error {
 func TestCallsForAPausedNodeLeaveTheOthersTheirCredit(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		ctx := s.within(2 * patience)
-		require.Less(s.t, s.slowestBesideAPause(func(call func(context.Context)) { go call(ctx) }, scanOne(s.db)), 250*time.Millisecond)
+		require.Less(s.t, s.slowestBeside(s.network.block, func(call func(context.Context)) { go call(ctx) }, scanOne(s.db)), 250*time.Millisecond)
 	})
+}
+
+// nearlyFullGo returns DB.Go, with so few places left that a stalled node's calls would take them all.
+func (s stage) nearlyFullGo() func(func(context.Context)) {
+	const left = 1000
+	ctx := s.within(2 * patience)
+	start := func(call func(context.Context)) { require.NoError(s.t, s.db.Go(ctx, call)) }
+	for range admission.MaxStarted - left {
+		start(func(ctx context.Context) { <-ctx.Done() })
+	}
+	return start
 }
 
 func TestGetsForAPausedNodeTakeNeitherTheOthersPlacesNorTheirTime(t *testing.T) {
 	onStage(t, 3, func(s stage) {
-		// The places that are left would be gone well before the failover.
-		const left = 1500
-		ctx := s.within(2 * patience)
-		start := func(call func(context.Context)) { require.NoError(s.t, s.db.Go(ctx, call)) }
-		for range admission.MaxStarted - left {
-			start(func(ctx context.Context) { <-ctx.Done() })
-		}
 		before := probe.Count("request_forwarded")
-		require.Less(s.t, s.slowestBesideAPause(start, s.getOne), 250*time.Millisecond)
+		require.Less(s.t, s.slowestBeside(s.network.block, s.nearlyFullGo(), s.getOne), 250*time.Millisecond)
 		require.Less(s.t, probe.Count("request_forwarded")-before, uint64(200), "of 2,000 gets")
+	})
+}
+
+func TestGetsForASlowNodeLeaveTheOthersTheirPlaces(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		delay := func(paths []path) func() {
+			return s.network.alter(paths, func(p path, sign int) { s.network.distances[p] += time.Duration(sign) * 125 * time.Millisecond })
+		}
+		require.Less(s.t, s.slowestBeside(delay, s.nearlyFullGo(), s.getOne), 250*time.Millisecond)
 	})
 }

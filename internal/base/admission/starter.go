@@ -10,8 +10,8 @@ import (
 
 const (
 	// MaxStarted bounds a Starter's goroutines, but for up to MaxStalled that wait for a few nodes while the others keep up.
-	// That is what 20,000 calls a second leave during a failover.
 	MaxStarted = 16 << 10
+	// MaxStalled is what 20,000 calls a second leave during a failover.
 	MaxStalled = 64 << 10
 	// A Tick keeps this share of the spare places at least, since a stalled call is not counted while it goes from node to node.
 	sparesKept = 0.95
