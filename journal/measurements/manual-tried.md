@@ -41,7 +41,7 @@ Each trial was made once, on three cores of a shared machine. The fingerprints a
 
 The manual now says that such an old disk makes ranges wait, what a small cluster lacks, and which writes hold up a read. The page on imports had not caught up with I14.
 
-Not mended, all in what `status` prints:
+These were all in what `status` prints. [The advice is mended](../bugs/1182-advice-beside-a-lost-zone.md), but a running node that cannot rejoin still counts as silent:
 
 - It offers `node decommission N` for each node of a dead zone, where the runbook wants none, or all in one command.
 - It names three silent nodes at most. So it left out the fourth, which was the one to start at once, and blamed the network or overload.

@@ -111,15 +111,36 @@ func (f findings) judge() *api.StatusResponse {
 	return r.StatusResponse
 }
 
+// judgeSilence names a lost zone's nodes last, and with no advice of their own: any other is the one to start at once.
 func (f findings) judgeSilence(r report) {
-	silent := slices.DeleteFunc(slices.Clone(f.nodes), func(n *api.Node) bool { return n.Live })
-	for _, n := range silent[:min(len(silent), maxExamples)] {
+	var apart, inZones []*api.Node
+	lost := f.lostZones()
+	for _, n := range f.nodes {
+		silentNeighbour := func(other *api.Node) bool { return other != n && !other.Live && other.Zone == n.Zone }
+		switch {
+		case n.Live:
+		case slices.Contains(lost, n.Zone) && slices.ContainsFunc(f.nodes, silentNeighbour):
+			inZones = append(inZones, n)
+		default:
+			apart = append(apart, n)
+		}
+	}
+	silent := slices.Concat(apart, inZones)
+	for i, n := range silent[:min(len(silent), maxExamples)] {
+		if i >= len(apart) {
+			r.problem("Node %d at %s does not answer. It is in zone %q, which is down.", n.Id, n.Address, n.Zone)
+			continue
+		}
 		r.problem("Node %d at %s does not answer. Start it again, with an empty store if its disk is lost, "+
-			"or remove it with 'waybill node decommission %[1]d'.", n.Id, n.Address)
+			"or remove it with 'waybill node decommission %[1]d'. If it is running, see its log.", n.Id, n.Address)
 		f.notePatience(r, n)
 	}
 	if len(silent) > maxExamples {
-		r.problem("In all, %d of %d nodes do not answer: see 'waybill node list'. So many point to the network or to overload.", len(silent), len(f.nodes))
+		var cause string
+		if len(apart) > maxExamples {
+			cause = " So many point to the network or to overload."
+		}
+		r.problem("In all, %d of %d nodes do not answer: see 'waybill node list'.%s", len(silent), len(f.nodes), cause)
 	}
 }
 

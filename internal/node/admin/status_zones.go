@@ -28,12 +28,16 @@ func (f findings) notePatience(r report, n *api.Node) {
 		n.Id, maintenance.Patience(f.settings, n.Bytes, n.Draining).Round(time.Second))
 }
 
-func (f findings) judgeZones(r report) {
+func (f findings) lostZones() []string {
 	var stores []balance.Store
 	for _, n := range f.nodes {
 		stores = append(stores, *storeOf(n))
 	}
-	for _, zone := range slices.Sorted(maps.Keys(balance.LostZones(stores))) {
+	return slices.Sorted(maps.Keys(balance.LostZones(stores)))
+}
+
+func (f findings) judgeZones(r report) {
+	for _, zone := range f.lostZones() {
 		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v or more, and only if those have ample room. "+
 			"Until then its ranges have two replicas, so stop no other node. If it will not return, add nodes and decommission all of its own.",
 			zone, f.settings.DeadAfter)

@@ -48,3 +48,16 @@ func TestRangeThatCannotLeaveASharedZoneHoldsUpNoRestart(t *testing.T) {
 		require.Contains(t, strings.Join(status.Notes, "\n"), sharesAZone)
 	}
 }
+
+func TestSilentNodeBesideALostZoneIsNamedAndTheZonesNodesAreNotOfferedForRemoval(t *testing.T) {
+	f := healthy()
+	f.nodes = nil
+	for i, zone := range strings.Split("abcabcabc", "") {
+		f.nodes = append(f.nodes, &api.Node{Id: uint32(i + 1), Zone: zone, Live: zone != "a" && i != 8})
+	}
+	problems := strings.Join(f.judge().Problems, "\n")
+	require.Contains(t, problems, "waybill node decommission 9")
+	require.Equal(t, 1, strings.Count(problems, "waybill node decommission"))
+	require.Contains(t, problems, "4 of 9 nodes do not answer")
+	require.NotContains(t, problems, "overload")
+}
