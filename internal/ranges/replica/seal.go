@@ -81,12 +81,15 @@ func (r *Replica) shuns(store wire.StoreID) bool {
 	return r.env.Seals.Shuns(store, r.currentShape().desc)
 }
 
-// keptApart reports whether the range has no holder, and the replica must shun one that is present. It may be called on any goroutine.
+// keptApart reports whether the range has no holder, and the replica must shun one that is present, or whether it leads
+// and has no majority that it may work with. It may be called on any goroutine.
 func (r *Replica) keptApart() bool {
 	route := r.Route()
-	return route.Holder == 0 && slices.ContainsFunc(route.Range.Replicas, func(other *wire.Replica) bool {
-		return other.Store != r.env.Store && r.present(other.Store) && r.env.Seals.Shuns(other.Store, route.Range)
-	})
+	shunned := func(store wire.StoreID) bool { return store != r.env.Store && r.env.Seals.Shuns(store, route.Range) }
+	if route.Holder == r.env.Store {
+		return !lease.Majority(route.Range, func(store wire.StoreID) bool { return r.present(store) && !shunned(store) })
+	}
+	return route.Holder == 0 && slices.ContainsFunc(route.Range.Replicas, func(other *wire.Replica) bool { return r.present(other.Store) && shunned(other.Store) })
 }
 
 // Unsealed reports whether the replica could yet come to rely on a store's farewell, perhaps after an election or the end of

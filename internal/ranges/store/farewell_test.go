@@ -80,6 +80,41 @@ func TestRangeServesAfterACrashInAChangeOfVotersBesideAStoppedStore(t *testing.T
 	})
 }
 
+// moveToAStoreWithoutLeave has store 2 move store 3's replica to store 4, which may not vote without the leave of the crashed store 1.
+func moveToAStoreWithoutLeave(c *Cluster) {
+	c.Must(Put("k", "acknowledged"))
+	c.Split("k")
+	c.ChangeReplicas("a", 4, 3)
+	c.Transfer("k", 2)
+	c.Stop(4)
+	c.ChangeReplicas("a", 3, 4)
+	c.Crash(1)
+	c.Restart(4)
+	c.Start(2, &wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: 4, Remove: 3, Generation: c.Route("k").Range.Generation}})
+	time.Sleep(20 * time.Second)
+}
+
+// R15: the wait is told of, and can be ended.
+func TestHolderThatMayNotWorkWithItsNewVoterNamesTheAbsentStore(t *testing.T) {
+	Run(t, 4, func(c *Cluster) {
+		moveToAStoreWithoutLeave(c)
+		awaited, _ := c.Store(2).Absent()
+		require.Equal(t, []wire.StoreID{1}, awaited)
+		c.Abandon(1)
+		requireAcknowledged(c)
+	})
+}
+
+func TestMoveToAStoreWithoutLeaveStopsNoRange(t *testing.T) {
+	if known.Issue(t, "A move to a node that has just returned can make a range wait for an absent node") {
+		return
+	}
+	Run(t, 4, func(c *Cluster) {
+		moveToAStoreWithoutLeave(c)
+		requireAcknowledged(c)
+	})
+}
+
 // L10.
 func TestStoreThatStopsWithALeaseReleasesIt(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
