@@ -15,6 +15,17 @@ The first run left it open: it met three bugs, and ten servers did not carry the
 
 **The answer is that the rate holds, and the limits do not on these machines.** [The fleet's page](../../docs/fleet.md) has the figures and the commands. Only dedicated machines can tell more about the limits.
 
+## The third run's question
+
+The second run's tail was blamed on one stalled node delaying all of a client's calls. That is [fixed among local processes](../decisions/stalled-calls.md).
+**Do 2.3 M row operations a second now hold within the limits for 20 minutes and through the four faults, with no failed request and exact restores? Is p99 back within 10 s of each fault?**
+
+It takes the second run's 21 servers and 12 client machines, since 15 servers did not carry the rate without a zone. It is one run, of about 135 core-hours. These rules were fixed before it:
+
+- The echo runs at the full rate just before the job and just after. Beside the job that rate would take the clients' CPU, so a thin echo runs there, in the minutes before the first fault and after the last.
+- Each echo gives a limit for reads of 1.5 times its p99, and five times that for transactions. The target is met only within the lower of the two.
+- After a fault, p99 is back once that of transactions stays for 3 s under twice the run's median second. The time counts from the fault's start, and relapses are reported.
+
 ## Every run
 
 The clients' build had one more file, which served profiles. Nodes logged their collections, and were scraped every 10 s and profiled for 5 s now and then.
