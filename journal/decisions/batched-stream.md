@@ -69,6 +69,29 @@ Shares are of the nodes' CPU, in single profiles at 40,000 requests a second on 
 | One timer for a stream's workers, and not one each | Selects 3.3%, now 2.0 |
 | The gateway's small requests enter the store without its workers | **Taken out again** ("Serve the gateway's small requests without a worker"), since `TestBulkGivesWayToClientsButGoesOn` then failed once. It saved no CPU that shows: 28.2, 27.8 and 28.2 µs without it, at 150,000 on the idle machine. Transactions' p99 was then 42, 39 and 58 ms, but in shorter runs, where Go's was higher too |
 
+## Fewer messages, and no worker
+
+Counters on a node at 48,000 calls a second showed 500 reads, 20,000 messages in and 3,800 out. So each read was answered in eight messages. Nearly every get was answered from memory.
+
+Runs on a shared machine differed by more than any change gains. So two builds ran at once on the same four cores, each as one node with 30,000 shipments, five times for 4 s at 30,000 requests a second.
+Both then meet the same noise. Each row has the means of one such pair, so rows cannot be compared.
+
+| Change | µs without | With | Kept |
+|---|---|---|---|
+| In a spell of gaps, answers wait 0.5 ms, and a transaction's end goes with the next read's | 19.5 | 18.6 | Yes |
+| The worker that rested last takes the next call | 19.6 | 19.4 | Yes |
+| A page counts as garbage by its size. Its 4 MiB of room had each scan read the runtime's metrics | 19.0 | 18.7 | Yes |
+| A call's goroutine takes its request into the store, and sets no timer or context that it does not need | 17.2 | 16.6 | Yes |
+| In place of that, the reactor serves those requests in batches | 18.4 | 18.2 | No |
+| Beside it, the reactor serves the commits | 17.5 | 17.2 | No: a second mechanism for 2% |
+| Plain gets are decoded with no allocation (`382122a4`) | 19.1 | 19.1 | No |
+| Messages are encoded in pooled buffers (`35aaec9a`) | 19.0 | 19.0 | No: with the last, 1% |
+
+The fourth is the change that was taken out above. That version stopped timing a request when it passed to a worker, so a slow disk did not count as load, and bulk gave way too little.
+Now the time there counts. In 500 runs each, that test saw 40 to 44 pages for each exporter with the change, and 39 to 44 without. Its limit is 50.
+
+We expected most from the allocations, since the allocator took an eighth of the CPU. But the two largest sources of bytes were cheap, and the rest are many small objects of transactions.
+
 ## Figures
 
 [The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
