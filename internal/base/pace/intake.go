@@ -21,8 +21,7 @@ const (
 // It has the aim of [Gaps], but a reader that sleeps cannot see when calls arrive. So it finds callers that wait for each answer
 // by trial: they slow down. The zero value is ready, and leaves no gaps until it is told of calls.
 type Intake struct {
-	calls   atomic.Int64
-	inSpell atomic.Bool
+	calls atomic.Int64
 
 	mu sync.Mutex
 	// awaited counts the calls that others wait for. There are no gaps while there is one, but only until hurryUntil.
@@ -40,9 +39,6 @@ type Intake struct {
 
 // Count is told of the calls that were read. Any goroutine may call it.
 func (in *Intake) Count(calls int) { in.calls.Add(int64(calls)) }
-
-// InSpell reports whether the connection is being read in gaps. Any goroutine may call it.
-func (in *Intake) InSpell() bool { return in.inSpell.Load() }
 
 // Await ends the present gap, and leaves none until Arrived. It is for a call whose sender has a lock that others queue for:
 // each of them would otherwise wait out a gap for everyone before it. A sender that takes longer than a gap gains little, and is not waited for.
@@ -111,6 +107,5 @@ func (in *Intake) judge(now time.Time) {
 		in.free, in.rest = 0, 0
 	}
 	in.began = now
-	in.inSpell.Store(in.free > 0)
 	in.calls.Store(0)
 }

@@ -50,9 +50,6 @@ func (db *DB) pageContext(ctx context.Context) (context.Context, context.CancelF
 	if db.PageTimeout == 0 {
 		return ctx, func() {}
 	}
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= db.PageTimeout {
-		return ctx, func() {}
-	}
 	return context.WithTimeout(ctx, db.PageTimeout)
 }
 

@@ -45,13 +45,13 @@ func (n *ownNode) offer(w *waiter) bool {
 }
 
 // start submits a copy that has its credit.
-func (n *ownNode) start(w *waiter, submit func(Local, *wire.Request, func(*wire.Response))) {
+func (n *ownNode) start(w *waiter) {
 	req, weight := w.own, w.weight
 	if w.own = nil; w.claimed.Swap(true) {
 		n.release(weight)
 		return
 	}
-	submit(n.Local, req, func(resp *wire.Response) {
+	n.Submit(req, func(resp *wire.Response) {
 		w.end(reply{resp: resp})
 		if weight > 0 {
 			n.release(weight)
@@ -66,7 +66,7 @@ func (n *ownNode) release(weight int) {
 	ready := n.credit.ready(nil)
 	n.mu.Unlock()
 	for _, w := range ready {
-		n.start(w, Local.Submit)
+		n.start(w)
 	}
 }
 
@@ -87,23 +87,16 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 	}
 	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage(ctx))
 	w.to = destination{route: c.route, store: r.node.Self}
-	w.own = c.req.CloneVT()
-	if w.own.TimeoutMs = timeoutOf(ctx); n.offer(w) {
-		n.start(w, Local.SubmitHere)
-	} else {
-		pace.Signal(r.used)
-	}
-	select {
-	case <-w.ended:
-		got := w.reply
-		r.recycle(w)
-		return got
-	default:
-	}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)
 	} else {
 		w.overdue.Reset(overdueTicks * tickEvery)
+	}
+	w.own = c.req.CloneVT()
+	if w.own.TimeoutMs = timeoutOf(ctx); n.offer(w) {
+		n.start(w)
+	} else {
+		pace.Signal(r.used)
 	}
 	for {
 		select {

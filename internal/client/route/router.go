@@ -97,8 +97,6 @@ type NodeConfig struct {
 type Local interface {
 	// Submit does not wait, even for the disk. It calls done once, and may keep req.
 	Submit(req *wire.Request, done func(*wire.Response))
-	// SubmitHere is Submit for a caller that is about to wait for done, and so may as well do the work.
-	SubmitHere(req *wire.Request, done func(*wire.Response))
 	// Credit is told how much the router has in flight, and returns what it may have.
 	Credit(inFlight int) admission.Credit
 	// Settled waits out the bound on clock offsets.

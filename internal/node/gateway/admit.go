@@ -88,11 +88,9 @@ func (h *holding) takePages(ctx context.Context) error {
 	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes}, 0)
 }
 
-// takePage is takePages for a scan that reads none ahead. Most such pages are far smaller than their room, so the caller
-// awaits the collector for what it has read.
+// takePage is takePages for a scan that reads none ahead.
 func (h *holding) takePage(ctx context.Context) error {
-	_, err := h.reserve(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
-	return err
+	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
 }
 
 func (h *holding) takeRows(ctx context.Context, rows int) error {
@@ -105,33 +103,25 @@ func (h *holding) takeRows(ctx context.Context, rows int) error {
 	return nil
 }
 
-// take is reserve for work that will allocate about as much as its cost.
-func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost, unread int) error {
-	cost, err := h.reserve(ctx, class, cost, unread)
-	if err == nil {
-		h.budget.AwaitCollector(cost)
-	}
-	return err
-}
-
-// reserve has the unread start of the request on its account while it waits. Nothing takes more than half of the
+// take has the unread start of the request on its account while it waits. Nothing takes more than half of the
 // budget's bytes, so that the largest request need not wait for all other work to end.
-func (h *holding) reserve(ctx context.Context, class admission.Class, cost admission.Cost, unread int) (taken admission.Cost, _ error) {
+func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost, unread int) error {
 	cost.Bytes = min(cost.Bytes, h.budget.Limit().Bytes/2)
 	if !h.budget.TryAcquire(class, cost) {
 		start := account.Of(ctx).Hold(account.Call)
 		defer start.Release()
 		if fits := start.Try(unread); !fits {
-			return taken, errOverloaded
+			return errOverloaded
 		}
 		ctx, cancel := withDeadline(ctx)
 		defer cancel()
 		if h.budget.Acquire(ctx, class, cost) != nil {
-			return taken, errOverloaded
+			return errOverloaded
 		}
 	}
 	h.held[class] = h.held[class].Plus(cost)
-	return cost, nil
+	h.budget.AwaitCollector(cost)
+	return nil
 }
 
 func withDeadline(ctx context.Context) (context.Context, context.CancelFunc) {

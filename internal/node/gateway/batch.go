@@ -19,7 +19,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -37,8 +36,6 @@ type Local struct {
 	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	CountGets func(n int, took time.Duration)
 	Sampler   Sampler
-	// Reactor times the answers. The default is one of the gateway's own.
-	Reactor *reactor.Reactor
 }
 
 type batchService struct {
@@ -65,10 +62,10 @@ type batchStream struct {
 
 func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answers]) error {
 	ctx, end := context.WithCancelCause(stream.Context())
-	router, intake := s.db.Router(), rpc.ConnOf(ctx).Intake()
+	router := s.db.Router()
 	b := &batchStream{
 		batchService: s, ctx: ctx, caller: auth.CallerOf(ctx), node: wire.NodeOf(router.Node().Self),
-		intake: intake, out: newOutbox(ctx, intake, s.local.Reactor), workers: newWorkers(ctx), open: map[uint64]*transaction{},
+		intake: rpc.ConnOf(ctx).Intake(), out: newOutbox(ctx), workers: newWorkers(ctx), open: map[uint64]*transaction{},
 	}
 	// The reader may be stuck in the stream until this returns, so it is not waited for.
 	go func() { end(b.read()) }()
@@ -162,7 +159,7 @@ func (b *batchStream) start(call *api.Call, m *message) {
 		h := holding{service: b.service}
 		answer, err := h.call(ctx, call)
 		m.done()
-		b.answer(call, &h, answer, err, withItsRead)
+		b.answer(call, &h, answer, err)
 	})
 }
 
@@ -171,11 +168,11 @@ func timeoutOf(call *api.Call) time.Duration {
 }
 
 func (b *batchStream) refuse(call *api.Call, err error) {
-	b.out.add(&api.Answer{Id: call.Id, Error: api.AsError(err).Portable()}, withItsRead)
+	b.out.add(&api.Answer{Id: call.Id, Error: api.AsError(err).Portable()})
 }
 
 // answer keeps the room of a large answer until that has been written.
-func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err error, patience time.Duration) {
+func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err error) {
 	defer h.releaseRoom()
 	h.release()
 	if err != nil {
@@ -186,7 +183,7 @@ func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err
 	if call.Hint {
 		answer.Hint = b.hint(firstKey(call))
 	}
-	written := b.out.add(answer, patience)
+	written := b.out.add(answer)
 	if answer.SizeVT() > smallBytes {
 		select {
 		case <-written:

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -68,7 +67,6 @@ func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, 
 			answer.Rest = publicSpan(rest)
 		}
 		size := answer.SizeVT()
-		h.budget.AwaitCollector(admission.Cost{Calls: 1, Rows: int64(len(page.Rows)), Bytes: copies * int64(size)})
 		if size <= account.SmallAnswer || h.room != nil {
 			return answer, nil
 		}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/account"
-	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -23,31 +21,14 @@ const (
 	beatEvery = 400 * time.Millisecond
 )
 
-// While its connection is read in gaps, an answer waits for others to share its message. Each message wakes three goroutines, and takes a packet.
-const (
-	atOnce = 0
-	// withItsRead is about how long it takes to serve what was read after one gap.
-	withItsRead = 500 * time.Microsecond
-	// withTheNext is for the end of a commit, which comes between reads. It outlasts a gap.
-	withTheNext = 4 * time.Millisecond
-	never       = time.Duration(math.MaxInt64)
-	// promptBytes are worth a message of their own.
-	promptBytes = 64 << 10
-)
-
-// outbox gathers a stream's answers, so that the busier it is, the more share a message.
+// outbox gathers a stream's answers while its last message is being written, so that the busier it is, the more share one.
 type outbox struct {
 	ctx            context.Context
 	filled, shrunk chan struct{}
-	intake         *pace.Intake
-	// alarm ends the wait. Go's timers count only whole milliseconds.
-	alarm *reactor.Task
 
 	mu     sync.Mutex
 	queue  []*parcel
 	unsent int
-	// patience is the least that a queued answer came with, or atOnce when that has run out.
-	patience time.Duration
 }
 
 // parcel is the answers of one message.
@@ -79,43 +60,18 @@ func (p *parcel) send(peek peekFunc, hold *account.Hold, unsent int, send func(*
 	return err
 }
 
-func newOutbox(ctx context.Context, intake *pace.Intake, timers *reactor.Reactor) *outbox {
-	o := &outbox{ctx: ctx, filled: make(chan struct{}, 1), shrunk: make(chan struct{}, 1), intake: intake, patience: never}
-	o.alarm = timers.NewTask(reactor.Answers, func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.sendWithin(atOnce)
-	})
-	return o
-}
-
-// sendWithin bounds the wait of all that is queued. It needs mu.
-func (o *outbox) sendWithin(patience time.Duration) {
-	if !o.intake.InSpell() || o.unsent > promptBytes {
-		patience = atOnce
-	}
-	if len(o.queue) == 0 || patience >= o.patience {
-		return
-	}
-	if patience > atOnce {
-		o.alarm.WakeAfter(patience)
-	} else {
-		if o.patience != never {
-			o.alarm.StopTimer()
-		}
-		pace.Signal(o.filled)
-	}
-	o.patience = patience
+func newOutbox(ctx context.Context) *outbox {
+	return &outbox{ctx: ctx, filled: make(chan struct{}, 1), shrunk: make(chan struct{}, 1)}
 }
 
 // add queues an answer, and returns what is closed once it has been written.
-func (o *outbox) add(answer *api.Answer, patience time.Duration) (written <-chan struct{}) {
+func (o *outbox) add(answer *api.Answer) (written <-chan struct{}) {
 	bytes := answer.SizeVT()
+	defer pace.Signal(o.filled)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p := o.parcelFor(bytes)
 	p.answers = append(p.answers, answer)
-	o.sendWithin(patience)
 	return p.written
 }
 
@@ -124,13 +80,13 @@ func (o *outbox) addGets(gets []*api.Call) {
 	if len(gets) == 0 {
 		return
 	}
+	defer pace.Signal(o.filled)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, call := range gets {
 		p := o.parcelFor(getBytes + call.SizeVT())
 		p.gets = append(p.gets, call)
 	}
-	o.sendWithin(withItsRead)
 }
 
 // parcelFor returns the parcel that takes so many more bytes, and counts them. It needs mu.
@@ -160,16 +116,13 @@ func (o *outbox) awaitRoom() error {
 	}
 }
 
-// next returns the next message's answers, or nil if none are due, and the bytes of all that wait.
+// next returns the next message's answers, or nil, and the bytes of all that wait.
 func (o *outbox) next(sent int) (p *parcel, unsent int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.unsent -= sent
-	if o.patience == atOnce {
+	if len(o.queue) > 0 {
 		p, o.queue[0], o.queue = o.queue[0], nil, o.queue[1:]
-	}
-	if len(o.queue) == 0 {
-		o.patience = never
 	}
 	return p, o.unsent
 }
@@ -189,9 +142,7 @@ func (o *outbox) write(greeting *api.Answers, peek peekFunc, send func(*api.Answ
 		for p == nil {
 			select {
 			case <-o.filled:
-				if !o.intake.InSpell() {
-					runtime.Gosched() // Calls that end together then share the message.
-				}
+				runtime.Gosched() // Calls that end together then share the message.
 				p, unsent = o.next(0)
 			case <-beat.C:
 				p = &parcel{written: make(chan struct{})}

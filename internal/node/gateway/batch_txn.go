@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -119,25 +118,25 @@ func (t *transaction) end(at uint64, err error) {
 	default:
 	}
 	if t.current.call != nil {
-		t.reply(&holding{service: t.service}, &api.Answer{Timestamp: at}, err, withTheNext)
+		t.reply(&holding{service: t.service}, &api.Answer{Timestamp: at}, err)
 	}
 }
 
-func (t *transaction) reply(h *holding, answer *api.Answer, err error, patience time.Duration) {
+func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
 	current := t.current
 	t.current = step{}
 	current.message.done()
 	t.mu.Lock()
 	t.busy = false
 	t.mu.Unlock()
-	t.answer(current.call, h, answer, err, patience)
+	t.answer(current.call, h, answer, err)
 }
 
 // run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.
 func (t *transaction) run(tx *kv.Tx) error {
 	t.kept = 0
 	if t.current.call != nil {
-		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil, withItsRead)
+		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
 	}
 	for {
 		if err := t.awaitStep(tx); err != nil {
@@ -151,11 +150,7 @@ func (t *transaction) run(tx *kv.Tx) error {
 			return err
 		}
 		answer.Timestamp = tx.ReadTimestamp()
-		patience := withItsRead
-		if tx.HoldsUpOthers() {
-			patience = atOnce
-		}
-		t.reply(h, answer, nil, patience)
+		t.reply(h, answer, nil)
 	}
 }
 

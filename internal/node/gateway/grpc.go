@@ -19,7 +19,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
-	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -44,9 +43,6 @@ func newService(db *kv.DB, budget *admission.Controller, sampler Sampler) *servi
 // Register adds the KV and Batch services to a server.
 func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller, local Local) {
 	s := newService(db, budget, local.Sampler)
-	if local.Reactor == nil {
-		local.Reactor = reactor.New()
-	}
 	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
 	api.RegisterBatchServer(server, batchService{service: s, local: local})
 }

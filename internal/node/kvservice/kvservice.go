@@ -163,13 +163,36 @@ func (s *Server) Close() {
 
 func (s *Server) mono() time.Duration { return time.Since(s.started) }
 
+// Submit serves a request from the node's own router. Unlike Store.Submit, it never touches the disk,
+// so its caller is free to give up. The request is part of something that has been admitted, unless it is bulk.
+func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
+	if err := check(req); err != nil {
+		done(wire.Failure(err))
+		return
+	}
+	switch arrived := s.mono(); {
+	case req.Bulk():
+		s.startBulk(req, done)
+	case s.workers.stuck():
+		done(sentAway())
+	case !req.UsesCredit():
+		s.workers.add(func() { s.submit(req, s.mono()-arrived, s.store.Submit, done) }, true)
+	default:
+		entry := s.admission.Enter(admission.Batches)
+		s.workers.add(func() {
+			s.submit(req, s.mono()-arrived, s.store.Submit, done)
+			s.admission.Leave(entry, s.mono()-arrived, true)
+		}, !req.Begins())
+	}
+}
+
 // sentAway is the answer of a node whose disk hangs. It is about to lose its leases, so the other replicas are asked.
 func sentAway() *wire.Response {
 	probeStuck.Hit()
 	return &wire.Response{Redirect: true}
 }
 
-// submitter is a way into the store. It is called at most once, before submit returns.
+// submitter is a way into the store.
 type submitter func(req *wire.Request, done func(*wire.Response))
 
 // submit serves a request that has been checked, unless it has waited for longer than its caller would.

@@ -44,7 +44,6 @@ type incarnation struct {
 	drained  atomic.Bool
 
 	admission *admission.Controller
-	reactor   *reactor.Reactor
 	disk      *diskspace.Disk
 	network   *transport.Transport
 	storage   storage
@@ -142,11 +141,11 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 func (inc *incarnation) startRanges(n *Node) (err error) {
 	self, markStale := inc.identity.Store, inc.markStale
 	inc.disk = inc.storage.disk
-	inc.reactor = reactor.New()
+	runs := reactor.New()
 	network := transport.New(transport.Config{
 		Cluster: inc.identity.Cluster, Self: self, Members: inc.members, Clock: n.clock, Position: inc.storage.raft.Position,
 		RPC: inc.cfg.rpcOptions(), Superseded: markStale, Limits: inc.cfg.Limits.Transport, Logger: inc.log,
-		Admission: inc.admission, Disk: inc.disk, FlushTrouble: inc.storage.engine.FlushTrouble, Reactor: inc.reactor,
+		Admission: inc.admission, Disk: inc.disk, FlushTrouble: inc.storage.engine.FlushTrouble, Reactor: runs,
 	})
 	inc.network = network
 	inc.onClose(network.Close)
@@ -170,7 +169,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	})
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
-		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: inc.reactor,
+		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc},
@@ -184,7 +183,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
-		CheckOpen: inc.recovery.Check, MayBeStandby: inc.mayBeStandby, Reactor: inc.reactor,
+		CheckOpen: inc.recovery.Check, MayBeStandby: inc.mayBeStandby, Reactor: runs,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)

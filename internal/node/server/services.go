@@ -21,7 +21,7 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	gateway.Register(inc.server, inc.db, inc.admission, gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, Reactor: inc.reactor})
+	gateway.Register(inc.server, inc.db, inc.admission, gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter})
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, &inc.meter))
 
