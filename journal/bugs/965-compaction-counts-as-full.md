@@ -6,6 +6,7 @@ A compaction rewrites all of so small a tree at once, and disks counted as full 
 **Cause.** A compaction's new files counted as used while its old ones were still there.
 
 **Fix.** They are left out until as much has been removed. When compactions pause or fail, all counts again but the old files that readers still hold. Gossip, fetches, imports and placement now take their figure from one place, `Disk.Used`.
+The drill, unchanged, then passed six runs of six on a shared machine, and no disk counted as full in any.
 
 - **A pass over the tree can take several compactions.** At first all counted again after each. The drill passed three times, and in the fourth run one request was refused: between two steps, tables that were mostly rewritten had yet to go. In a traced run, 124 MiB of tables held 68 for 80 ms.
 - **No more than a third of the room above the limit is left out.** So writes stop by 96.7% of a large disk, or with 128 MiB left of a small one, even if a compaction frees nothing. The limits for replicas and compactions count every byte, as before.
