@@ -69,29 +69,6 @@ Shares are of the nodes' CPU, in single profiles at 40,000 requests a second on 
 | One timer for a stream's workers, and not one each | Selects 3.3%, now 2.0 |
 | The gateway's small requests enter the store without its workers | **Taken out again** ("Serve the gateway's small requests without a worker"), since `TestBulkGivesWayToClientsButGoesOn` then failed once. It saved no CPU that shows: 28.2, 27.8 and 28.2 µs without it, at 150,000 on the idle machine. Transactions' p99 was then 42, 39 and 58 ms, but in shorter runs, where Go's was higher too |
 
-## Fewer messages, and no worker
-
-Counters on a node at 48,000 calls a second showed 500 reads, 20,000 messages in and 3,800 out. So each read was answered in eight messages. Nearly every get was answered from memory.
-
-Runs on a shared machine differed by more than any change gains. So two builds ran at once on the same four cores, each as one node with 30,000 shipments, five times for 4 s at 30,000 requests a second.
-Both then meet the same noise. Each row has the means of one such pair, so rows cannot be compared.
-
-| Change | µs without | With | Kept |
-|---|---|---|---|
-| In a spell of gaps, answers wait 0.5 ms, and a transaction's end goes with the next read's | 19.5 | 18.6 | Yes |
-| The worker that rested last takes the next call | 19.6 | 19.4 | Yes |
-| A page counts as garbage by its size. Its 4 MiB of room had each scan read the runtime's metrics | 19.0 | 18.7 | Yes |
-| A call's goroutine takes its request into the store, and sets no timer or context that it does not need | 17.2 | 16.6 | Yes |
-| In place of that, the reactor serves those requests in batches | 18.4 | 18.2 | No |
-| Beside it, the reactor serves the commits | 17.5 | 17.2 | No: a second mechanism for 2% |
-| Plain gets are decoded with no allocation (`382122a4`) | 19.1 | 19.1 | No |
-| Messages are encoded in pooled buffers (`35aaec9a`) | 19.0 | 19.0 | No: with the last, 1% |
-
-The fourth is the change that was taken out above. That version stopped timing a request when it passed to a worker, so a slow disk did not count as load, and bulk gave way too little.
-Now the time there counts. In 500 runs each, that test saw 40 to 44 pages for each exporter with the change, and 39 to 44 without. Its limit is 50.
-
-We expected most from the allocations, since the allocator took an eighth of the CPU. But the two largest sources of bytes were cheap, and the rest are many small objects of transactions.
-
 ## Figures
 
 [The manual](../../docs/thin-clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
@@ -105,6 +82,46 @@ We expected most from the allocations, since the allocator took an eighth of the
 | 175,000 | 17.1\*; 16.1\*; 16.6\* | 28.5\*; 26.0\*; 29.6\* | 27.9\*; 27.0\*; 27.0\* | 881; 557; 991 | 553; 209; 477 |
 
 Runs on an overloaded machine give 52 to 71% at equal loads, and misled us. We also expected that holding 150,000 would meet the aim. It would give 43%.
+
+## Fewer messages, and no worker: taken out again
+
+Counters on a node at 48,000 calls a second showed 500 reads, 20,000 messages in and 3,800 out. So each read was answered in eight messages. Nearly every get was answered from memory, with only one node.
+
+Runs on a shared machine differed by more than any change gains. So two builds ran at once on the same four cores, each as one node with 30,000 shipments, five times for 4 s at 30,000 requests a second.
+Both then meet the same noise. Each row has the means of one such pair, so rows cannot be compared.
+
+| Change | µs without | With | Went on to the idle machine |
+|---|---|---|---|
+| In a spell of gaps, answers wait 0.5 ms, and a transaction's end goes with the next read's | 19.5 | 18.6 | Yes |
+| The worker that rested last takes the next call | 19.6 | 19.4 | Yes |
+| A page counts as garbage by its size. Its 4 MiB of room had each scan read the runtime's metrics | 19.0 | 18.7 | Yes |
+| A call's goroutine takes its request into the store, and sets no timer or context that it does not need | 17.2 | 16.6 | Yes |
+| In place of that, the reactor serves those requests in batches | 18.4 | 18.2 | No |
+| Beside it, the reactor serves the commits | 17.5 | 17.2 | No: a second mechanism for 2% |
+| Plain gets are decoded with no allocation (`382122a4`) | 19.1 | 19.1 | No |
+| Messages are encoded in pooled buffers (`35aaec9a`) | 19.0 | 19.0 | No: with the last, 1% |
+
+The fourth is the change that was taken out above. That version stopped timing a request when it passed to a worker, so a slow disk did not count as load. That is probably why bulk gave way too little.
+In this one the time there counts. In 500 runs each, that test saw 40 to 44 pages for each exporter with the change, and 39 to 44 without. Its limit is 50.
+
+We expected most from the allocations, since the allocator took an eighth of the CPU. But the two largest sources of bytes were cheap, and the rest are many small objects of transactions.
+
+Those four promised 9% together. These are three nodes on the idle machine, whose host was quiet, without them (`0d7354bb`) and with them (`dd9d2c98`), in turn:
+
+| Requests/s | Build | Go client, µs | Its reads' p99, ms | Stream, µs | Its reads' p99 | Its transactions' |
+|---|---|---|---|---|---|---|
+| 125,000 | Without | 14.1; 14.4; 13.6 | 8.3; 9.1; 7.6 | 30.0; 29.1; 28.0 | 12.4; 10.4; 9.1 | 29; 26; 23 |
+| | With | 14.6; 15.5; 15.6 | 9.6; 9.5; 10.2 | 28.3; 29.3; 31.1 | 16.9; 12.5; 12.2 | 44; 29; 29 |
+| 150,000 | Without | 14.4; 14.2; 14.1 | 8.1; 10.5; 9.5 | 26.5; 29.2; 28.0 | 9.5; 13.8; 10.2 | 25; 93; 33 |
+| | With | 14.3; 14.0; 15.9 | 9.2; 10.6; 15.6 | 26.2; 27.1; 29.2 | 13.9; 11.9; 15.9 | 33; 31; 416 |
+| 175,000 | Without | 10.8; 13.3; 10.9 | 10.6; 15.6; 10.5 | 24.9; 32.0; 26.2 | 10.8; 18.4; 11.5 | 61; 778; 92 |
+| | With | 12.2; 13.5; 13.2 | 13.3; 14.0; 12.3 | 26.6; 29.6; 31.0 | 13.0; 16.1; 22.8 | 104; 356; 766 |
+
+No gain shows beyond the runs' spread, and reads' p99, which bounds the top rate, is worse. The Go client's runs were slower with them too, though they are not on its path, so noise may hide a gain of about 5%.
+That does not pay for a wait in every read, so all four were taken out. The three that add no wait were not timed there alone.
+
+Without them, the runs at 150,000 give 51%. We do not count that: the stream's median p99 is over the limit at every rate, and the Go client's cost there is out of line with that at 175,000, perhaps through a flush.
+Runs of three seconds are too short to decide the aim.
 
 ## What is left
 
