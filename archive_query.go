@@ -103,7 +103,7 @@ func (a *Archive) Fingerprint(ctx context.Context, asOf Timestamp, s *Span) (Fin
 	group.SetLimit(merges)
 	for _, unit := range units {
 		group.Go(func() error {
-			var sum fingerprint.Hasher
+			var sum fingerprint.Sum
 			for e, err := range archive.State(ctx, a.store, chain.Clip(plan, unit.Span)) {
 				if err != nil {
 					return err
@@ -112,7 +112,7 @@ func (a *Archive) Fingerprint(ctx context.Context, asOf Timestamp, s *Span) (Fin
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			total.Merge(sum.Sum())
+			total.Merge(sum)
 			return nil
 		})
 	}

@@ -82,7 +82,7 @@ The aim of 60 MB a core-second is missed: it was 40 before the count went by foo
 | Decoding a row in place, with a short path for common lengths | `BenchmarkMerge` of one link: 148 ms became 99. Kept |
 | Using an ingest's blocks again, at sender and holder | They were a third of the bytes allocated. With the line above, 37.8 MB a core-second became 39.0, idle. Kept |
 | Counting a table's staged rows by its footer (I8), and two fewer passes over each block | On a chain of 0.8 GB and four busy cores, twice in turn: one full backup went from 30.3 and 30.5 MB a core-second to 36.1 and 34.7, and the chain from 19.8 and 18.9 to 22.8 and 21.2. The count had been 13% of a profile. Kept |
-| Hashing sixteen rows at once with AVX-512 | 322 ns a row became 157 on a busy core. In a profile, 13.6% of one full backup's restore became 6.0. Kept |
+| Hashing sixteen rows at once with AVX-512 | 322 ns a row became 157 on a busy core. In a profile, 13.6% of one full backup's restore became 6.0. Dropped: it was a second SHA-256, in our own assembly, in the check by which a restore proves itself. It is commit `0a5b90eb` |
 | Decoding in place in a block's three checks, and one bound for each key in place of five | Those checks went from 8.3% of that profile to 5.6. Kept |
 | A tournament whose nodes hold the keys' heads and swap without branches, with a prefetch instruction for each link's next row | `BenchmarkMerge` of 170 links, three times in turn on busy cores: 541 to 578 ms became 439 to 475. They were not timed apart. Kept |
 | Comparing 16 bytes of key without branches (`3804bfde`) | 289 to 325 ms for 170 links, against 251 to 319. Taken out |

@@ -59,7 +59,7 @@ func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.We
 	err = cmp.Or(group.Wait(), err)
 	for _, p := range pieces {
 		versions += p.versions
-		state.Merge(p.state)
+		state.Merge(p.state.Sum)
 	}
 	return versions, state, err
 }
@@ -67,14 +67,13 @@ func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.We
 // piece is what a part of a tree holds.
 type piece struct {
 	versions uint64
-	state    fingerprint.Sum
+	state    chain.StateSum
 }
 
 func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced span.Set) (p piece, _ error) {
 	first, last, summed := t.links[0], t.links[len(t.links)-1], t.fingerprint() != nil
 	r := pack.NewReader(ctx, src, t.root, part, pack.Ahead{BatchBytes: maxBatchBytes})
 	defer r.Close()
-	var state chain.StateSum
 	for ; r.Next(); p.versions++ {
 		e := &r.Entry
 		if link, known := t.listed[e.Import]; e.Import != 0 && (!known || link > last.Link) {
@@ -89,9 +88,8 @@ func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced
 		if appeared, err := chain.Statuses(last.Ledger).VisibleFrom(e); err != nil {
 			return p, err
 		} else if appeared <= last.End {
-			state.Add(e)
+			p.state.Add(e)
 		}
 	}
-	p.state = state.Sum()
 	return p, r.Err()
 }

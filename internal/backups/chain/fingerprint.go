@@ -11,7 +11,7 @@ import (
 
 // StateSum is the fingerprint of the users' rows that some versions leave live.
 type StateSum struct {
-	live    fingerprint.Hasher
+	Sum     fingerprint.Sum
 	decided []byte
 }
 
@@ -22,12 +22,9 @@ func (s *StateSum) Add(e *rows.Entry) {
 	}
 	s.decided = append(s.decided[:0], e.Key...)
 	if !e.Deleted && keys.IsUser(e.Key) {
-		s.live.Add(keys.Bare(e.Key), e.Value)
+		s.Sum.Add(keys.Bare(e.Key), e.Value)
 	}
 }
-
-// Sum returns the fingerprint so far.
-func (s *StateSum) Sum() fingerprint.Sum { return s.live.Sum() }
 
 // CheckFingerprint fails if a link has recorded another fingerprint than its rows come to (B15).
 func CheckFingerprint(recorded *chainpb.Fingerprint, got fingerprint.Sum) error {

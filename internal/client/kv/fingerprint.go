@@ -18,7 +18,7 @@ const fingerprintWidth = 16
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
 	err = db.eachRange(ctx, s, at, fingerprintWidth, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
-		var sum fingerprint.Hasher
+		var sum fingerprint.Sum
 		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at}) {
 			if err != nil {
 				return err
@@ -27,7 +27,7 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		total.Merge(sum.Sum())
+		total.Merge(sum)
 		return nil
 	})
 	if err != nil {

@@ -50,7 +50,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 		resp.Tiles = append(resp.Tiles, &wire.ExportTile{Span: s.Span, Introduced: chainpb.Spans(c.introduced), Refs: refs, Inline: out.inline})
 	}
 	if state != nil {
-		resp.Fingerprint = chainpb.NewFingerprint(state.Sum())
+		resp.Fingerprint = chainpb.NewFingerprint(state.Sum)
 	}
 	err := w.Finish(ctx)
 	if err != nil {

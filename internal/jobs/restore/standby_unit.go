@@ -35,7 +35,7 @@ func mirrorOf(stretch *chain.Stretch, unit span.Span) *wire.Mirror {
 
 // mirrorUnit is RestoreUnit for a standby. Its sum is that of the first load's rows.
 func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest) (*wire.RestoreSum, error) {
-	var sum fingerprint.Hasher
+	var sum fingerprint.Sum
 	store := func(versions iter.Seq2[rows.Entry, error]) (err error) {
 		w := s.cfg.Protocol.NewMirror(ctx, req.Import, req.Plan.AsOf)
 		for v, failure := range versions {
@@ -64,7 +64,7 @@ func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.Res
 		}
 	}
 	err := store(versions)
-	return encodeSum(sum.Sum()), err
+	return encodeSum(sum), err
 }
 
 // liveRows is a plan's state without the outcomes that a restore in the primary has ended (X6).

@@ -44,7 +44,7 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 
 // copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
 func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value, author []byte) error) (*wire.RestoreSum, error) {
-	var sum, original fingerprint.Hasher
+	var sum, original fingerprint.Sum
 	key := keys.User(req.IntoPrefix)
 	prefixEnd := len(key)
 	for e, err := range restoredRows(ctx, src, req.Plan) {
@@ -69,8 +69,8 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 			return nil, err
 		}
 	}
-	result := encodeSum(sum.Sum())
-	result.Original = chainpb.NewFingerprint(original.Sum())
+	result := encodeSum(sum)
+	result.Original = chainpb.NewFingerprint(original)
 	return result, nil
 }
 
