@@ -160,6 +160,11 @@ var leaseBugs = []bug{
 		storeTests, "TestOddReplicaHasNoLeaseUntilItIsReplaced",
 	},
 	{
+		"R12", "a holder absorbs a range in which its store is odd",
+		[]edit{{"internal/ranges/holder/shape_merge.go", "if s.oddIn(right.Range) {", "if false {"}},
+		storeTests, "TestMergeIsGivenUpIfItsHolderTurnsOutOdd",
+	},
+	{
 		"R12", "an odd replica serves when it is elected",
 		[]edit{{"internal/ranges/replica/lead.go", "if r.declinesLease() {", "if false {"}},
 		storeTests, "TestOddReplicaThatMustWinAnElectionDoesNotServe",

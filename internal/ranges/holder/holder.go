@@ -42,6 +42,8 @@ type Env struct {
 	DiskFull func(wire.StoreID) bool
 	// Burdened, if set, reports whether another store is catching up on heavy entries, in any range.
 	Burdened func(store wire.StoreID, now time.Duration) bool
+	// Odd, if set, reports whether a majority has agreed against this store's rows of any of some keys.
+	Odd func(span.Span) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Has, if set, reports whether all nodes have a feature.
@@ -79,7 +81,7 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 	h.reader.core, h.committer.core, h.importer.core, h.collector.core, h.reshaper.core = c, c, c, c, c
 	h.committer.since = max(floor, env.Clock.Now())
 	h.reshaper.shaper = newShaper(env.Store, env.Heard, env.Mono())
-	h.reshaper.shaper.burdened = env.Burdened
+	h.reshaper.shaper.burdened, h.reshaper.shaper.odd = env.Burdened, env.Odd
 	return h, h.committer.loadParts(m.State.Range.Span())
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
@@ -45,6 +46,8 @@ type shaper struct {
 	heard func(wire.StoreID) bool
 	// burdened is Env.Burdened.
 	burdened func(wire.StoreID, time.Duration) bool
+	// odd is Env.Odd.
+	odd func(span.Span) bool
 
 	// These are set before each decision.
 	state     *command.State

@@ -59,8 +59,18 @@ func (s *shaper) beginMerge(c *Call) move {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge with range %d, which is not next to it", d.Id, right.Id))}
 	case !sameVoters(d, right):
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "ranges %d and %d cannot merge until their replicas are on the same nodes", d.Id, right.Id))}
+	case s.oddIn(right):
+		return s.refuseOddMerge(right)
 	}
 	return move{begins: true, change: &command.Command{State: s.nextGeneration(func(next *command.State) { next.Merge = &command.Merge{Right: right.CloneVT()} })}}
+}
+
+// oddIn reports whether this store's replica of another range is odd. A merge would have it serve those rows (R12).
+func (s *shaper) oddIn(right *wire.Descriptor) bool { return s.odd != nil && s.odd(right.Span()) }
+
+func (s *shaper) refuseOddMerge(right *wire.Descriptor) move {
+	return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot take over range %d while node %d has the lease: its replica differs from the others",
+		s.state.Range.Id, right.Id, wire.NodeOf(s.self)))}
 }
 
 func sameVoters(a, b *wire.Descriptor) bool {
@@ -126,6 +136,9 @@ func (s *shaper) finishMerge(req *wire.MergeStep) move {
 	}
 	if right.FrozenFor != s.state.Range.Generation || !sameVoters(s.state.Range, right.Range) || !s.state.CanAbsorb(right) {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot take over range %d as it is", s.state.Range.Id, right.Range.Id))}
+	}
+	if s.oddIn(right.Range) {
+		return s.refuseOddMerge(right.Range) // The lease or the finding has come since the merge began.
 	}
 	if !s.allReady() {
 		return s.awaitReplicas()

@@ -56,6 +56,9 @@ func (o *OddKeys) All() span.Set {
 	return nil
 }
 
+// Overlaps reports whether any of some keys are odd.
+func (o *OddKeys) Overlaps(keys span.Span) bool { return slices.ContainsFunc(o.All(), keys.Overlaps) }
+
 // Set says which of the compared keys are odd. That is durable with the log's next sync.
 func (o *OddKeys) Set(compared span.Span, odd ...span.Span) {
 	o.mu.Lock()
@@ -79,7 +82,7 @@ func (o *OddKeys) Clear(keys span.Span) { o.Set(keys) }
 
 // Odd reports whether the replica has any of its store's OddKeys. It may be called on any goroutine.
 func (r *Replica) Odd() bool {
-	return slices.ContainsFunc(r.env.OddKeys.All(), r.Route().Range.Span().Overlaps)
+	return r.env.OddKeys.Overlaps(r.Route().Range.Span())
 }
 
 // StandAside has an odd replica offer its lease to the others, or remind its leader to give it none. It must be repeated

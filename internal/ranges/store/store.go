@@ -140,6 +140,7 @@ func Open(cfg Config) (*Store, error) {
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	s.env.Burdened = s.env.CatchUps.Burdened
+	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	s.crew.init(s)
