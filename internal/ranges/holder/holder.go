@@ -44,6 +44,8 @@ type Env struct {
 	Burdened func(store wire.StoreID, now time.Duration) bool
 	// Odd, if set, reports whether a majority has agreed against this store's rows of any of some keys.
 	Odd func(span.Span) bool
+	// Shuns, if set, reports whether this store may not work with another in a range that has the given replicas (R15, R16).
+	Shuns func(wire.StoreID, *wire.Descriptor) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Has, if set, reports whether all nodes have a feature.
@@ -81,7 +83,7 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 	h.reader.core, h.committer.core, h.importer.core, h.collector.core, h.reshaper.core = c, c, c, c, c
 	h.committer.since = max(floor, env.Clock.Now())
 	h.reshaper.shaper = newShaper(env.Store, env.Heard, env.Mono())
-	h.reshaper.shaper.burdened, h.reshaper.shaper.odd = env.Burdened, env.Odd
+	h.reshaper.shaper.burdened, h.reshaper.shaper.odd, h.reshaper.shaper.shuns = env.Burdened, env.Odd, env.Shuns
 	return h, h.committer.loadParts(m.State.Range.Span())
 }
 

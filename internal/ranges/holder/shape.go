@@ -48,6 +48,8 @@ type shaper struct {
 	burdened func(wire.StoreID, time.Duration) bool
 	// odd is Env.Odd.
 	odd func(span.Span) bool
+	// shuns is Env.Shuns.
+	shuns func(wire.StoreID, *wire.Descriptor) bool
 
 	// These are set before each decision.
 	state     *command.State

@@ -22,6 +22,8 @@ const (
 	heirPatience = 250 * time.Millisecond
 	// repairPatience is how long an operator's lease move waits for a repair before it is refused.
 	repairPatience = time.Second
+	// leavePatience is how long a replica change waits for a store that has just started to get its leave (R16).
+	leavePatience = 500 * time.Millisecond
 )
 
 // changeReplicas takes the next step of a replica change: add a learner; once it is ready, enter a
@@ -65,7 +67,7 @@ func (s *shaper) changeReplicas(c *Call) move {
 		s.wanted = s.now
 	}
 	s.keepUntil = s.wanted + learnerPatience
-	return s.enterJoint(req, added)
+	return s.enterJoint(c, added)
 }
 
 func (s *shaper) reconfigure(edit func(*wire.Descriptor)) move {
@@ -113,7 +115,8 @@ func (s *shaper) addLearner(store wire.StoreID) move {
 	})
 }
 
-func (s *shaper) enterJoint(req *wire.ChangeReplicas, added bool) move {
+func (s *shaper) enterJoint(c *Call, added bool) move {
+	req := c.Request.ChangeReplicas
 	edit := func(d *wire.Descriptor) {
 		if !added {
 			d.ReplicaOn(req.Add).Role = wire.Replica_INCOMING
@@ -127,7 +130,19 @@ func (s *shaper) enterJoint(req *wire.ChangeReplicas, added bool) move {
 	if !added && !s.ready(req.Add) || !lease.Majority(joint, s.ready) {
 		return move{verdict: waitFor(Wait{For: 5 * time.Millisecond}), nudge: true}
 	}
-	return s.reconfigure(edit)
+	// A farewell binds only a voter, so a learner can be ready though it would be shunned from this step on.
+	mayVote := func(store wire.StoreID) bool {
+		return s.ready(store) && (store == s.self || s.shuns == nil || !s.shuns(store, joint))
+	}
+	switch {
+	case lease.Majority(joint, mayVote):
+		return s.reconfigure(edit)
+	case s.now < c.Began+leavePatience:
+		return move{verdict: waitFor(Wait{For: longestWait})}
+	}
+	s.keepUntil = 0
+	return move{verdict: refuse(api.Errorf(api.Code_REFUSED,
+		"range %d cannot change its replicas so: a node that it would need has been stopped, and awaits an absent node's leave to vote", joint.Id))}
 }
 
 func (s *shaper) leaveJoint() move {

@@ -80,24 +80,28 @@ func TestRangeServesAfterACrashInAChangeOfVotersBesideAStoppedStore(t *testing.T
 	})
 }
 
-// moveToAStoreWithoutLeave has store 2 move store 3's replica to store 4, which may not vote without the leave of the crashed store 1.
-func moveToAStoreWithoutLeave(c *Cluster) {
+// stopWithAPromise stops store 4, which may then not vote without the leave of stores 1 and 2.
+func stopWithAPromise(c *Cluster) {
 	c.Must(Put("k", "acknowledged"))
 	c.Split("k")
 	c.ChangeReplicas("a", 4, 3)
 	c.Transfer("k", 2)
 	c.Stop(4)
 	c.ChangeReplicas("a", 3, 4)
-	c.Crash(1)
-	c.Restart(4)
-	c.Start(2, &wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: 4, Remove: 3, Generation: c.Route("k").Range.Generation}})
-	time.Sleep(20 * time.Second)
 }
 
-// R15: the wait is told of, and can be ended.
+// R15: the wait is told of, and can be ended. The change began while store 1 could still make up the majority.
 func TestHolderThatMayNotWorkWithItsNewVoterNamesTheAbsentStore(t *testing.T) {
 	Run(t, 4, func(c *Cluster) {
-		moveToAStoreWithoutLeave(c)
+		stopWithAPromise(c)
+		c.SetSealFilter(func(*wire.SealRequest) bool { return false })
+		c.Restart(4)
+		time.Sleep(3 * time.Second)
+		holdJoint(c)
+		c.Crash(1)
+		c.SetFilter(nil)
+		c.SetSealFilter(nil)
+		time.Sleep(20 * time.Second)
 		awaited, _ := c.Store(2).Absent()
 		require.Equal(t, []wire.StoreID{1}, awaited)
 		c.Abandon(1)
@@ -106,12 +110,15 @@ func TestHolderThatMayNotWorkWithItsNewVoterNamesTheAbsentStore(t *testing.T) {
 }
 
 func TestMoveToAStoreWithoutLeaveStopsNoRange(t *testing.T) {
-	if known.Issue(t, "A move to a node that has just returned can make a range wait for an absent node") {
-		return
-	}
 	Run(t, 4, func(c *Cluster) {
-		moveToAStoreWithoutLeave(c)
+		stopWithAPromise(c)
+		c.Crash(1)
+		c.Restart(4)
+		_, err := c.Do(&wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: 4, Remove: 3, Generation: c.Route("k").Range.Generation}})
+		require.ErrorContains(t, err, "awaits an absent node's leave")
+		time.Sleep(20 * time.Second)
 		requireAcknowledged(c)
+		require.Len(t, c.Route("k").Range.Replicas, 3, "a learner would block the repair")
 	})
 }
 

@@ -142,6 +142,7 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Burdened = s.env.CatchUps.Burdened
 	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
+	s.env.Shuns = s.env.Seals.Shuns
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	s.crew.init(s)
 	for range min(max(cores.Available()/4, 1), maxLoops) {
