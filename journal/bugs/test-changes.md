@@ -466,7 +466,7 @@ Someone who wrote none of them read these from the diff, up to 9f73320d. The com
 
 ### From 9f73320d on
 
-Someone who wrote none of them read these from the diff, up to e64c740b.
+Someone who wrote none of them read these from the diff, up to 593b4e9d.
 
 | Change | Verdict |
 |---|---|
@@ -480,7 +480,7 @@ Someone who wrote none of them read these from the diff, up to e64c740b.
 | A range that shares a zone is a problem if it can move, and a note if not (4f6e5533) | That is the new rule. Every old case is still asserted |
 | A part of a feed is read through `Feed`, not `Changes` (93aa1136); planted bugs follow moved code | As strict |
 | `TestIndexesListEveryPage` looks in the manual's own index (328191d6) | As strict, and the README must link to that |
-| The tests of a stream's waiting answers and of the gateway's way into the store are gone (e64c740b) | They went with their code |
+| The tests of a stream's waiting answers and of the gateway's way into the store are gone (e64c740b), as are those of the hasher (53d9e241) | They went with their code |
 | The simulator draws from eight spells, not four (83092f71) | No check changed. Each old spell gets half as many seeds, and old seeds run differently |
 
 The tests of a shared zone, a backlog, a compaction's room and a cut-off store's shelf are no longer expected to fail.

@@ -50,5 +50,6 @@ func TestMergeIsGivenUpIfItsHolderTurnsOutOdd(t *testing.T) {
 		require.NoError(c.T, c.Store(3).Judge(c.T.Context(), &wire.Finding{Compared: odd, Odd: odd}))
 		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool { return true })
 		require.ErrorContains(c.T, <-ended, "was given up")
+		c.Must(Put(oddKey, "thawed"))
 	})
 }
