@@ -36,7 +36,7 @@ its own ranges, so what a link has of some keys lies in one *run* for each range
 | The planner reads neighbouring indexes side by side | It had taken 2.0 s of a restore of 4.8 s, for 64 reads in turn |
 | Idle nodes take the last units of busy ones | With the line above and twice as many units, the 2.1 GB chain went from 8.0 to 7.1 s, idle, but from 7,907 reads to 12,523 |
 
-So a read is as large as a range's share of a link. The chain of 20 GB came to 815 KiB a read, which misses the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
+So a read is as large as a range's share of a link. The chain of 20 GB first came to 815 KiB a read, which missed the aim of 1 MiB. Its full backup had 62 ranges' worth of rows, but each incremental took about 130 reads; I suspect splits by load, and did not count them.
 Only sending all of a stretch of keys to one writer would make reads independent of ranges. That would send most of every incremental over the network, and ask each idle range from another node, for a restore that already meets its time. It was not built.
 
 One node's runs lie side by side in its object, so a unit of several ranges reads them together. A first trial gained nothing (1,793 reads became 1,768), because its chain had hardly more ranges than units.
@@ -91,8 +91,8 @@ The aim of 60 MB a core-second is missed: it was 40 before the count went by foo
 
 The footer counts only if the table is whole, has one timestamp and no erasure, and no other entry lies among its keys. Otherwise the rows are read as before.
 
-The hashing is our own assembly. No library that I know hashes many short messages at once.
-A sum needs no order, so rows wait in groups of one padded length and no lane is wasted. Other processors hash a row at a time, as do the tests' and benchmarks' own records.
+The hashing was our own assembly, since no library that I know hashes many short messages at once.
+A sum needs no order, so rows waited in groups of one padded length. The other two changes were not timed without it.
 
 On four busy cores of an Intel Xeon, with a chain of 1.6 GB and stores in memory, three runs each in turn gave these MB a core-second:
 
@@ -102,8 +102,25 @@ On four busy cores of an Intel Xeon, with a chain of 1.6 GB and stores in memory
 | With the hashing alone | 53.7, 51.6, 55.3 | 31.9, 32.0, 33.7 |
 | With all three | 53.2, 52.4, 53.2 | 35.7, 33.8, 36.2 |
 
-What is left of one full backup's restore is flat: 21% to build tables, 20% to replicate them, 14% to write them, 11% to check and decode the backup's blocks, and 6% for the fingerprint. A table is copied twice on its way
+With all three, what was left of one full backup's restore was flat: 21% to build tables, 20% to replicate them, 14% to write them, 11% to check and decode the backup's blocks, and 6% for the fingerprint. A table is copied twice on its way
 into Raft, and three times more for each follower. A chain adds 9% for ordering keys and 6% for the spool. Even with all the copies gone, a chain would miss the aim.
+
+## The second run at 20 GB
+
+This is one run of `78c1ce00`, set up as [the first](../../docs/backups.md#long-chains) but not in turn with it. **That build had the hashing in assembly, which was then dropped, so its times are not the product's.** Its counts do not depend on that.
+Every row was compared, and all were right.
+
+| | Seconds | Core-seconds | Requests | MB a core-second |
+|---|---|---|---|---|
+| Making the full backup | 9.9 | 127 | 137 objects of 53.5 MiB | |
+| Restore of one full backup | 45.2 | 243 | 1,504 of 5,318 KiB | 37.4 |
+| Of the chain's end | 31.8 | 246 | 18,205 of 1,072 KiB | 37.0 |
+| Of a time 42% into the chain | 37.4 | 205 | 8,680 of 1,478 KiB | 43.1 |
+
+The scale model had foretold the reads within 3%. I had expected about 60 MB a core-second for one full backup, and it stayed within the first run's range. Small runs with stores in memory give about 50, so
+the disk or the engine's compactions may cost what my profiles never saw. Nothing was profiled at this size, and that is the next step. Both restores took longer than in the first run, by 12% and 19%; the cause is not known.
+
+Two runs of `bench bulk` followed. The full backup took 0.26 and 0.27 s against `pg_dump`'s 1.08 and 1.13, so the hashing showed no gain there. Building the chain took eight minutes of 32 cores.
 
 ## An export's memory
 
