@@ -484,3 +484,14 @@ Someone who wrote none of them read these from the diff, up to 593b4e9d.
 | The simulator draws from eight spells, not four (83092f71) | No check changed. Each old spell gets half as many seeds, and old seeds run differently |
 
 The tests of a shared zone, a backlog, a compaction's room and a cut-off store's shelf are no longer expected to fail.
+
+### The last fixes
+
+Someone who wrote none of them read these, up to 165f6765.
+
+| Change | Verdict |
+|---|---|
+| `TestHolderThatMayNotWorkWithItsNewVoterNamesTheAbsentStore` crashes the peer during the change, not before it (3d9c699c) | As strict: the old scene's move is now refused. The assertions are the same, and without the rule of 5309042e it fails in 10 runs of 10 |
+| `TestMoveToAStoreWithoutLeaveStopsNoRange` is no longer expected to fail (3d9c699c) | Stricter: it also requires the refusal, and that no learner stays |
+| `TestOddReplicaThatMustWinAnElectionDoesNotServe` loses the holder twice (0e4e33f6) | Stricter. Without the fix it fails in 10 runs of 10 |
+| `TestMergeIsGivenUpIfItsHolderTurnsOutOdd` writes to the thawed range (165f6765) | Stricter |
