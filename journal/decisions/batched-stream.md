@@ -120,7 +120,7 @@ Those four promised 9% together. These are three nodes on the idle machine, whos
 No gain shows beyond the runs' spread, and reads' p99, which bounds the top rate, is worse. The Go client's runs were slower with them too, though they are not on its path, so noise may hide a gain of about 5%.
 That does not pay for a wait in every read, so all four were taken out. The three that add no wait were not timed there alone.
 
-Without them, the runs at 150,000 give 51%. We do not count that: the stream's median p99 is over the limit at every rate, and the Go client's cost there is out of line with that at 175,000, perhaps through a flush.
+Without them, the three rates give 48%, 51% and 42%. We do not count the 51%: the stream's median p99 is over the limit at every rate, and the Go client's cost there is out of line with that at 175,000, perhaps through a flush.
 Runs of three seconds are too short to decide the aim.
 
 ## What is left
