@@ -7,6 +7,7 @@
 | [`bugs`](bugs) | One file for each numbered bug: how it showed, its cause, the fix, the test and the cost |
 
 Figures and names here are of their time: see [the vocabulary](vocabulary.md). Current ones are in [the manual](../docs/README.md).
+The trials, reviews and readings that it records were made by models. An *independent* one is by a model that did not write the code in question.
 
 | Subject | Files |
 |---|---|

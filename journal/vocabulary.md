@@ -1,6 +1,6 @@
 # One word for one thing
 
-A reader from outside met words with up to five meanings, and others that said nothing. Older files of this journal still use them.
+A model that was new to the project met words with up to five meanings, and others that said nothing. Older files of this journal still use them.
 [The glossary](../docs/glossary.md) has the terms that stayed.
 
 Where users see a word, in a command, a JSON field or a format, that meaning kept it, and the others had to move. Plain English

@@ -14,4 +14,4 @@ A holder of `6de72b7` keeps the old rule until it is upgraded.
 
 **Two more ways,** both found by `TestEveryPromisedTimeOutlastsAnyUpkeep`. The first fix left two records of one end unjoined, so overlapping keys passed for a gap
 (`TestRecordsOfOneEndCountTogetherWhateverTheirKeys`). And of two racing full backups, the later dropped the record of the earlier, which could still win
-(`TestFullBackupKeepsTheRecordOfARivalThatEndsBeforeItsParent`). An independent tester of the tools had suspected that one.
+(`TestFullBackupKeepsTheRecordOfARivalThatEndsBeforeItsParent`). An independent review of the tools had suspected that one.

@@ -8,7 +8,7 @@ Found by review.
 | `backup history` left out the versions of an earlier window, with exit code 0 | It stopped at the gap in silence | It ends with `not_covered`, and names the time to ask for |
 | A feed resumed across `recover` | Exports and idle stores ignored the time of the recovery | A range refuses a feed that starts before it |
 | A feed resumed across disks that were all put back | A position has no proof of its history | Stores keep their outages, and a position at which all were down is refused (F3) |
-| A feed resumed, and a missed import stayed `succeeded`, after only the disks of some ranges were put back. Also found by two independent testers | Only stores that share ranges compared positions, and those had gone back together | Gossip carries the positions too. A range with no voter that went on counts as recovered (F4) |
+| A feed resumed, and a missed import stayed `succeeded`, after only the disks of some ranges were put back. Also found by two independent trials | Only stores that share ranges compared positions, and those had gone back together | Gossip carries the positions too. A range with no voter that went on counts as recovered (F4) |
 
 **Cost.** A range does not know when its loss began, so it also refuses feeds of periods well before the recovery. Ranges that merge with it inherit that.
 `backup changes` still has those periods.

@@ -1,6 +1,6 @@
 # Bug 43: backups and expiries were reported wrongly
 
-Found by review. An independent tester of the tools saw an expiry exit 1, "nothing was applied", after it had deleted a chain.
+Found by review. An independent trial of the tools saw an expiry exit 1, "nothing was applied", after it had deleted a chain.
 
 | Seen as | Cause | Now | Test |
 |---|---|---|---|

@@ -5,7 +5,7 @@
 **Cause.** Room is granted before a request is sent, and nothing took it back from a caller that did not fill it.
 
 **Fix.** Once others wait, a transfer that would not end within 10 s at its present pace gives way. Feeds give way as scans do.
-An answer's clock starts once it is encoded: a tester saw prompt callers cut off for the node's own time.
+An answer's clock starts once it is encoded: a trial saw prompt callers cut off for the node's own time.
 Charging bodies piece by piece was rejected, since half-read requests could then hold the whole budget and wait for each other.
 
 **Test.** `slow_test.go` in `test/guards`, and `TestUnreadFeedsHoldUpNoScan`.

@@ -18,7 +18,7 @@ The leader that applies the split now campaigns at once, and the others wait by 
 
 ## An import's keys waited up to 5 s when its node was lost in its commit
 
-Found by review, and again by an independent tester of the promises.
+Found by review, and again by an independent trial of the promises.
 
 **Cause.** Nobody went on with the commit until the job's claim had lapsed, which takes 3 s and a second look.
 

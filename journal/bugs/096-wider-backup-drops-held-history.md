@@ -1,6 +1,6 @@
 # Bug 96: a backup that was wider than its chain gave up the history that was held for it
 
-Found by an independent tester of the tools.
+Found by an independent trial of the tools.
 
 **Seen as** a gap, with exit 0 and no fault. A chain of one prefix was followed by a full backup of all keys, more than `history` after its last link.
 The first backup after an upgrade from `e96c8f4` did the same, since it adds the outcomes under own IDs.

@@ -1,6 +1,6 @@
 # 102. With deadlines, more callers cut a hot key's throughput to almost nothing
 
-**How it showed.** 100 callers with a deadline of 3 s made 46 commits a second, and 400 made next to none. Found by an independent tester of the core.
+**How it showed.** 100 callers with a deadline of 3 s made 46 commits a second, and 400 made next to none. Found by an independent trial of the core.
 
 **Cause.** Once the queue was longer than the deadline, each turn went to the caller with the least time left, which ran out before its commit.
 

@@ -1,6 +1,6 @@
 # 103. A TypeScript scan never got past a large held import
 
-**How it showed.** With 45 M undecided rows between two live ones, the scan gave up on one healthy node after another. Found by an independent tester of the clients.
+**How it showed.** With 45 M undecided rows between two live ones, the scan gave up on one healthy node after another. Found by an independent trial of the clients.
 
 **Cause.** The gateway sent nothing for a page without rows, and the client takes 5 s of silence for a dead node. Feeds had the same fault.
 

@@ -1,6 +1,6 @@
 # 108. A TypeScript follower gave up during an outage
 
-**How it showed.** It failed after `timeoutMs`, although the manual says that a follower waits. An independent tester of the clients saw it in the code, and the test then showed it.
+**How it showed.** It failed after `timeoutMs`, although the manual says that a follower waits. An independent review of the clients found it in the code, and the test then showed it.
 
 **Cause.** Its retries had the deadline of an ordinary call.
 

@@ -1,6 +1,6 @@
 # Bug 110: an expiry filled the room that it had freed, for good
 
-Found by an independent tester of the tools.
+Found by an independent trial of the tools.
 
 **Seen as** storage that stayed full through further expiries. The objects of a base had fitted, and its manifest had not.
 

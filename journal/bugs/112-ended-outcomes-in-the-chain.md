@@ -1,7 +1,7 @@
 # Bug 112: a chain brought back outcomes that a restore had ended
 
 **Seen as** a repeat that was acknowledged and not applied, in a cluster restored to a time just after an earlier restore in place.
-Found by an independent tester of the backups, who tried the fix of bug 30.
+Found by an independent trial of the backups, aimed at the fix of bug 30.
 
 **Cause.** That fix hid the later outcomes only in the holder. Their rows stay until the job deletes them, and a link copies them.
 

@@ -1,7 +1,7 @@
 # Bug 113: an old disk met a merge whose freeze it had forgotten
 
 **Seen as** a node that exited at every start with "is not here and frozen". [Bug 116](116-merge-absorbs-stale-rows.md) has the same cause.
-Found by an independent tester of the core.
+Found by an independent trial of the core.
 
 **Cause.** A merge waits until every replica has durably frozen the right range. That is each disk's own word and no majority's, so [R6](../decisions/vouching.md) did not cover it.
 The check at apply asked only whether the right range was frozen at all.

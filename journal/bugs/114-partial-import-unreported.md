@@ -1,7 +1,7 @@
 # Bug 114: after `recover`, an import showed in part and nothing said so
 
 **Seen as** 300 of 400 rows, with no job, and `committed` in `backup imports`, when the survivor of the cluster's own tables had missed the whole import.
-Found by an independent tester of the backups, who tried the fixes of bugs 31 and 38.
+Found by an independent trial of the backups, aimed at the fixes of bugs 31 and 38.
 
 **Cause.** The mender looked only at the status table's entries, and at undecided imports. Here there were neither.
 

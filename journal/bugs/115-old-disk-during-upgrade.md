@@ -1,7 +1,7 @@
 # Bug 115: part-way through the upgrade, a cut-off peer still vouched for an old disk
 
 **Seen as** [bug 5](005-cut-off-witness.md), with the node that had the write upgraded and the other two at `6de72b7`. The docs admitted only bug 4 for such a range.
-Found by an independent tester of the core.
+Found by an independent trial of the core.
 
 **Cause.** The two old programs are a majority, and vouch for each other by their own rule while the upgraded node is off.
 

@@ -1,6 +1,6 @@
 # Bug 118: another backup's `expired` marker hid a chain
 
-Found by an independent tester of the backups.
+Found by an independent trial of the backups.
 
 **Seen as** "intact" from `verify --expect` while a chain's times were `not_covered`, after another backup's files had been copied into the folder. The next expiry deleted the chain's manifests.
 

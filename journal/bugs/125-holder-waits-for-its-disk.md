@@ -1,6 +1,6 @@
 # 125. A holder that waited for its disk in bulk work kept its lease
 
-**How it showed.** With one node's engine read-only, a range that it held took no write during an import, an abort or a merge. During the import `status` was healthy. Found by an independent tester of the fixes of bugs 14 and 15.
+**How it showed.** With one node's engine read-only, a range that it held took no write during an import, an abort or a merge. During the import `status` was healthy. Found by an independent trial of the fixes of bugs 14 and 15.
 
 **Cause.** Such an entry waits for the disk, and all later ones for it, so the lease could not be handed on. A failed ingest was no flush, and so no fault.
 

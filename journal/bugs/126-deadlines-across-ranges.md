@@ -1,7 +1,7 @@
 # 126. With deadlines, too many callers stalled commits across ranges
 
 **How it showed.** 800 callers in 200 clients each added to two hot keys in different ranges, with a deadline of 1 s. Next to none succeeded, against 300 a second from 16 callers.
-About 150 commits a second still applied, each just after its caller had left with `outcome_unknown`. Found by an independent tester of the clients.
+About 150 commits a second still applied, each just after its caller had left with `outcome_unknown`. Found by an independent trial of the clients.
 
 **Cause.** The fix of [bug 102](102-deadlines-and-queues.md) covered only locks. The commit queue and the waiters for parts still served the oldest, which has the least time left.
 

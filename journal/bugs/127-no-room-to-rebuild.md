@@ -1,7 +1,7 @@
 # Bug 127: a damaged store on a disk that was over half full did not heal
 
 **Seen as** one flipped bit on a disk that was 55% full: the node set its store aside, could not refill beside it, and left most ranges on two replicas. `status` named no cause.
-An old disk did the same. Found by an independent tester of the fix of bug 12.
+An old disk did the same. Found by an independent trial of the fix of bug 12.
 
 **Cause.** A node never deleted a store that it had set aside.
 

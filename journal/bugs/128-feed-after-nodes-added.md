@@ -1,6 +1,6 @@
 # Bug 128: a feed resumed from a lost history once two stores were new or silent
 
-Found by an independent tester of the fix of bug 38.
+Found by an independent trial of the fix of bug 38.
 
 **Seen as.** All disks were put back. Then two nodes were added, or one was wiped and another stopped. A position from the lost history resumed with no error.
 

@@ -1,7 +1,7 @@
 # Bug 129: of two processes that ran one store, the loser ran on for good
 
 **Seen as** gets that failed with "node 3 has not answered" while `status` was healthy, after the machine that a node had moved from booted again. So it was with an
-original that was paused or cut off while its copy took over, and with a copy that had the same advertised address. Found by an independent tester of the fix for [bug 19](019-copied-store.md).
+original that was paused or cut off while its copy took over, and with a copy that had the same advertised address. Found by an independent trial of the fix for [bug 19](019-copied-store.md).
 
 **Cause.** The peers' verdict and their echo went by heartbeat, to the store's address, and they keep their connection to the store that won. The loser's gossip still worked, and took the address back.
 

@@ -1,6 +1,6 @@
 # Bug 130: a second plan of `recover` named a time at which transactions were not whole
 
-Found by an independent tester of the fix of bug 39.
+Found by an independent trial of the fix of bug 39.
 
 **Seen as.** `apply` was done on one survivor and refused on the other, so all were surveyed again, as the error says. As of the new plan's time, keys that were only ever
 written together differed, and `revert --to` left them so. The new plan also left out the ranges, keys and imports that the first had named.

@@ -1,6 +1,6 @@
 # Bug 138: a clock that was ahead at a start made feeds fail for as long as it was ahead
 
-Found by an independent tester of the core. The fix of bug 38 had brought it in.
+Found by an independent trial of the core. The fix of bug 38 had brought it in.
 
 **Seen as.** Three nodes were restarted in turn, each with its clock two hours ahead for two seconds. For the next two hours every feed failed with `not_covered`, also after further restarts.
 

@@ -1,6 +1,6 @@
 # Bug 139: after `recover` during the upgrade, an import committed in part
 
-**Seen as** "committed 400000 rows" with 296,970 showing, and a job that stayed `succeeded`. Found by an independent tester of the tools.
+**Seen as** "committed 400000 rows" with 296,970 showing, and a job that stayed `succeeded`. Found by an independent trial of the tools.
 
 **Cause.** All of rule I8 waited for cluster version 4. `recover` and `node abandon` leave a record that names no version, so a node that was given up held the
 version down until it was replaced: just when history may have been lost.

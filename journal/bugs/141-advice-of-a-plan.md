@@ -1,6 +1,6 @@
 # Bug 141: `recover` named a time that was not whole, or a revert that could not work
 
-Found by reading the fix of bug 130. An independent tester of the tools also showed the idle range.
+Found by reading the fix of bug 130. An independent trial of the tools also showed the idle range.
 
 | Seen as | Cause | Now |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Bug 144: after `recover`, an aborted import committed by itself
 
 **Seen as** 300,000 rows of an import whose abort had been acknowledged and backed up, in the cluster and in restores. `backup imports` then listed only its commit.
-Found by an independent tester of the tools.
+Found by an independent trial of the tools.
 
 **Cause.** The survivor had the job as running, so it was adopted like any other. The audit let a later chain replace every line but a commit.
 

@@ -1,6 +1,6 @@
 # 149. Read errors that passed left stores damaged for good
 
-**How it showed.** Found by an independent tester of the core. After half a second of I/O errors on all three disks every row could be read, but no lease could move and the cluster never turned healthy.
+**How it showed.** Found by an independent trial of the core. After half a second of I/O errors on all three disks every row could be read, but no lease could move and the cluster never turned healthy.
 The same errors as two nodes started left those waiting for new lives, which were rightly refused, so no range was served.
 
 **Cause.** One failed read marked the store until its next start. A damaged store goes only once a sound node serves its ranges, and there was none.

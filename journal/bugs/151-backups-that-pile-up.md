@@ -1,6 +1,6 @@
 # Bug 151: a dozen overlapping backups cut a sound chain
 
-**Seen as** eleven of twelve backups refused, then a new chain "because the cluster has lost writes", with a gap before it for good. Found by an independent tester of the tools.
+**Seen as** eleven of twelve backups refused, then a new chain "because the cluster has lost writes", with a gap before it for good. Found by an independent trial of the tools.
 
 **Cause.** A range kept the newest eight records of a chain's attempts. Later rivals pushed out that of the backup which went on to publish.
 

@@ -1,6 +1,6 @@
 # Bug 155: a line of millions of cells ended the nodes that parsed it
 
-**Seen as** two of three nodes under `ulimit -d` of 1 GiB that died of a `.csv.gz` of 55 KB, whose lines ended in 7,000,000 empty cells. Found by an independent tester of the clients.
+**Seen as** two of three nodes under `ulimit -d` of 1 GiB that died of a `.csv.gz` of 55 KB, whose lines ended in 7,000,000 empty cells. Found by an independent trial of the clients.
 
 **Cause.** A record was bounded by its bytes, `encoding/csv` keeps some 40 bytes for each cell, and seven records were parsed at once for each of four files. A JSON object's
 members did the same. So did a key template that names a large field many times, and the escapes in a value that a template makes of cells.

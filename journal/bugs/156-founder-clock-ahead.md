@@ -1,6 +1,6 @@
 # Bug 156: a founder whose clock was ahead left its new cluster dead
 
-**Seen as** three nodes that served nothing for 2 h after the clock of the one that took `init`, which had been 2 h ahead, was corrected. `init` named no clock. Found by an independent tester of the core.
+**Seen as** three nodes that served nothing for 2 h after the clock of the one that took `init`, which had been 2 h ahead, was corrected. `init` named no clock. Found by an independent trial of the core.
 
 **Cause.** A new cluster has one node, so its first ranges take their floors and bound from that clock alone, and those never fall.
 

@@ -1,6 +1,6 @@
 # Bug 158: after `recover`, orders that had been taken back deleted backups
 
-**Seen as** an expiry that had been cancelled and ran on, and a schedule that came back with its earlier, shorter `--keep`. An independent tester of the tools suspected it after bug 144.
+**Seen as** an expiry that had been cancelled and ran on, and a schedule that came back with its earlier, shorter `--keep`. An independent review of the tools suspected it after bug 144.
 
 **Cause.** Both orders lay in the cluster's own tables, and what took them back lay in the history that was lost.
 

@@ -1,6 +1,6 @@
 # 164. Collected large values kept their space, so a full disk stayed full
 
-**How it showed.** Found by an independent tester of the core; also in 6de72b7. A node had 290 MB of old versions of 100 KB values, and its disk was 96% full.
+**How it showed.** Found by an independent trial of the core; also in 6de72b7. A node had 290 MB of old versions of 100 KB values, and its disk was 96% full.
 Lowering `history`, as the runbook says, collected them and freed nothing. Writes stayed refused, also after a restart.
 
 **Cause.** Four things.
@@ -26,4 +26,4 @@ A disk under 3.75 GiB refuses writes sooner: one of 1 GiB from 81%.
 
 **Tests.** `TestSpaceOfAFewLargeEntriesComesBack`, `TestFewErasedEntriesAreWorthARewriteOnlyOnAFullDisk`, `TestSmallRemovedSpanIsWorthARewriteOnlyOnAFullDisk` and
 `TestSmallDiskRefusesWritesWhileCompactionsStillHaveRoom` each fail with their part of the fix taken out. The tree's model test reaches the new rewrite, and fails if that ignores timestamps.
-In the tester's two cases, writes resumed within 30 s of the new setting, and the engine went from about 320 MB to under 40, of which 28 are [its reserve](165-abort-on-full-disks.md).
+In the trial's two cases, writes resumed within 30 s of the new setting, and the engine went from about 320 MB to under 40, of which 28 are [its reserve](165-abort-on-full-disks.md).

@@ -1,6 +1,6 @@
 # 171. A full backup after a damaged chain closed the gap that marked lost history
 
-**How it showed.** After `recover`, the new chain's first manifest was damaged. The next full backup then started exactly at the end of the chain from before the loss, and `backup changes` passed over the lost writes with exit code 0. Found by an independent tester.
+**How it showed.** After `recover`, the new chain's first manifest was damaged. The next full backup then started exactly at the end of the chain from before the loss, and `backup changes` passed over the lost writes with exit code 0. Found by an independent trial.
 
 **Cause.** A full link starts where the last trusted link ends, but asked the ranges only for the record of the newest link, which here lay in the damaged chain.
 

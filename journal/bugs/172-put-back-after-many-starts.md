@@ -1,6 +1,6 @@
 # 172. Disks that were put back went unnoticed after a few starts
 
-**How it showed.** Found by an independent tester of [F4](038-audits-after-lost-history.md). The disks of some ranges were put back, and a feed resumed across the lost writes
+**How it showed.** Found by an independent trial of [F4](038-audits-after-lost-history.md). The disks of some ranges were put back, and a feed resumed across the lost writes
 in silence, if those stores had been started five times or more since the copy: in the lost history, or afterwards while the nodes that remembered were off.
 
 **Cause.** A member's record named its last four runs. Two records with no count of starts in common passed for one history.

@@ -1,6 +1,6 @@
 # 173. An old copy of a store had the sound one marked as put back, or as old
 
-**How it showed.** Found by an independent tester. The machine that a node had [moved from](129-store-left-behind.md) booted again. Its process exited as it should, but the sound store
+**How it showed.** Found by an independent trial. The machine that a node had [moved from](129-store-left-behind.md) booted again. Its process exited as it should, but the sound store
 counted as put back from then on. Once that had happened to all three stores of a range, its feeds were refused. The test for this found worse: when two such machines booted together,
 a sound store set itself aside and was rebuilt.
 

@@ -1,6 +1,6 @@
 # 174. Repair chose a tight disk, though others had room
 
-**How it showed.** Found by an independent tester. A lost node's replicas were rebuilt on a node whose disk was nearly at its limit, while others had room.
+**How it showed.** Found by an independent trial. A lost node's replicas were rebuilt on a node whose disk was nearly at its limit, while others had room.
 
 **Cause.** Repair passed over only disks that were full already, and favoured the node with the fewest replicas. That is just the one that [jobs and the balancer](094-uneven-restores.md) had spared.
 It did not pass over slow disks either, as the manual said it did.

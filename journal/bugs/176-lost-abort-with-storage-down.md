@@ -7,7 +7,7 @@ Found by reading the manual's caveats, and shown with a cancelled restore.
 **Fix.** The job fails then, and names the URL. That is only if the adopting node has started since the job began: one that has run for longer shows that not all disks were put back.
 Waiting for the storage was weighed, but ranges that have promised would hold their keys back meanwhile.
 
-An independent tester of that fix found two more ways:
+An independent trial of that fix found two more ways:
 
 | The job committed though | Now |
 |---|---|

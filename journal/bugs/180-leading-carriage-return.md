@@ -1,6 +1,6 @@
 # 180. A carriage return at the start of a CSV line went into the key
 
-**How it showed.** A file whose lines end in LF CR was imported with exit code 0, and each key began with a CR. Found by an independent tester.
+**How it showed.** A file whose lines end in LF CR was imported with exit code 0, and each key began with a CR. Found by an independent trial.
 
 **Cause.** The check for bare carriage returns ([bug 82](082-csv-misread.md)) got a record's text with all leading CRs and LFs removed, where only blank lines were meant.
 

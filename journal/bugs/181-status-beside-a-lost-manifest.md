@@ -1,6 +1,6 @@
 # 181. `status` stayed healthy after a backup had failed on a lost manifest
 
-**How it showed.** With the first or a middle manifest of a chain removed, `backup create` failed with `damaged`, and `status` still called the backup good. Found by an independent tester.
+**How it showed.** With the first or a middle manifest of a chain removed, `backup create` failed with `damaged`, and `status` still called the backup good. Found by an independent trial.
 
 **Cause.** `status` reads only each chain's last manifest, and otherwise goes by the damage that backups record. They recorded that of objects, but not of manifests.
 

@@ -1,6 +1,6 @@
 # 186. `now` and backups missed commits after a pair with wrong clocks had been alone
 
-**How it showed.** Two of five nodes were alone for 25 s with clocks 20 s ahead. Once all clocks were right and all nodes in touch, puts were acknowledged 15 s in the future, and `now` and backups ended below them. Nothing was lost. Found by an independent tester of the fixes of bugs 145 and 146.
+**How it showed.** Two of five nodes were alone for 25 s with clocks 20 s ahead. Once all clocks were right and all nodes in touch, puts were acknowledged 15 s in the future, and `now` and backups ended below them. Nothing was lost. Found by an independent trial of the fixes of bugs 145 and 146.
 
 **Cause.** The pair had come to believe its own time (T3), and its ranges went on from there. Other nodes waited out such a time only if half of their peers showed it.
 

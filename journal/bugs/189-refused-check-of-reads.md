@@ -1,6 +1,6 @@
 # 189. TypeScript took a refused check of its reads for a pass
 
-**How it showed.** If the function of `update` threw and the check of its reads was refused, as with `permission_denied` or `invalid`, its error was thrown although the rows had changed. An independent tester saw it in the code, and the test then showed it.
+**How it showed.** If the function of `update` threw and the check of its reads was refused, as with `permission_denied` or `invalid`, its error was thrown although the rows had changed. An independent review found it in the code, and the test then showed it.
 
 **Cause.** The fix of bug 107 covered only the failures that are retried.
 

@@ -1,6 +1,6 @@
 # 196. A busy client with deadlines served nothing after an outage
 
-**How it showed.** Found by an independent tester. One handle started 20,000 calls a second with deadlines of 1 or 3 s, and the nodes were paused for 4 s.
+**How it showed.** Found by an independent trial. One handle started 20,000 calls a second with deadlines of 1 or 3 s, and the nodes were paused for 4 s.
 In three runs of nine, all its calls then failed for 12 s or for as long as the load lasted, while other processes were served. On simulated time it happens every time,
 at 500 calls a second, if the range keeps its holder, so that no news ends the search.
 
@@ -17,4 +17,4 @@ The pause belongs to the search, and the trickle's time to the budget, so that c
 **Cost.** While callers give up in a queue, the oldest get only one turn in two, or one in each round where there are several places. A node's places for forwarded reads and for status follow the same rule.
 
 **Tests.** `TestCallsWithDeadlinesAreServedAfterALongerOutage`, `TestCallsWithDeadlinesLearnTheTimeAfterALongerOutage` and `TestTrickleGoesOnThoughNoCallerStaysForAWholeStep` fail without the fix.
-The tester's script recovered in all of eight runs.
+The trial's script recovered in all of eight runs.

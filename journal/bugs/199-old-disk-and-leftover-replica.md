@@ -1,6 +1,6 @@
 # 199. One old disk and a leftover replica formed a second majority
 
-**How it showed.** Found by an independent tester, as stale reads and acknowledged writes that were lost, with no operator's command. A range on A, B and X went on without X, and later B's disk was replaced and rebuilt.
+**How it showed.** Found by an independent trial, as stale reads and acknowledged writes that were lost, with no operator's command. A range on A, B and X went on without X, and later B's disk was replaced and rebuilt.
 Then X came back with its old replica, A with a copy from that time, and the other nodes crashed. A and X elected a holder.
 
 **Cause.** Where one voter is lost, the other two are taken at their word (R6). That was applied to a descriptor which the range had left long before, with the help of the very store that was lost later.

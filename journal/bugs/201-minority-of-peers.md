@@ -1,6 +1,6 @@
 # 201. A minority of wrong clocks was a majority of the stores that shared its ranges
 
-**How it showed.** Seven nodes had five ranges. After a power cut the three replicas of one started first, with clocks 2 h ahead. They gave `now` 2 h in the future, and kept a bound there once all clocks were right. Found by an independent tester of the fixes of bugs 145 and 146.
+**How it showed.** Seven nodes had five ranges. After a power cut the three replicas of one started first, with clocks 2 h ahead. They gave `now` 2 h in the future, and kept a bound there once all clocks were right. Found by an independent trial of the fixes of bugs 145 and 146.
 
 **Cause.** Clocks were compared only in heartbeats, which pass between stores that share ranges. With few ranges, three nodes are all that they know.
 

@@ -1,6 +1,6 @@
 # 205. Collected space stayed taken on a disk without a free byte, and the reserve was lost
 
-**How it showed.** Found by an independent tester on real nodes, as the rest of [164](164-collected-space-stays.md) and [165](165-abort-on-full-disks.md). Shown again with three disks of 400 MiB, 40 MB of rows of which a quarter
+**How it showed.** Found by an independent trial on real nodes, as the rest of [164](164-collected-space-stays.md) and [165](165-abort-on-full-disks.md). Shown again with three disks of 400 MiB, 40 MB of rows of which a quarter
 were deleted, and no byte free: two minutes after `history` was lowered, one node still had all 40 MB.
 
 **Cause.** Five things.

@@ -1,6 +1,6 @@
 # 206. Twins ran side by side for as long as neither had a replica
 
-**How it showed.** Found by an independent tester, as the rest of [129](129-store-left-behind.md). A node with no replicas was paused, its disk was copied and started elsewhere, and the original resumed.
+**How it showed.** Found by an independent trial, as the rest of [129](129-store-left-behind.md). A node with no replicas was paused, its disk was copied and started elsewhere, and the original resumed.
 Neither exited, and the node's address flipped between the two. No write was lost.
 
 **Cause.** The loser of such a contest learns of it from a peer that has accepted the other. No peer meets a store with no replicas.

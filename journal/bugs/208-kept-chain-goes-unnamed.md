@@ -1,6 +1,6 @@
 # 208. The loss of a kept chain went unnoticed once its successor had expired
 
-**How it showed.** Found by an independent tester. Chain 1 had all keys, and chains 2 and 3 a few. An expiry took chain 2, and chain 1's manifests then went missing.
+**How it showed.** Found by an independent trial. Chain 1 had all keys, and chains 2 and 3 a few. An expiry took chain 2, and chain 1's manifests then went missing.
 `verify --expect` passed, `status` was healthy, and a restore with no span gave only those few keys.
 
 **Cause.** A link named only the chain just before it, and the check of numbers looked only at that one too.

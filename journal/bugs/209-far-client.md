@@ -1,6 +1,6 @@
 # 209. A Go client with a round trip of over 0.4 s stalled
 
-**How it showed.** Found by an independent tester. Through a proxy that added 0.5 to 0.8 s, a new handle's first put took 3 to 25 s. At 1.2 s it never ended. Large requests were sent twice.
+**How it showed.** Found by an independent trial. Through a proxy that added 0.5 to 0.8 s, a new handle's first put took 3 to 25 s. At 1.2 s it never ended. Large requests were sent twice.
 
 **Cause.** A node counted as silent after 0.4 s, however far away it was. A call's patience doubled each time, but a lookup and a question for the time began anew at each try.
 

@@ -1,6 +1,6 @@
 # 210. An `Update` with over 256 scans in one range starved
 
-**How it showed.** Found by an independent tester. With 400 small scans beside one writer, it made 35 runs in a minute and no commit. With 250 it needed three.
+**How it showed.** Found by an independent trial. With 400 small scans beside one writer, it made 35 runs in a minute and no commit. With 250 it needed three.
 
 **Cause.** A range keeps at most 256 locks of scans, and dropped one of the youngest owner's to make room, even if that was the only owner.
 

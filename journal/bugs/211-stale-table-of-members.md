@@ -1,6 +1,6 @@
 # 211. An old table of members made a minority of wrong clocks a majority
 
-**How it showed.** Found by an independent tester of the fix of [bug 201](201-minority-of-peers.md). A node was down while a cluster of three grew to seven, and started with its clock 2 h ahead beside one other such.
+**How it showed.** Found by an independent trial of the fix of [bug 201](201-minority-of-peers.md). A node was down while a cluster of three grew to seven, and started with its clock 2 h ahead beside one other such.
 It kept a bound there, and the others took its word. So did one of three wrong nodes that had lost `data/members`.
 
 **Cause.** Witnesses come from the saved table, and the first heartbeat comes before any gossip.
@@ -9,6 +9,6 @@ It kept a bound there, and the others took its word. So did one of three wrong n
 
 **Cost.** One new field in the request for support, and in a witness's reading.
 
-**Tests.** `TestTwoClocksAheadOfSevenLeaveNothingBehindThoughOneMissedTheGrowth` and `TestThreeClocksAheadOfSevenLeaveNothingBehindThoughOneHasNoTableOfMembers` fail without the fix. The tester's three cases held on real nodes, in four runs of four.
+**Tests.** `TestTwoClocksAheadOfSevenLeaveNothingBehindThoughOneMissedTheGrowth` and `TestThreeClocksAheadOfSevenLeaveNothingBehindThoughOneHasNoTableOfMembers` fail without the fix. The trial's three cases held on real nodes, in four runs of four.
 
 What is left is [bug 214](214-nodes-that-ask-no-others.md).

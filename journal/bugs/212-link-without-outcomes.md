@@ -1,6 +1,6 @@
 # 212. A restore of all keys from a link without outcomes kept the later ones
 
-**How it showed.** Found by an independent tester. After an upgrade, and a restore in place from a link of `e96c8f4`, repeats of later transactions were acknowledged and not applied.
+**How it showed.** Found by an independent trial. After an upgrade, and a restore in place from a link of `e96c8f4`, repeats of later transactions were acknowledged and not applied.
 
 **Cause.** If the link had no outcomes under own IDs, the restore left the cluster's alone.
 

@@ -1,6 +1,6 @@
 # 222. Repair overfilled a tight disk, and then waited for it
 
-**How it showed.** Found by an independent tester, after [174](174-repair-onto-a-tight-disk.md). The only other node in a lost node's zone had 50 MiB of room. Repair left it 2 to 8 MiB,
+**How it showed.** Found by an independent trial, after [174](174-repair-onto-a-tight-disk.md). The only other node in a lost node's zone had 50 MiB of room. Repair left it 2 to 8 MiB,
 and up to five ranges were still at two replicas 17 minutes later, though another node had 450 MiB.
 
 **Cause.** Each holder took only its own gifts off the gossiped room, so three holders spent it three times. The node refused the late copies, but a failed copy was only ever tried again.

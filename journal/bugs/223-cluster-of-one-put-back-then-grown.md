@@ -1,6 +1,6 @@
 # 223. A cluster of one forgot its lost history once it had grown and lost a node
 
-**How it showed.** Found by an independent tester of the fix of [bug 128](128-feed-after-nodes-added.md). A single node was put back, others were added, and one of those was wiped or removed. A time from the lost history then started a feed.
+**How it showed.** Found by an independent trial of the fix of [bug 128](128-feed-after-nodes-added.md). A single node was put back, others were added, and one of those was wiped or removed. A time from the lost history then started a feed.
 
 **Cause.** A wiped node, or a gap in the numbers, counts as a store that may have served. Only that store had known that its node was added later.
 

@@ -1,6 +1,6 @@
 # 224. Backups failed after a full link had arrived late
 
-**How it showed.** Found by an independent tester. A full backup was cancelled while its manifest was on its way, and further links went to the old chain. The manifest then arrived.
+**How it showed.** Found by an independent trial. A full backup was cancelled while its manifest was on its way, and further links went to the old chain. The manifest then arrived.
 Once its end had left the history, `backup create` failed with `not_covered`. No moment was lost.
 
 **Cause.** The next backup continues the highest chain, but the hold on history had moved on with the one before.

@@ -1,6 +1,6 @@
 # 226. The documented catch-up carried a consumer across lost history
 
-**How it showed.** Found by an independent tester. The cluster lost writes that a consumer had seen, and the consumer stayed away for longer than `history`.
+**How it showed.** Found by an independent trial. The cluster lost writes that a consumer had seen, and the consumer stayed away for longer than `history`.
 `changes` then gave the ordinary error of age, `backup changes` succeeded, and the consumer went on with rows that the cluster lacks.
 
 **Cause.** A feed exported before it checked its position, so age hid the loss, and a range forgets a recovery once that leaves its history.
@@ -20,5 +20,5 @@ and a position is then judged like a scan's time, which is in the README's known
 
 **Tests.** `TestCatchUpFromAChainDoesNotPassOverARecovery`, `TestAgeOfAPositionDoesNotHideThatItIsLost`.
 
-**A sibling.** A tester saw by reading that an expired receipt passed for a lost one, while a chain kept the position readable or after `history` was raised again. The node that deletes receipts
+**A sibling.** Reading showed that an expired receipt passed for a lost one, while a chain kept the position readable or after `history` was raised again. The node that deletes receipts
 now records how far that has gone. See `TestPositionThatABackupChainKeepsReadableResumes` and `TestReceiptsLastAsLongAsTheHistory`.

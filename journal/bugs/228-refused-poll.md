@@ -1,6 +1,6 @@
 # 228. A refused poll made a running job look failed
 
-**How it showed.** Found by an independent tester. While its nodes were at their limit of open calls, `import run` exited 1 with `overloaded`, and the import then committed.
+**How it showed.** Found by an independent trial. While its nodes were at their limit of open calls, `import run` exited 1 with `overloaded`, and the import then committed.
 
 **Cause.** Only `unavailable` counted as a lack of news. Any other error of a poll was passed on as the job's, and so was a refusal of a submission whose first copy had gone unanswered.
 

@@ -1,6 +1,6 @@
 # 231. A TypeScript write starved behind a queue of over 5 s
 
-**How it showed.** Found by an independent tester. Beside 130 callers that took turns on a key, a TypeScript `put` never committed, where the command's took 7 s.
+**How it showed.** Found by an independent trial. Beside 130 callers that took turns on a key, a TypeScript `put` never committed, where the command's took 7 s.
 
 **Cause.** A commit that waits its turn sends nothing, so the client sent it again after `nodeTimeoutMs`. Each copy was the youngest in the queue.
 

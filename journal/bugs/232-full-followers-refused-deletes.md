@@ -1,6 +1,6 @@
 # 232. Followers on very full disks refused a batch of deletes for good
 
-**How it showed.** Found by an independent tester. With every disk at 99.5%, one transaction deleted 5,000 keys. It never ended, and nor did any later delete or backup of its range.
+**How it showed.** Found by an independent trial. With every disk at 99.5%, one transaction deleted 5,000 keys. It never ended, and nor did any later delete or backup of its range.
 
 **Cause.** A follower reserves room for an append of 128 KiB or more, and refused it past 99% of its disk. That is harmless while the other two replicas commit. But the holder accepts deletes on any disk,
 so with both followers that full, or one beside a dead node, the entry never committed. Writes and import blocks that were on their way as the disks filled could do the same.

@@ -1,6 +1,6 @@
 # 238. A slow follower's receipt vouched for another consumer's lost position
 
-**How it showed.** Found by an independent tester of the fix of [bug 215](215-feed-position-moments-after-a-copy.md). One follower was held up while all disks were put back. Once it went on, another consumer's lost position of the same span resumed.
+**How it showed.** Found by an independent trial of the fix of [bug 215](215-feed-position-moments-after-a-copy.md). One follower was held up while all disks were put back. Once it went on, another consumer's lost position of the same span resumed.
 
 **Cause.** The follower began a new receipt after its pause, but at the end of the period that it had chosen before. Its next period was quick, and extended that receipt to the present.
 

@@ -1,6 +1,6 @@
 # 239. Two more ways to hear "nothing was applied" of a link that may appear
 
-**How it showed.** Suspected by an independent tester after [bug 194](194-cancelled-backup-appears.md), and shown with tests.
+**How it showed.** Suspected in an independent review after [bug 194](194-cancelled-backup-appears.md), and shown with tests.
 
 | Seen as | Cause | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # 240. A link could end on a whole millisecond
 
-**How it showed.** Suspected by an independent tester after [bug 177](177-position-on-a-millisecond.md), and shown with a coarse clock.
+**How it showed.** Suspected in an independent review after [bug 177](177-position-on-a-millisecond.md), and shown with a coarse clock.
 
 **Cause.** `backup changes` gives links' ends as positions, and a feed does not check one that is a whole millisecond (F3).
 

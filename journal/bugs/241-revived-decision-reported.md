@@ -1,6 +1,6 @@
 # 241. After `recover`, an aborted import was reported as committed
 
-**How it showed.** Found by an independent tester of the fix of [bug 219](219-recover-revives-a-decision.md). No aborted row showed.
+**How it showed.** Found by an independent trial of the fix of [bug 219](219-recover-revives-a-decision.md). No aborted row showed.
 
 | Seen as | Cause | Now |
 |---|---|---|

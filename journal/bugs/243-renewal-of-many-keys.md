@@ -1,6 +1,6 @@
 # 243. An `Update` that locked very many keys starved
 
-**How it showed.** An independent tester's `Update` of 100,000 keys beside 8 writers took 37 s and 9 runs. With 300,000 it had not committed after 40 s.
+**How it showed.** An independent trial's `Update` of 100,000 keys beside 8 writers took 37 s and 9 runs. With 300,000 it had not committed after 40 s.
 
 **Cause.** A renewal was one request for each key, so a pass took longer than a lock lasts.
 

@@ -1,6 +1,6 @@
 # 247. After a decommission, one old disk that lost nothing ended feeds
 
-**How it showed.** Found by an independent tester of the fix of [bug 215](215-feed-position-moments-after-a-copy.md). A sound position was refused after one disk was put back unnoticed.
+**How it showed.** Found by an independent trial of the fix of [bug 215](215-feed-position-moments-after-a-copy.md). A sound position was refused after one disk was put back unnoticed.
 
 **Cause.** Receipts named the removed node's log for ever, and a store that is gone counts as a second beside one that lacks its position (F5).
 

@@ -1,6 +1,6 @@
 # 254. A TypeScript follower kept lost writes with no error
 
-**How it showed.** Found by an independent tester of [bug 215](215-feed-position-moments-after-a-copy.md). All nodes died in the middle of a period, and their disks were put back. The follower went on by itself, and called the rows that it had given resolved.
+**How it showed.** Found by an independent trial of [bug 215](215-feed-position-moments-after-a-copy.md). All nodes died in the middle of a period, and their disks were put back. The follower went on by itself, and called the rows that it had given resolved.
 
 **Cause.** It finishes a period that was cut by reading it again up to its newest row, and skipping what it has given. It took for granted that those rows were still there, and gave that time, which has no receipt, as a position.
 

@@ -1,6 +1,6 @@
 # 256. A backup right after `recover` listed an aborted import as `partial`
 
-**How it showed.** Found by an independent tester of [bug 241](241-revived-decision-reported.md), in two runs of two. The job also said that it had committed, though the same URL listed the abort. No row came back. With the first backup 20 s later, it was aborted.
+**How it showed.** Found by an independent trial of [bug 241](241-revived-decision-reported.md), in two runs of two. The job also said that it had committed, though the same URL listed the abort. No row came back. With the first backup 20 s later, it was aborted.
 
 **Cause.** Only the job's owner asked the backups about a decision. A backup that came first judged without them, and that stood.
 

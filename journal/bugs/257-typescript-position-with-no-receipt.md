@@ -1,6 +1,6 @@
 # 257. After a failover, a TypeScript follower goes on from a time with no receipt
 
-**How it showed.** Found by an independent tester of [bug 254](254-typescript-feed-over-a-put-back.md). A failover cut a period, and all disks were put back while the consumer was on its last row. It kept a lost write, with no error.
+**How it showed.** Found by an independent trial of [bug 254](254-typescript-feed-over-a-put-back.md). A failover cut a period, and all disks were put back while the consumer was on its last row. It kept a lost write, with no error.
 
 **Cause.** The client finished such a period at its newest row's timestamp. That is judged like a scan's time, so a loss within about 2 s of the copy passes.
 
@@ -17,6 +17,6 @@ An `until` that the caller chose is simply repeated. So a feed that was cut give
 
 **Cost.** A field in the request, one on a line of each period that has versions, and a header. A cluster that keeps no receipts yet names no end, and is read to the newest row as before.
 
-**Siblings.** The Go client and the command line read the ranges themselves, keep the period's end through a failover, and check the logs that they read from. The tester's script got `not_covered` from the command line.
+**Siblings.** The Go client and the command line read the ranges themselves, keep the period's end through a failover, and check the logs that they read from. The trial's script got `not_covered` from the command line.
 
 **Tests.** "a period that was cut ends where it would have", `TestPeriodThatIsReadAgainGetsItsReceipt`, and for Go `TestFeedIsToldOfDisksThatWentBackWithinAPeriod`.

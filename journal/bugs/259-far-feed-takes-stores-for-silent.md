@@ -1,6 +1,6 @@
 # 259. A far feed took every store for silent
 
-**How it showed.** Found by an independent tester. With a round trip of 350 ms, a Go feed resumed a lost position with no error. After a plain restart of one node, it could also wait for ever.
+**How it showed.** Found by an independent trial. With a round trip of 350 ms, a Go feed resumed a lost position with no error. After a plain restart of one node, it could also wait for ever.
 
 **Cause.** The checks of a position gave each store the 300 ms that was meant for idle keys, where silence only costs requests.
 

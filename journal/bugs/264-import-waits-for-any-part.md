@@ -1,6 +1,6 @@
 # 264. An import waits for any undecided part in its range
 
-**How it showed.** Found by an independent tester. Two of five nodes were killed under transactions across two ranges, and served ranges kept parts whose anchors had no majority.
+**How it showed.** Found by an independent trial. Two of five nodes were killed under transactions across two ranges, and served ranges kept parts whose anchors had no majority.
 In those, `import run`, `import commit` and `restore` of other keys waited out a timeout of 20 s, and said "no node answered". No answer was wrong, and all jobs ended once the nodes were back.
 
 ## The message (fixed)

@@ -1,6 +1,6 @@
 # 269. A holder whose disk reads hung kept its leases
 
-**How it showed.** An independent tester delayed each read of one node's files by 20 s. Gets of rows that were not cached reached their limit of 6 s, while `status` was healthy, in 2 runs of 2. They were quick again once the lease had been moved by hand.
+**How it showed.** An independent trial delayed each read of one node's files by 20 s. Gets of rows that were not cached reached their limit of 6 s, while `status` was healthy, in 2 runs of 2. They were quick again once the lease had been moved by hand.
 It was a delay, and gave no wrong answer.
 
 **Cause.** A node timed its log's writes and its flushes, and noted reads that failed. It did not time reads.

@@ -1,6 +1,6 @@
 # 270. A bounded TypeScript feed never ran out of time once it had given a row
 
-**How it showed.** An independent tester read the changes of a span whose later range had no majority. The command line failed after 30 s. The TypeScript client gave two rows, and was still waiting at 100 s.
+**How it showed.** An independent trial read the changes of a span whose later range had no majority. The command line failed after 30 s. The TypeScript client gave two rows, and was still waiting at 100 s.
 
 **Cause.** Each line renewed the deadline, also the rows that a repeat of the request only skips.
 

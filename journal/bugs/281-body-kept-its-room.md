@@ -1,6 +1,6 @@
 # 281. An HTTP request kept its body's room while it was answered
 
-**How it showed.** Found by an independent tester. 30 callers sent 1 MB each, and then did not read a transaction's or a lock's answer, or followed a feed. All HTTP scans of a node capped at 1 GiB then waited 30 s and failed, for as long as that lasted.
+**How it showed.** Found by an independent trial. 30 callers sent 1 MB each, and then did not read a transaction's or a lock's answer, or followed a feed. All HTTP scans of a node capped at 1 GiB then waited 30 s and failed, for as long as that lasted.
 
 **Cause.** The room was held until the handler returned, but only the body's own pace was watched.
 

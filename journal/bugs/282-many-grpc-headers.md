@@ -1,6 +1,6 @@
 # 282. gRPC calls of many empty headers ended a node
 
-**How it showed.** Found by an independent tester. 9,990 open calls with the `read` role each had 900 empty headers. A node capped at 1 GiB died within 21 s, in 3 runs of 3. It is the twin of [bug 279](279-many-http-headers.md).
+**How it showed.** Found by an independent trial. 9,990 open calls with the `read` role each had 900 empty headers. A node capped at 1 GiB died within 21 s, in 3 runs of 3. It is the twin of [bug 279](279-many-http-headers.md).
 
 **Cause.** A call keeps its headers while it is open, and only the calls were counted.
 

@@ -1,6 +1,6 @@
 # 285. Leftover replicas went at one a second, and kept their node in doubt
 
-**How it showed.** Found by an independent tester. A node returned after its replicas had been rebuilt elsewhere, and 400 of those ranges had merged. `status` was unhealthy for 139 s, and named sound ranges.
+**How it showed.** Found by an independent trial. A node returned after its replicas had been rebuilt elsewhere, and 400 of those ranges had merged. `status` was unhealthy for 139 s, and named sound ranges.
 A clean restart beside a dead node in that time made their shared ranges wait. Nothing was lost.
 
 **Cause.** No peer has such a range any more, so none says that the replica was removed. It must ask, and replicas without a leader share one question a second. Until the last has gone, the store is not vouched for.

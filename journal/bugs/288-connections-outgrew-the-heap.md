@@ -1,6 +1,6 @@
 # 288. Connections were bounded by open files, and not by memory
 
-**How it showed.** An independent tester saw 7,500 connections with the `read` role take 560 to 630 MB of a node that was capped at 1 GiB. That number was the bound under a limit of 20,000 open files.
+**How it showed.** An independent trial saw 7,500 connections with the `read` role take 560 to 630 MB of a node that was capped at 1 GiB. That number was the bound under a limit of 20,000 open files.
 A service's usual limit allows many times more, so by arithmetic they end the node. No such limit was tried.
 
 **Cause.** A connection holds its buffers, its headers and a small body before anything is charged.

@@ -1,6 +1,6 @@
 # 295. An expired certificate went on writing over its open connection
 
-**How it showed.** Found by an independent tester. A certificate that was valid for 6 s wrote for the 19 s that it was watched. So did one whose authority had been replaced.
+**How it showed.** Found by an independent trial. A certificate that was valid for 6 s wrote for the 19 s that it was watched. So did one whose authority had been replaced.
 
 **Cause.** Certificates were checked only at the handshake.
 

@@ -1,6 +1,6 @@
 # 342. A lease move every 60 ms starved a slow Update
 
-**How it showed.** Found by an independent tester, as one part of 311. Two slow Updates did not commit in 40 s.
+**How it showed.** Found by an independent trial. Two slow Updates did not commit in 40 s.
 
 **Cause.** A handoff carried a lock only once it had been renewed, which is after 100 ms. Runs of under a second renew nothing, so any lease that stayed for less than such a run starved it too.
 

@@ -1,6 +1,6 @@
 # 343. Transactions on two hot keys collapsed under overload
 
-**How it showed.** Found by an independent tester. Updates that locked two of four keys at once fell from 250 commits a second to nearly none at twice that load.
+**How it showed.** Found by an independent trial. Updates that locked two of four keys at once fell from 250 commits a second to nearly none at twice that load.
 Other kinds of caller turned out to collapse too, each for its own reason.
 
 | Caller | Cause | Fix |

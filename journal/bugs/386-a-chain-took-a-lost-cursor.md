@@ -1,6 +1,6 @@
 # 386. A chain took a cursor from lost history
 
-**How it showed.** A tester put all disks back to a copy that was newer than the last link, so the chain rightly went on. The cluster refused a cursor from the lost history.
+**How it showed.** A trial put all disks back to a copy that was newer than the last link, so the chain rightly went on. The cluster refused a cursor from the lost history.
 `backup changes` resumed from it, and a consumer that stayed on the chain kept a row that no longer existed.
 
 **Cause.** A chain only carried a cursor's proof along for the cluster to check. A link said which runs its stores were in, but not where their earlier runs had ended.

@@ -88,7 +88,7 @@ packages, new names and new signatures are left out. "Unlisted" marks a change t
 
 ## After the storage engine was replaced
 
-This goes on from ee5b544 in the same way, and covers the earlier reviewer's own changes.
+This goes on from ee5b544 in the same way, and covers the changes made in the earlier review.
 
 | Change | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # New features, under cuts, damage and recoveries
 
-A second tester who wrote none of the code tried to make it lose confirmed data or answer wrongly, choosing what [the first trials](new-features-tested.md) had left out.
+A second model, which wrote none of the code, tried to make it lose confirmed data or answer wrongly, choosing what [the first trials](new-features-tested.md) had left out.
 The runs were of `31c83246` to about `61b42703`. The later builds also had the changes to the engine's tiers and to replication that were then still to be merged.
 They used three cores of a busy machine, and each took one to five minutes. So they can show a bug, and not that there is none.
 
@@ -79,8 +79,8 @@ Seals beside the new elections were only read too, and no feed followed a commit
 
 ## Divided parts, bookings and receipts
 
-A fourth tester, who wrote none of these, used the same rig on `0e86bd73` to about `7b96dcf1`, with four cores of a busy machine. Each run took up to five minutes.
-Two things broke, both when `recover` went on from a node that had been away. The tester fixed them.
+A fourth model, which wrote none of these, used the same rig on `0e86bd73` to about `7b96dcf1`, with four cores of a busy machine. Each run took up to five minutes.
+Two things broke, both when `recover` went on from a node that had been away. Both are fixed.
 
 | Bug | What happened |
 |---|---|

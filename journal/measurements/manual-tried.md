@@ -1,6 +1,6 @@
 # The manual, tried by a newcomer
 
-A reader who had not seen the project had the README, `docs/` and the changelog, and real processes on two cores of a shared machine. Each trial was made once, at `2d5ec532`.
+The reader, a model that had not seen the project, had the README, `docs/` and the changelog, and real processes on two cores of a shared machine. Each trial was made once, at `2d5ec532`.
 
 | Trial | Set-up | Result |
 |---|---|---|

@@ -1,6 +1,6 @@
 # New features, tried together
 
-A tester who wrote none of the code tried to make what is new since `72cf4eef` lose confirmed data or answer wrongly, on the real programs and by the manual.
+A model that wrote none of the code tried to make what is new since `72cf4eef` lose confirmed data or answer wrongly, on the real programs and by the manual.
 The runs were of `fb4efa02` to `58c4ae1d`, on five cores of a machine at a load of 70 to 300. Each took one to three minutes, with under half a million rows. So they can show a bug, and not that there is none.
 
 ## Method
