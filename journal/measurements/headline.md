@@ -55,7 +55,7 @@ The old commit did not run beside the fourth series.
 A wrong guess: we expected 10 to 25% less CPU than at `99528cfd`, and none shows. The two ran on different machines, and the cause was not looked for.
 The reads' p99 is what bounds the rate. In the third series their median was 4.0 to 4.5 ms, against the old commit's 3.2 to 3.7 at its lower rates.
 
-The fifth series is the headline. Its rule was set beforehand: after two misses of the limits, lower the rate by 30,000 and count three new runs.
+The fifth series had a rule that was set beforehand: after two misses of the limits, lower the rate by 30,000 and count three new runs.
 
 | Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits |
 |---|---|---|---|---|---|---|---|---|
@@ -79,9 +79,33 @@ The fifth series is the headline. Its rule was set beforehand: after two misses 
 - The nodes took 4.6 cores for the slow handles' 40,000 requests/s, and 4.7 for sixteen handles' 115,000.
 - With the short `history`, the probe `compaction_dropped_old_versions` had 3, 2 and 2 hits on the nodes. After the traffic, the first index row could still be read as of 45 s before, so not every range had been collected up to the setting.
 
+The sixth series is the headline. It gave both commits one rate, and nothing followed its runs.
+
+| Commit | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Longest wait, s | Failed | Within the limits | Lease moves a second; failed moves |
+|---|---|---|---|---|---|---|---|---|---|
+| `72cf4eef` | 230,000 | 1185452332 | 3 | 40,121 | 7.5; 40.2 | 4.4 | 0 | Yes | 482; 1,258 |
+| `3d9c699c` | 230,000 | 1347358619 | 1 | 44,841 | 8.5; 32.3 | 3.5 | 0 | Yes | 496; 230 |
+| `72cf4eef` | 230,000 | 2240098025 | 2 | 40,624 | 6.9; 34.1 | 3.2 | 0 | Yes | 483; 1,190 |
+| `3d9c699c` | 230,000 | 2492382211 | 1 | 42,890 | 8.9; 37.1 | 3.5 | 0 | Yes | 495; 315 |
+| `72cf4eef` | 230,000 | 2133047604 | 2 | 40,271 | 7.0; 34.1 | 4.1 | 0 | Yes | 484; 1,169 |
+| `3d9c699c` | 230,000 | 100476338 | 1 | 44,173 | 8.5; 32.6 | 3.1 | 0 | Yes | 494; 346 |
+
+- A wrong guess: we had kept the old commit at 200,000 because it had failed above that on busy hosts. It holds 230,000 with room, and the fifth series' gain of 22% is 10% at one rate.
+- Its reads are faster: a median of 3.0 to 3.2 ms against 3.9 to 4.1. So its top rate may be the higher one, which was not tried.
+- A holder now checks its target's backlog before it hands a lease over. That cost no moves: those made and those that failed add up to 500 a second in each run, and none was refused. When the failures came was not recorded.
+
 ## The standby
 
-The drill of 10 GB with kills ran at `7b96dcf1` with `--duration 130s`, to see the lag pass its peak.
+The drill of 10 GB with kills ran with `--duration 130s`, to see the lag pass its peak. The manual's two runs are of `d29ce1ee`, whose product is that of `3d9c699c`.
+
+| Seed | Wait | Whole run, s | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | Equal fingerprints | The primary's p99: reads, transactions, ms |
+|---|---|---|---|---|---|---|---|
+| 3502651208 | 8 | 301 | 42.8, 3.5, 9.5 | 471, 1,163 | 1.94 | 12 of 12 | 13.8, 53.5 |
+| 1602427197 | 24 | 306 | 40.9, 3.9, 9.7 | 454, 1,142 | 2.11 | 12 of 12 | 15.1, 55.5 |
+
+Each killed the node with the standby's job five times and once more in the promotion, and the blob server five times. That is short of the seven crashes that had parked the job, so only the bug's test shows its fix.
+
+These ran at `7b96dcf1`, before that fix:
 
 | Seed | Wait | Whole run, s | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | Equal fingerprints | The primary's p99: reads, transactions, ms |
 |---|---|---|---|---|---|---|---|
