@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -53,6 +54,19 @@ type node struct {
 	book     *account.Book
 	listener *pipeListener
 	kill     func()
+	// fetched counts the pieces of blocks that it has been sent.
+	fetched atomic.Int64
+}
+
+// fetch gives a block that never ends, a byte each second.
+func (n *node) fetch(ctx context.Context, _ wire.StoreID, _ *wire.Fetch, take func([]byte) error) error {
+	for pace.Sleep(ctx, time.Second) {
+		n.fetched.Add(1)
+		if err := take([]byte{0}); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConfig)) {
@@ -68,7 +82,7 @@ func simulate(t *testing.T, test func(*cluster), options ...func(*route.NodeConf
 			}
 			n.router = route.NewNode(config)
 			n.budget = admission.NewController(admission.Cost{Calls: maxInFlight, Bytes: budgetBytes, Rows: 100_000})
-			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget})
+			n.server = kvservice.Start(kvservice.Config{Store: n.store, Router: n.router, Admission: n.budget, Fetch: n.fetch})
 			n.book = account.NewBook(account.Limits{Bytes: budgetBytes}, nil)
 			rpcServer := rpc.NewServer(rpc.Options{Book: n.book})
 			n.server.Register(rpcServer)

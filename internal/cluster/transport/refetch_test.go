@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/known"
+)
+
+func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
+	if known.Issue(t, "A lease move can send an import's rows over a slow link twice") {
+		return
+	}
+	simulate(t, func(t *testing.T, w *world) {
+		leader, follower := w.start(1), w.start(2)
+		leader.fetchTime.Store(int64(time.Second))
+		for other := range uint64(fetchesPerPeer) {
+			leader.Send(2, appendOf(2+other, 9, largeBytes))
+		}
+		synctest.Wait()
+		leader.Send(2, appendOf(1, 1, largeBytes))
+		time.Sleep(time.Second / 2)
+		follower.has.Store(1) // as from the range's next leader
+		time.Sleep(time.Minute)
+		require.Equal(t, fetchesPerPeer+1, follower.drain())
+		require.EqualValues(t, fetchesPerPeer, leader.served.Load())
+	})
+}
