@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [the fleet](../measurements/fleet-main-job.md), one slow or paused node delayed every request. We blamed the 16,384 places of `DB.Go`, which all nodes share.
+On [the fleet](../measurements/fleet-main-job.md), one slow or paused node seemed to delay every request. We blamed the 16,384 places of `DB.Go`, which all nodes share.
 That was one cause of three. The second showed when a program that bounds nothing was delayed too, and the third only on real cores.
 
 | Cause | What was chosen |
