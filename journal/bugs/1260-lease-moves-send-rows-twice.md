@@ -6,8 +6,8 @@ It then failed in 5 of 160 runs, of which five to ten at a time shared two or fi
 **Cause.** The node's own fetches fill its link. After about 6 s it [finds itself slow](../decisions/slow-nodes.md), and gives its leases away. Up to twelve fetches share the link, so each block
 takes 6 to 9 s, and often none is in by then. Such a node replicates nothing, and sends only the one block of its own task. Two kinds of bytes are wasted:
 
-- **Blocks.** It fetches to their end the blocks that it was offered as holder, though it can no longer ingest them. The new holder does, and the same rows come again as log entries.
-- **Entries.** When a lease moves, the old leader and the new both announce an entry. A follower looks in its log before it waits for its turn to fetch, and not after.
+- **Blocks.** It fetched to their end the blocks that it was offered as holder, though it could no longer ingest them. The new holder did, and the same rows came again as log entries.
+- **Entries.** When a lease moves, the old leader and the new both announce an entry. A follower looked in its log before it waited for its turn to fetch, and not after.
   And it keeps a queue for each peer, so both fetches can run at once.
 
 | MB received: mean (most) | 67 runs in which it sent under 5 MB | The other 93 |
@@ -25,8 +25,8 @@ But it allows 12 MB of sorted rows, where the node mostly takes 3.7. To correct 
 
 **Cost.** Only the link's time: no row is lost or stored twice. A node fetches six blocks at once, so it wastes at most 24 MiB of them each time that it gives its leases away.
 
-**Open,** as a [known issue](../../docs/known-issues.md). Two small changes were tried: to give up a block once another node has the lease, and to look in the log again after the wait.
-With them none of 162 runs failed, and the worst received 1.40 times the estimate, against 1.67 without them and a limit of 1.5. But they save only a third of the waste in the first column, 9.5 MB against 14.2,
+**Fix, in part.** A node gives up a block once another has the lease, and looks in its log again after the wait. The rest is a [known issue](../../docs/known-issues.md).
+With these changes none of 162 runs failed, and the worst received 1.40 times the estimate, against 1.67 without them and a limit of 1.5. But they save only a third of the waste in the first column, 9.5 MB against 14.2,
 since most of a block has come when the lease leaves. To fetch blocks one after another over a slow link should save more, and was not tried.
 
-**Tests.** `TestNodeStopsFetchingABlockOnceItsLeaseHasMoved` and `TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain` are expected to fail.
+**Tests.** `TestNodeStopsFetchingABlockOnceItsLeaseHasMoved` and `TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain`. `TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce` is expected to fail.

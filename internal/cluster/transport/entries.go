@@ -178,6 +178,12 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		return err
 	}
 	defer freeSlot()
+	// The wait may have been long enough for a new leader to send the same entries.
+	if instead := t.store.Substitute(t.ctx, m); instead != nil {
+		probeNotNeeded.Hit()
+		t.store.Deliver(from, []*wire.RangeMessage{instead})
+		return nil
+	}
 	cost := admission.Cost{Bytes: 2 * int64(m.Withheld.Bytes)} // The log copies them into its frame.
 	if err := t.cfg.Admission.Acquire(t.ctx, admission.Replication, cost); err != nil {
 		return err

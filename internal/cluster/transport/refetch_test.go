@@ -11,9 +11,6 @@ import (
 )
 
 func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
-	if known.Issue(t, "A lease move can send an import's rows over a slow link twice") {
-		return
-	}
 	simulate(t, func(t *testing.T, w *world) {
 		leader, follower := w.start(1), w.start(2)
 		leader.fetchTime.Store(int64(time.Second))
@@ -27,5 +24,23 @@ func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, fetchesPerPeer+1, follower.drain())
 		require.EqualValues(t, fetchesPerPeer, leader.served.Load())
+	})
+}
+
+func TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce(t *testing.T) {
+	if known.Issue(t, "A lease move can send an import's rows over a slow link twice") {
+		return
+	}
+	simulate(t, func(t *testing.T, w *world) {
+		old, next, follower := w.start(1), w.start(2), w.start(3)
+		for _, leader := range []*end{old, next} {
+			leader.fetchTime.Store(int64(time.Second))
+			leader.Send(3, appendOf(1, 1, largeBytes))
+			time.Sleep(time.Second / 4)
+		}
+		<-follower.messages
+		follower.has.Store(1)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, old.served.Load()+next.served.Load())
 	})
 }

@@ -1,7 +1,9 @@
 package kvservice
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -74,8 +76,11 @@ func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Respons
 	}
 	whole := req.CloneVT()
 	whole.ImportStep.Offer = nil
-	if whole.ImportStep.Block, err = s.fetchBlock(ctx, offer); err == nil {
+	if whole.ImportStep.Block, err = s.fetchBlock(ctx, req.Key, offer); err == nil {
 		err = checkImportStep(whole.ImportStep)
+	}
+	if errors.Is(err, errLeaseLeft) {
+		return cmp.Or(s.redirect(req), &wire.Response{Redirect: true})
 	}
 	if err != nil {
 		return wire.Failure(err)
@@ -105,9 +110,15 @@ func (s *Server) redirect(req *wire.Request) *wire.Response {
 	return nil
 }
 
-func (s *Server) fetchBlock(ctx context.Context, offer *wire.Offer) ([]byte, error) {
+var errLeaseLeft = errors.New("another node has taken the lease")
+
+func (s *Server) fetchBlock(ctx context.Context, key []byte, offer *wire.Offer) ([]byte, error) {
 	var block []byte
 	err := s.offers.fetch(ctx, offer.Store, &wire.Fetch{Block: offer.Id}, func(piece []byte) error {
+		// A lease that has only lapsed may come back, and the block would have to start again.
+		if holder := s.store.Lookup(key, false).GetHolder(); holder != 0 && holder != s.node.Self {
+			return errLeaseLeft
+		}
 		if block == nil { // It takes no memory while it waits for its turn.
 			block = rows.Bulk(int(offer.Bytes))
 		}
@@ -117,6 +128,8 @@ func (s *Server) fetchBlock(ctx context.Context, offer *wire.Offer) ([]byte, err
 	switch {
 	case ctx.Err() != nil:
 		return nil, errNotServing
+	case errors.Is(err, errLeaseLeft):
+		return nil, err
 	case err != nil:
 		return nil, api.Errorf(api.Code_NOT_FOUND, "node %d cannot fetch rows from node %d: %v", wire.NodeOf(s.node.Self), wire.NodeOf(offer.Store), err)
 	case len(block) != int(offer.Bytes):

@@ -7,13 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestNodeStopsFetchingABlockOnceItsLeaseHasMoved(t *testing.T) {
-	if known.Issue(t, "A lease move can send an import's rows over a slow link twice") {
-		return
-	}
 	simulate(t, func(c *cluster) {
 		step := &wire.ImportStep{Import: 1, Step: wire.ImportStep_INGEST, Offer: &wire.Offer{Store: 4, Id: 1, Bytes: 1000}}
 		ctx := c.within(time.Minute)
