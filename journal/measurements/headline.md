@@ -123,6 +123,36 @@ Seed 812949889 then met a full disk as it loaded, presumably from the stopped ru
 At `98fbc3ee`, seed 360939973 waited 797 s for its cores and was stopped after 800 s, with its stacks. It had waited nine minutes for [the standby's job to get a node](../bugs/1180-standby-parked-by-crashes.md).
 Its primary was up to 42 s behind its clients, and the lag had reached 33 s when the traffic ended.
 
+## The chain of 20 GB
+
+`bench heavychain --rows 100000000 --churn 1.52 --seed 651139651 --keep DIR` built it at `3d9c699c`, in 423 s with 9 s of waiting. The same with `--repeats 1 --times 0` then ran three times.
+Each restore had exactly the 106,799,594 rows.
+
+| Wait | One full backup: s, core-s | The chain's end | Ratio of times, of CPU |
+|---|---|---|---|
+| 20 | 46.6, 254 | 33.1, 253 | 0.71, 1.00 |
+| 0.4 | 21.7, 189 | 43.0, 262 | 1.99, 1.39 |
+| 0.3 | 32.1, 179 | 30.4, 246 | 0.95, 1.37 |
+
+We had published a ratio of 0.7, which only the first pair repeats. Either restore can leave half of the cores idle. The shared disk is a suspect, and was not watched. The fastest runs of the two differ by 1.4 times, which would miss the target.
+
+## Peer size
+
+These ran between and after those restores, on their machine and commit. No request failed.
+
+| Handles | Offered | Seed | Wait | Per core-second | p99 of reads; transactions, ms | Cores: nodes, clients | Within the limits |
+|---|---|---|---|---|---|---|---|
+| 1 | 200,000 | 3727765606 | 0.1 | 113,917 | 11.5; 22.5 | 2.0, 2.9 | No |
+| 64 | 350,000 | 3949472914 | 34 | 74,068 | 9.7; 25.6 | 5.4, 15.6 | Yes |
+| 1 | 200,000 | 3352112060 | 0.1 | 122,970 | 10.5; 20.7 | 1.9, 2.5 | No |
+| 64 | 350,000 | 1273846496 | 10 | 75,806 | 9.6; 25.2 | 5.3, 15.4 | Yes |
+| 1 | 200,000 | 3163430447 | 0.1 | 125,702 | 9.9; 20.1 | 1.8, 2.5 | Yes |
+| 64 | 350,000 | 765608401 | 3 | 78,076 | 9.3; 24.6 | 5.1, 15.0 | Yes |
+| 1 | 350,000 | 1432132456 | 0.3 | 131,545 | 14.5; 27.3 | 3.0, 5.2 | No |
+| 1 | 560,000 | 2872756712 | 0.6 | 147,614 | 13.1; 27.1 | 4.3, 9.9 | No |
+| 1 | 350,000 | 2225316689 | 3 | 121,782 | 17.4; 34.1 | 3.3, 6.2 | No |
+| 1 | 350,000 | 1488650472 | 17 | 102,350 | 26.6; 50.4 | 3.9, 7.8 | No |
+
 ## A partner's file, and purges
 
 These followed the drills, on their machine and commit. None had half a second of waiting. Memory is the largest server's peak.
