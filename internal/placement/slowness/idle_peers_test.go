@@ -1,0 +1,34 @@
+package slowness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/known"
+)
+
+// robbedBeside returns the verdict on a node whose host has taken half of its time for 30 s.
+// Of its 14 peers, so many are slow, and idle for want of leases. The rest are sound, and as busy as it is.
+func robbedBeside(idle int) Verdict {
+	c := newCluster(make([]int, 15)...)
+	for _, n := range c.nodes[1 : 1+idle] {
+		n.Write, n.Cores = 450*ms, sound.Cores/4
+	}
+	c.run(5 * time.Second)
+	c.nodes[0].Stolen = 500 * ms
+	c.run(30 * time.Second)
+	return c.nodes[0].verdict
+}
+
+func TestRobbedNodeIsFoundWhileMostPeersAreBusy(t *testing.T) {
+	require.Equal(t, Verdict{Cause: CPU}, robbedBeside(6))
+}
+
+func TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle(t *testing.T) {
+	if known.Issue(t, "A node that is short of CPU can keep its leases while other nodes are slow") {
+		return
+	}
+	require.Equal(t, Verdict{Cause: CPU}, robbedBeside(7))
+}
