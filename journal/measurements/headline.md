@@ -153,6 +153,19 @@ These ran between and after those restores, on their machine and commit. No requ
 | 1 | 350,000 | 2225316689 | 3 | 121,782 | 17.4; 34.1 | 3.3, 6.2 | No |
 | 1 | 350,000 | 1488650472 | 17 | 102,350 | 26.6; 50.4 | 3.9, 7.8 | No |
 
+We had expected the 5.6 ms of `99528cfd`'s reads from one handle. To tell the machine from the code, another then ran it at 200,000 in turn with the old commit. No request failed.
+
+| Commit | Seed | Wait | Per core-second | Reads' median, ms | p99 of reads; transactions, ms | Within the limits |
+|---|---|---|---|---|---|---|
+| `72cf4eef` | 990827289 | 0.2 | 87,537 | 2.1 | 9.3; 20.9 | Yes |
+| `f25a05fb` | 2077282714 | 0.2 | 118,368 | 2.8 | 10.1; 20.4 | No |
+| `72cf4eef` | 1077674080 | 0.2 | 93,504 | 2.0 | 8.2; 18.7 | Yes |
+| `f25a05fb` | 1300725972 | 0.8 | 101,302 | 3.1 | 13.0; 24.8 | No |
+| `72cf4eef` | 3076299977 | 0.4 | 85,945 | 2.1 | 9.0; 20.1 | Yes |
+| `f25a05fb` | 4121517074 | 0.2 | 117,610 | 2.8 | 10.8; 21.6 | No |
+
+The reads' median is 0.8 ms higher, as at machine size. The cause was not traced.
+
 ## A partner's file, and purges
 
 These followed the drills, on their machine and commit. None had half a second of waiting. Memory is the largest server's peak.
