@@ -15,7 +15,7 @@ Three of their four records [failed](#what-failed) on time, and one of those als
 | Suite | [The fault suite](../../docs/testing.md#faults-on-real-processes), with `--wide --harsh` and with `--apart` |
 | Tests | The project's own, where nothing independent exists |
 
-"Held" means in those runs. It says nothing of situations that they do not reach: other testers' aimed scenes and reviews have found most bugs, and random records few.
+"Held" means in those runs. It says nothing of situations that they do not reach: aimed scenes and reviews have found most bugs, and random records few.
 
 ## Verdicts
 
@@ -128,15 +128,19 @@ All had ten cores of a shared 32-core virtual machine, with scenes or tests besi
 | 31 scenes, and the drill of N34 | 3d9c699c | | | Passed |
 | Tests of the runbook, the fixtures and the thin clients | 3d9c699c | | | Passed |
 
+One change came after all of these: [a change to the Go client's batches was undone](../bugs/1131-lease-moves-fail-a-hot-keys-commits.md), which leaves those two files as they were before it.
+
+The simulator passed 5,000 new seeds, half at 3d9c699c and half at f25a05fb: 70001 to 72000, 1070001 to 1071000, 2170001 to 2171400 and 3070001 to 3070600.
+
 ### What failed
 
 | Run | What happened |
 |---|---|
 | Seeds 12202 and 12204 | A write waited 8.3 and 8.5 s, where the recorder allows 5. A node was killed about 0.3 s before another, which had crashed, served again. [The guarantees](../../docs/guarantees.md#p9-old-and-empty-disks) let their ranges wait. The last two checks met the same |
 | Seeds 12205 and 12206 | A write waited 8.4 and 8.1 s, after the same kind of fault. These nodes' logs were not read |
-| Seed 12205 | A replay saw one commit but not another, and no timestamp has that state. The two shared no key and had the same timestamp, and the second was not yet acknowledged. The run was thrown away, and the next saw both. P2 allows that of an early read, but the checker excuses only those of attempts that may have failed. The record cannot show that the first commit was still pending when it was fetched, and no second reader has judged this |
-| Seed 12204 | A get waited 15 s though its range was not among those that awaited a dead node. A transaction had written its key, and was to be decided by a range that did. The get then gave that commit's value. That is by design, but the guarantees speak only of the ranges that wait |
-| The odd replica, at 53d9e241 | **Ten gets gave the altered value after the finding,** when a merge gave its keys to a range that its node held. Another tester had just found that, and 593b4e9d fixes it. Without the merge, the scene had passed |
+| Seed 12205 | A replay saw one commit but not another, and no timestamp has that state. The two shared no key and had the same timestamp, and the second was not yet acknowledged. The run was thrown away, and the next saw both. P2 allows that of an early read, but the checker excuses only those of attempts that may have failed. The record cannot show that the first commit was still pending when it was fetched. A second reader agrees that the state is that of a serial order, and so no wrong answer |
+| Seed 12204 | A get waited 15 s though its range was not among those that awaited a dead node. A transaction had written its key, and was to be decided by a range that did. The get then gave that commit's value. That is by design, and the guarantees now say so |
+| The odd replica, at 53d9e241 | **Ten gets gave the altered value after the finding,** when a merge gave its keys to a range that its node held. Another trial had just found that, and 593b4e9d fixes it. Without the merge, the scene had passed |
 | `recover --whole`, at 53d9e241 | No row was wrong, but the scene demands that some commit is kept. An idle range of the cluster's own tables put the whole time before all 6,320. The scene now writes there too |
 | Two new scenes, at bacae338 | One founded a cluster beside another's stores, and one upgraded a cluster in its first second. The program rightly refused both |
 

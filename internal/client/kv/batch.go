@@ -48,7 +48,6 @@ type waiter struct {
 	deadline time.Duration
 	turn     chan *handover
 	guest    *guest
-	again    bool
 }
 
 // handover is what a transaction gets from the one before it.
@@ -67,12 +66,6 @@ var turnedAway = &handover{}
 // join waits for the caller's turn. Without a handover it must ask for the lock itself, and without a batch it
 // is on its own.
 func (bs *batches) join(ctx context.Context, key []byte, as *guest) (*batch, *handover) {
-	return bs.enter(ctx, key, as, false)
-}
-
-// enter is join, except that a transaction which has had a turn in vain goes before those that have had none. A lease
-// move can fail hundreds of a key's commits at once, and each that then asked for the lock alone would keep it for a round trip.
-func (bs *batches) enter(ctx context.Context, key []byte, as *guest, again bool) (*batch, *handover) {
 	bs.mu.Lock()
 	b := bs.byKey[string(key)]
 	if b == nil {
@@ -83,15 +76,11 @@ func (bs *batches) enter(ctx context.Context, key []byte, as *guest, again bool)
 		bs.mu.Unlock()
 		return b, nil
 	}
-	w := &waiter{came: time.Now(), turn: make(chan *handover, 1), guest: as, again: again}
+	w := &waiter{came: time.Now(), turn: make(chan *handover, 1), guest: as}
 	if deadline, has := ctx.Deadline(); has {
 		w.deadline = deadline.Sub(b.born)
 	}
-	place := len(b.waiting)
-	for again && place > 0 && !b.waiting[place-1].again {
-		place--
-	}
-	b.waiting = slices.Insert(b.waiting, place, w)
+	b.waiting = append(b.waiting, w)
 	bs.mu.Unlock()
 
 	patience := time.NewTicker(batchPatience)

@@ -37,10 +37,9 @@ func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 }
 
 func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
-	// Later runs ask for themselves, since their locks last longer.
-	if tx.claim.Conflicts <= 1 {
+	if tx.claim.Conflicts == 0 {
 		var from *handover
-		tx.batch, from = tx.db.batches.enter(tx.ctx, key, nil, tx.claim.Conflicts > 0)
+		tx.batch, from = tx.db.batches.join(tx.ctx, key, nil)
 		if from != nil {
 			return tx.takeOver(key, from), nil
 		}
