@@ -128,7 +128,7 @@ All had ten cores of a shared 32-core virtual machine, with scenes or tests besi
 | 31 scenes, and the drill of N34 | 3d9c699c | | | Passed |
 | Tests of the runbook, the fixtures and the thin clients | 3d9c699c | | | Passed |
 
-One change came after all of these: [a change to the Go client's batches was undone](../bugs/1131-lease-moves-fail-a-hot-keys-commits.md), which leaves those two files as they were before it.
+One change came after all of these: [a change to the Go client's batches was undone](../bugs/1131-lease-moves-fail-a-hot-keys-commits.md), which leaves those two files as they were before it. That is d642c529. Its author ran the recorder on it, unchanged: seed 12207 passed, with 323,311 operations and 39 faults.
 
 The simulator passed 5,000 new seeds, half at 3d9c699c and half at f25a05fb: 70001 to 72000, 1070001 to 1071000, 2170001 to 2171400 and 3070001 to 3070600.
 
