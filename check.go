@@ -89,9 +89,6 @@ func (db *DB) checkRange(ctx context.Context, req *api.CheckRangesRequest) (*api
 			return nil, err
 		}
 		resp, err := api.NewChecksClient(conn).CheckRanges(ctx, req)
-		if lacksCall(err) {
-			return nil, api.Errorf(api.Code_REFUSED, "ranges cannot be checked until every node runs this release; finish the upgrade")
-		}
 		if last || !api.HasCode(err, api.Code_UNAVAILABLE) {
 			return resp, err
 		}

@@ -50,34 +50,19 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 		if j.Error.GetCode() == api.Code_UNAVAILABLE && repeatable() && jobs < maxJobs {
 			continue
 		}
-		result, err := importResult(j)
-		return result, unlessTooOld(err)
+		return importResult(j)
 	}
 }
 
-// checkImport keeps a spec from nodes of an earlier release, which would ignore what they do not know of it.
+// checkImport has a node refuse a bulk change's bad options before any input is read.
 func (db *DB) checkImport(ctx context.Context, spec *api.ImportSpec) error {
 	if !spec.NeedsCheck() {
 		return nil
 	}
 	return db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := api.NewImportsClient(conn).CheckImport(ctx, spec)
-		return unlessTooOld(err)
+		return err
 	})
-}
-
-// lacksCall reports whether an error is gRPC's own for a call that a node does not have.
-func lacksCall(err error) bool {
-	return api.HasCode(err, api.Code_INTERNAL) && (strings.HasPrefix(err.Error(), "unknown method") || strings.HasPrefix(err.Error(), "unknown service"))
-}
-
-// unlessTooOld explains the error of a node of an earlier release, which lacks the calls for bulk changes, and takes a
-// batch with a deletion for a malformed one. Its codes say neither.
-func unlessTooOld(err error) error {
-	if lacksCall(err) || api.HasCode(err, api.Code_INVALID) && strings.HasPrefix(err.Error(), "a batch of rows is malformed") {
-		return api.ErrNoBulkChanges()
-	}
-	return err
 }
 
 // toItsEnd fails an input that may have stopped early with no error: one that panics or exits its goroutine, or that

@@ -75,7 +75,7 @@ func (db *DB) setPurgeSchedule(ctx context.Context, s PurgeSchedule) (existed bo
 			return t.take(ctx, api.NewAdminClient(conn), func(next uint64) error {
 				resp, err := api.NewImportsClient(conn).SetPurgeSchedule(ctx, &api.SetPurgeScheduleRequest{Schedule: schedule, NextRevision: next})
 				existed = existed || resp.GetExisted()
-				return unlessTooOld(err)
+				return err
 			})
 		})
 	})
@@ -87,7 +87,7 @@ func (db *DB) PurgeSchedules(ctx context.Context) (schedules []PurgeSchedule, er
 	var resp *api.ListPurgeSchedulesResponse
 	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		resp, err = api.NewImportsClient(conn).ListPurgeSchedules(ctx, &api.ListPurgeSchedulesRequest{})
-		return unlessTooOld(err)
+		return err
 	})
 	for _, s := range resp.GetSchedules() {
 		schedule := PurgeSchedule{Span: Span{s.Keys.Start, s.Keys.End}, OlderThan: time.Duration(s.OlderThan), Every: time.Duration(s.Every), Suspended: s.Suspended}

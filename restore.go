@@ -83,19 +83,6 @@ func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (J
 		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun, Expect: o.Expect,
 		ReplaceSpan: o.ReplaceSpan,
 	}
-	// A node of an earlier release would ignore these options. One protocol version brought both.
-	if len(o.Expect) > 0 || o.ReplaceSpan {
-		known, err := callBackups(ctx, db, api.BackupsClient.GetLastLink, &api.GetLastLinkRequest{Url: url})
-		switch {
-		case err != nil:
-			return 0, err
-		case known.ChecksHeads:
-		case o.ReplaceSpan:
-			return 0, api.ErrNoBulkChanges()
-		default:
-			return 0, chain.CannotExpect()
-		}
-	}
 	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := api.NewRestoresClient(conn).StartRestore(ctx, req)
 		return err

@@ -313,7 +313,7 @@ type GetLastLinkResponse struct {
 	Chain uint32 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	Link  uint32 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
 	Head  string `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	// All nodes heed StartRestoreRequest.expect. Those of protocol 4 ignore it.
+	// Always set. Without it, a client of protocol 5 sends no StartRestoreRequest.expect.
 	ChecksHeads   bool `protobuf:"varint,4,opt,name=checks_heads,json=checksHeads,proto3" json:"checks_heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

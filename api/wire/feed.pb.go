@@ -546,59 +546,6 @@ func (x *PositionRecordsResponse) GetExpired() bool {
 	return false
 }
 
-// PositionRecordsExpired is the row that tells a node of protocol version 4 the same, of all positions up to a time.
-type PositionRecordsExpired struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Until         uint64                 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PositionRecordsExpired) Reset() {
-	*x = PositionRecordsExpired{}
-	mi := &file_api_wire_feed_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PositionRecordsExpired) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PositionRecordsExpired) ProtoMessage() {}
-
-func (x *PositionRecordsExpired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PositionRecordsExpired.ProtoReflect.Descriptor instead.
-func (*PositionRecordsExpired) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *PositionRecordsExpired) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PositionRecordsExpired) GetUntil() uint64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
 // Step adds to a count for all keys from its own on. The count is one for idle keys, and zero for others.
 type IdleResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +557,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +569,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +612,7 @@ type RecordedLineage_Peer struct {
 
 func (x *RecordedLineage_Peer) Reset() {
 	*x = RecordedLineage_Peer{}
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +624,7 @@ func (x *RecordedLineage_Peer) String() string {
 func (*RecordedLineage_Peer) ProtoMessage() {}
 
 func (x *RecordedLineage_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,10 +714,7 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	" \x01(\fR\x05proof\"\x18\n" +
 	"\x16PositionRecordsRequest\"3\n" +
 	"\x17PositionRecordsResponse\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired\"H\n" +
-	"\x16PositionRecordsExpired\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x06R\x05until2I\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired2I\n" +
 	"\x04Feed\x12A\n" +
 	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -786,7 +730,7 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 	return file_api_wire_feed_proto_rawDescData
 }
 
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_wire_feed_proto_goTypes = []any{
 	(*IdleRequest)(nil),             // 0: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),            // 1: waybill.wire.IdleResponse
@@ -795,26 +739,25 @@ var file_api_wire_feed_proto_goTypes = []any{
 	(*Cursor)(nil),                  // 4: waybill.wire.Cursor
 	(*PositionRecordsRequest)(nil),  // 5: waybill.wire.PositionRecordsRequest
 	(*PositionRecordsResponse)(nil), // 6: waybill.wire.PositionRecordsResponse
-	(*PositionRecordsExpired)(nil),  // 7: waybill.wire.PositionRecordsExpired
-	(*IdleResponse_Step)(nil),       // 8: waybill.wire.IdleResponse.Step
-	(*RecordedLineage_Peer)(nil),    // 9: waybill.wire.RecordedLineage.Peer
-	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
+	(*IdleResponse_Step)(nil),       // 7: waybill.wire.IdleResponse.Step
+	(*RecordedLineage_Peer)(nil),    // 8: waybill.wire.RecordedLineage.Peer
+	(*LogPosition)(nil),             // 9: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	5,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
-	3,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
-	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	6,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
-	10, // 5: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	9,  // 6: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
-	0,  // 7: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1,  // 8: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	8,  // [8:9] is the sub-list for method output_type
-	7,  // [7:8] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3, // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	5, // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
+	3, // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
+	7, // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	6, // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
+	9, // 5: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	8, // 6: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	0, // 7: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	1, // 8: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -829,7 +772,7 @@ func file_api_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -247,8 +247,6 @@ type SupportRequest struct {
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The nanoseconds that the requester's last write took.
 	WriteTime int64 `protobuf:"varint,9,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
-	// Always set. Without it, a node of protocol 4 would vouch for its own replicas by an unsafe rule.
-	WeighsDoubt bool `protobuf:"varint,10,opt,name=weighs_doubt,json=weighsDoubt,proto3" json:"weighs_doubt,omitempty"`
 	// A majority of clocks has confirmed the requester's, as far as the monotonic clock has run since (T3).
 	ClockConfirmed bool `protobuf:"varint,11,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
 	// The requester's bound, if its clock has been set back from that, or else zero. There may be commits up to it (T2).
@@ -339,13 +337,6 @@ func (x *SupportRequest) GetWriteTime() int64 {
 		return x.WriteTime
 	}
 	return 0
-}
-
-func (x *SupportRequest) GetWeighsDoubt() bool {
-	if x != nil {
-		return x.WeighsDoubt
-	}
-	return false
 }
 
 func (x *SupportRequest) GetClockConfirmed() bool {
@@ -907,7 +898,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xcb\x03\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xae\x03\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -916,14 +907,13 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x1d\n" +
 	"\n" +
-	"write_time\x18\t \x01(\x03R\twriteTime\x12!\n" +
-	"\fweighs_doubt\x18\n" +
-	" \x01(\bR\vweighsDoubt\x12'\n" +
+	"write_time\x18\t \x01(\x03R\twriteTime\x12'\n" +
 	"\x0fclock_confirmed\x18\v \x01(\bR\x0eclockConfirmed\x12\"\n" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
-	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x10\v\"\xdc\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
 	"\n" +

@@ -93,7 +93,6 @@ func (m *SupportRequest) CloneVT() *SupportRequest {
 	r.Patient = m.Patient
 	r.Probe = m.Probe
 	r.WriteTime = m.WriteTime
-	r.WeighsDoubt = m.WeighsDoubt
 	r.ClockConfirmed = m.ClockConfirmed
 	r.SetBackFrom = m.SetBackFrom
 	r.Members = m.Members
@@ -523,16 +522,6 @@ func (m *SupportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.WeighsDoubt {
-		i--
-		if m.WeighsDoubt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.WriteTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTime))
@@ -1142,9 +1131,6 @@ func (m *SupportRequest) SizeVT() (n int) {
 	}
 	if m.WriteTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTime))
-	}
-	if m.WeighsDoubt {
-		n += 2
 	}
 	if m.ClockConfirmed {
 		n += 2
@@ -1906,26 +1892,6 @@ func (m *SupportRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WeighsDoubt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WeighsDoubt = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockConfirmed", wireType)
@@ -3680,26 +3646,6 @@ func (m *SupportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WeighsDoubt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WeighsDoubt = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockConfirmed", wireType)

@@ -1488,9 +1488,9 @@ type Scan struct {
 	Claim     *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The sender only wants to know where ranges and live rows lie, so a restore's target counts as empty and not as busy.
 	Survey bool `protobuf:"varint,7,opt,name=survey,proto3" json:"survey,omitempty"`
-	// The rows need no values. A holder of protocol 4 sends them all the same.
+	// The rows need no values.
 	KeysOnly bool `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	// If not zero, the rows are left out, and those committed at or before this are counted. A holder of protocol 4 sends them instead.
+	// If not zero, the rows are left out, and those committed at or before this are counted.
 	CountUpTo     uint64 `protobuf:"fixed64,21,opt,name=count_up_to,json=countUpTo,proto3" json:"count_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3401,8 +3401,6 @@ func (x *MergeStep) GetSummary() uint64 {
 type Collect struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Oldest uint64                 `protobuf:"fixed64,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	// Always set. Without it, a holder of protocol 4 refuses a step that takes a part of one key.
-	WithinKeys bool `protobuf:"varint,2,opt,name=within_keys,json=withinKeys,proto3" json:"within_keys,omitempty"`
 	// Response.resume_below of the last step, or zero.
 	Below uint64 `protobuf:"fixed64,3,opt,name=below,proto3" json:"below,omitempty"`
 	// Only raise the oldest time, and leave the garbage to compactions, unless imports must be settled.
@@ -3446,13 +3444,6 @@ func (x *Collect) GetOldest() uint64 {
 		return x.Oldest
 	}
 	return 0
-}
-
-func (x *Collect) GetWithinKeys() bool {
-	if x != nil {
-		return x.WithinKeys
-	}
-	return false
 }
 
 func (x *Collect) GetBelow() uint64 {
@@ -3857,13 +3848,11 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06FINISH\x10\x02\x12\t\n" +
 	"\x05ABORT\x10\x03\x12\b\n" +
 	"\x04THAW\x10\x04\x12\a\n" +
-	"\x03END\x10\x05\"p\n" +
+	"\x03END\x10\x05\"U\n" +
 	"\aCollect\x12\x16\n" +
-	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\x12\x1f\n" +
-	"\vwithin_keys\x18\x02 \x01(\bR\n" +
-	"withinKeys\x12\x14\n" +
+	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\x06R\x05below\x12\x16\n" +
-	"\x06unread\x18\x04 \x01(\bR\x06unread\"T\n" +
+	"\x06unread\x18\x04 \x01(\bR\x06unreadJ\x04\b\x02\x10\x03\"T\n" +
 	"\x06OwnIDs\x12#\n" +
 	"\runknown_until\x18\x01 \x01(\x06R\funknownUntil\x12%\n" +
 	"\x0ereceipts_after\x18\x02 \x01(\x06R\rreceiptsAfterB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"

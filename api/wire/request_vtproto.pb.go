@@ -879,7 +879,6 @@ func (m *Collect) CloneVT() *Collect {
 	}
 	r := new(Collect)
 	r.Oldest = m.Oldest
-	r.WithinKeys = m.WithinKeys
 	r.Below = m.Below
 	r.Unread = m.Unread
 	if len(m.unknownFields) > 0 {
@@ -3763,16 +3762,6 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x19
 	}
-	if m.WithinKeys {
-		i--
-		if m.WithinKeys {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Oldest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Oldest))
@@ -4874,9 +4863,6 @@ func (m *Collect) SizeVT() (n int) {
 	_ = l
 	if m.Oldest != 0 {
 		n += 9
-	}
-	if m.WithinKeys {
-		n += 2
 	}
 	if m.Below != 0 {
 		n += 9
@@ -11217,26 +11203,6 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Oldest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithinKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithinKeys = bool(v != 0)
 		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Below", wireType)
@@ -17614,26 +17580,6 @@ func (m *Collect) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Oldest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithinKeys", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithinKeys = bool(v != 0)
 		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Below", wireType)

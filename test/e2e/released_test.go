@@ -23,7 +23,7 @@ import (
 )
 
 // The commits of the releases.
-const firstRelease, secondRelease, lastRelease = "e96c8f4", "6de72b7", protocol.LastRelease
+const firstRelease, secondRelease, thirdRelease, lastRelease = "e96c8f4", "6de72b7", "72cf4eef", protocol.LastRelease
 
 func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
@@ -118,7 +118,7 @@ func stopAll(nodes []*process) {
 func requireBothVersions(t *testing.T, p *process, older int) {
 	t.Helper()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		require.Contains(t, p.stderr.String(), fmt.Sprint("version ", older))
+		require.Regexp(t, fmt.Sprint(`version(s \d to)? `, older), p.stderr.String())
 		require.Regexp(t, fmt.Sprint(`versions \d to `, protocol.Newest), p.stderr.String())
 	}, time.Minute, 20*time.Millisecond)
 }
@@ -129,7 +129,11 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 		release   string
 		protocol  int
 		noWayBack string
-	}{{firstRelease, protocol.V2, "has format version"}, {secondRelease, protocol.V3, "has format version|run a newer release"}} {
+	}{
+		{firstRelease, protocol.V2, "has format version"},
+		{secondRelease, protocol.V3, "has format version|run a newer release"},
+		{thirdRelease, protocol.V4, "run a newer release"},
+	} {
 		t.Run(from.release, func(t *testing.T) {
 			c, current, old := newMixedCluster(t), binary, buildReleased(t, from.release)
 			nodes := c.nodes(old)
@@ -141,7 +145,7 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 			requireBothVersions(t, joiner, from.protocol)
 			stopAll([]*process{joiner, nodes[0]})
 			reason := c.refusal(current)
-			require.Contains(t, reason, fmt.Sprintf("%v, and the node protocol version %d", protocol.Versions{}.OrOwn(), from.protocol))
+			require.Regexp(t, fmt.Sprintf(`%v, and the node protocol version(s \d to)? %d`, protocol.Versions{}.OrOwn(), from.protocol), reason)
 			require.Contains(t, reason, "Stop every node")
 
 			stopAll(nodes[1:])
@@ -169,12 +173,12 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 
 // U3: the third node is off, and may come back with the older program, which the second would still work beside.
 func TestUnfinishedUpgradeToTheLastReleasedProgramTakesAWholeStop(t *testing.T) {
-	c, older, last := newMixedCluster(t), buildReleased(t, secondRelease), buildReleased(t, lastRelease)
+	c, older, last := newMixedCluster(t), buildReleased(t, thirdRelease), buildReleased(t, lastRelease)
 	nodes := []*process{c.node(last, 0), c.node(last, 1), c.node(older, 2)}
 	startProgram(t, older, "init", "--endpoints", c.addresses[2]).requireExit(0)
 	c.output(last, "put", "k", "old")
 	stopAll([]*process{nodes[0], nodes[2]})
-	require.Contains(t, c.refusal(binary), "has not reached protocol version 4. Stop every node")
+	require.Contains(t, c.refusal(binary), "has not reached protocol version 5. Stop every node")
 
 	stopAll(nodes[1:2])
 	c.nodes(binary)

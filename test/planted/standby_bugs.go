@@ -82,7 +82,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"X7", "a promoted standby calls a lost commit not committed",
-		[]edit{{standbyHolder, "h.noteRestore(state, ts)", ""}},
+		[]edit{{standbyHolder, "noteRestore(state, ts)", ""}},
 		"./test/sim", standbyReads,
 	},
 	{

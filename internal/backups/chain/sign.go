@@ -30,11 +30,6 @@ func ParseHead(head string) ([]byte, error) {
 	return parsed, nil
 }
 
-// CannotExpect is the error for a restore with expected heads in a cluster some of whose nodes would ignore them.
-func CannotExpect() error {
-	return api.Errorf(api.Code_REFUSED, "a restore can expect a head only once every node is upgraded: finish the upgrade, or run `waybill backup verify --expect` first")
-}
-
 // Signer is a cluster's key. A nil one signs nothing.
 type Signer ed25519.PrivateKey
 

@@ -20,20 +20,22 @@ const (
 	V3 = 3
 	// V4, of release 72cf4eef, adds vouching by holders, signed chains and inquiries about imports.
 	V4 = 4
-	// V5 adds the features in feature.go.
+	// V5, of release c0f6c2cb, adds seals, authors, bulk changes, cursors, standbys and backup format 4.
 	V5 = 5
+	// V6 adds each Feature of this package.
+	V6 = 6
 )
 
 // The versions that this program speaks. Nodes work beside those of the last release only. Clients are built into
 // their users' programs, and so are served for longer.
 const (
 	OldestClient = V3
-	Oldest       = V4
-	Newest       = V5
+	Oldest       = V5
+	Newest       = V6
 )
 
 // LastRelease is the only one from which a cluster is upgraded a node at a time.
-const LastRelease = "72cf4eef"
+const LastRelease = "c0f6c2cb"
 
 // Versions is a range of versions, with both its ends.
 type Versions struct {

@@ -25,7 +25,7 @@ type verdict struct {
 	lacking, healed, gone, silent []wire.StoreID
 	// sole says that one which is lacking was some range's only voter.
 	sole bool
-	// answered has the present run of each store that named it. Those of protocol version 4 do not.
+	// answered has the present run of each store that named it.
 	answered map[wire.StoreID]uint64
 }
 

@@ -28,8 +28,6 @@ type Server struct {
 	Lacks       func([]*wire.LogPosition) bool
 	// Recorded answers for other stores, from the cluster's own tables.
 	Recorded func(context.Context, []*wire.Reached) (lacked, healed []wire.StoreID, _ error)
-	// WaivePositionRecords returns once no node refuses a position for want of its record.
-	WaivePositionRecords func(context.Context) error
 }
 
 // Idle implements wire.FeedServer.
@@ -84,7 +82,7 @@ func (s *Server) answerCheck(ctx context.Context, req *wire.IdleRequest) (resp *
 	case len(req.Unconfirmed) > 0:
 		resp.Lacked, resp.Healed, err = s.Recorded(ctx, req.Unconfirmed)
 	case req.PositionRecords != nil:
-		resp.PositionRecords, err = &wire.PositionRecordsResponse{Expired: true}, s.WaivePositionRecords(ctx)
+		resp.PositionRecords = &wire.PositionRecordsResponse{Expired: true}
 	}
 	return resp, err
 }

@@ -22,12 +22,6 @@ func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (u
 				return err
 			}
 			total.Add(page.counted)
-			// A holder of protocol 4 sends its rows instead.
-			for _, row := range page.Rows {
-				if row.Timestamp <= upTo {
-					total.Add(1)
-				}
-			}
 		}
 		return nil
 	})

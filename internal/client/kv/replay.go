@@ -30,10 +30,7 @@ var (
 	replayMissed = probe.New("replay_found_a_key_changed")
 )
 
-var (
-	errUnstaged  = api.Errorf(api.Code_CONFLICT, "the transaction's keys changed while it took their locks")
-	errOldHolder = api.Errorf(api.Code_CONFLICT, "the transaction's keys are contended, and their node is of protocol version 4")
-)
+var errUnstaged = api.Errorf(api.Code_CONFLICT, "the transaction's keys changed while it took their locks")
 
 // script is the keys that a function is expected to read. A replay reads them all before the function runs (X14).
 type script struct {
@@ -185,9 +182,6 @@ func (tx *Tx) lockHottest(holds uint64) (bool, error) {
 	resp, err := tx.lockSight(top, &wire.Get{Holds: holds, Early: !s.durable, Beside: besideAll(guests)})
 	if err != nil || resp.Unlocked {
 		return false, err
-	}
-	if len(guests) > 0 && resp.Chain == 0 {
-		return false, errOldHolder
 	}
 	if err := tx.welcome(guests, resp); err != nil {
 		return false, err

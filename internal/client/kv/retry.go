@@ -92,9 +92,6 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 			replays--
 			tx.spoilt = tx.stage(next)
 			if tx.spoilt != nil {
-				if tx.spoilt == error(errOldHolder) { //nolint:errorlint // Errors of one code count as the same.
-					replays = 0
-				}
 				return tx.spoilt
 			}
 			staged := time.Now()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
@@ -33,7 +32,7 @@ func (c cutting) wide() bool { return len(c.others) > fewRequests }
 // books reports whether the next attempt is to book first. That takes a round trip, so a first attempt does it only if many here have had to wait.
 func (t *transaction) books(parts cutting) bool {
 	return parts.wide() && !t.refusedAlone &&
-		(t.gaveWay != nil || t.contention.high()) && t.router.Has(protocol.Bookings) &&
+		(t.gaveWay != nil || t.contention.high()) &&
 		!slices.ContainsFunc(parts.others, func(p *part) bool { return t.router.Absent(p.key) })
 }
 

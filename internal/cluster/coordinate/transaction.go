@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -72,7 +71,7 @@ func (t *transaction) knownRoute(key []byte) (*wire.Route, error) {
 }
 
 func (t *transaction) mayShare() bool {
-	return slices.ContainsFunc(t.commit.Txn.Writes, (*wire.Write).MayShare) && t.router.Has(protocol.SharedCounters)
+	return slices.ContainsFunc(t.commit.Txn.Writes, (*wire.Write).MayShare)
 }
 
 // start makes the first attempt.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // A store runs on without the table's file. But one that forgot who the members are would take those that share its ranges for all
@@ -36,7 +35,7 @@ func (t *Table) KeepRoster(ctx context.Context, log Log) {
 	for last := false; !last; {
 		last = ctx.Err() != nil
 		changed := t.Changed()
-		if now := t.Since(0); t.Has(protocol.Roster) && !sameMembers(kept, now) {
+		if now := t.Since(0); !sameMembers(kept, now) {
 			for _, m := range now.Members {
 				m.AgeMs, m.Runs, m.RunsAt = math.MaxUint32, nil, 0 // The runs are most of a record, and soon out of date.
 			}

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -69,11 +68,7 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 	if err := r.catchUp(ctx, draft); err != nil {
 		return err
 	}
-	if has, err := r.Has(ctx, protocol.BackupFormat4); err != nil {
-		return err
-	} else if has {
-		draft.Format = chain.Version
-	}
+	draft.Format = chain.Version
 	draft.Job, draft.End, draft.Witnessed = r.handle.ID(), 0, true
 	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
 	// A full link holds history before it asks how much there is (B8).

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
@@ -126,8 +125,7 @@ func (s *Service) GetLastLink(ctx context.Context, req *api.GetLastLinkRequest) 
 	if err != nil {
 		return nil, err
 	}
-	checks, err := s.cfg.Has(ctx, protocol.ExpectedHeads)
-	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: chain.FormatHead(p.GetHead(), p.GetKey()), ChecksHeads: checks}, err
+	return &api.GetLastLinkResponse{Chain: p.GetChain(), Link: p.GetLink(), Head: chain.FormatHead(p.GetHead(), p.GetKey()), ChecksHeads: true}, nil
 }
 
 // Load is archive.Load with what the cluster knows: a chain that lacks a link which it published is damaged.

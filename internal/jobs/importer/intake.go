@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -33,8 +32,6 @@ type intake struct {
 	read   func(context.Context, emitFunc) error
 	// progress is told of each further number of rows.
 	progress func(rows uint64)
-	// mayDelete fails unless the cluster takes deletions.
-	mayDelete func() error
 }
 
 // sort adds all of an intake to the job's run set, or nothing of it.
@@ -45,7 +42,6 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	defer s.sorts.Release(1)
 	sorter := s.scratch.NewSorter(ctx)
 	defer sorter.Close()
-	in.mayDelete = sync.OnceValue(func() error { return s.checkUpgraded(ctx) })
 	batches, room := make(chan *api.ImportRows, batchesAhead), semaphore.NewWeighted(bytesAhead)
 	weight := func(batch *api.ImportRows) int64 { return int64(min(len(batch.Data)+16*len(batch.Lines), bytesAhead)) }
 	group, ctx := errgroup.WithContext(ctx)
@@ -100,9 +96,6 @@ func (in *intake) add(sorter *extsort.Sorter, batch *api.ImportRows) error {
 		}
 		order := orderOf(batch.Input, line)
 		if deleted {
-			if err := in.mayDelete(); err != nil {
-				return api.Errorf(api.AsError(err).Code, "%s: this row deletes its key: %v", source.Place(in.name(batch.Input), line), err)
-			}
 			order |= deletionBit
 		}
 		tagged = append(tagged[:len(tag)], key...)

@@ -65,7 +65,7 @@ func editSchedule(tx *kv.Tx, of *api.ImportSpec_Keys, edit func(*api.PurgeSchedu
 // SetPurgeSchedule implements api.ImportsServer.
 func (s *Service) SetPurgeSchedule(ctx context.Context, req *api.SetPurgeScheduleRequest) (*api.SetPurgeScheduleResponse, error) {
 	inTurn, of := s.cfg.InTurn(req.NextRevision), req.Schedule.GetKeys()
-	if err := cmp.Or(checkKeys(of), s.checkUpgraded(ctx)); err != nil {
+	if err := checkKeys(of); err != nil {
 		return nil, err
 	}
 	age := time.Duration(req.Schedule.OlderThan)

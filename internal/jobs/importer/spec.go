@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -18,22 +17,7 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
-	if spec.NeedsCheck() {
-		if err := s.checkUpgraded(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return &api.CheckImportResponse{}, s.checkPast(ctx, max(spec.UnchangedSince, spec.Purge.GetBefore()))
-}
-
-func (s *Service) checkUpgraded(ctx context.Context) error {
-	if s.cfg.Has == nil {
-		return nil
-	}
-	if has, err := s.cfg.Has(ctx, protocol.BulkChanges); has || err != nil {
-		return err
-	}
-	return api.ErrNoBulkChanges()
 }
 
 // checkPast refuses a time that no node's clock can have reached.

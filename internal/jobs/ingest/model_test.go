@@ -317,7 +317,7 @@ func (w *world) collect(t *rapid.T) {
 	w.backUp(t)
 	w.collected = len(w.moments) - 1
 	require.NoError(t, w.kv.Router().Each(w.ctx, span.Span{Start: w.key(0), End: w.key(modelKeys)}, 1, func(span.Span) *wire.Request {
-		return &wire.Request{Collect: &wire.Collect{Oldest: w.moments[w.collected].at, WithinKeys: true}}
+		return &wire.Request{Collect: &wire.Collect{Oldest: w.moments[w.collected].at}}
 	}, func(span.Span, *wire.Response) error { return nil }))
 }
 

@@ -12,7 +12,7 @@ import (
 // NewMirror returns a Writer for a standby's versions up to a time. Give it those with Mirror.
 func (p *Protocol) NewMirror(ctx context.Context, job uint64, until hlc.Timestamp) *Writer {
 	w := p.NewWriter(ctx, job, nil)
-	w.until, w.keepsAuthors = until, true // All nodes of a standby can read them.
+	w.until = until
 	return w
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -58,8 +57,6 @@ type Writer struct {
 	group    *errgroup.Group
 	id       uint64
 	progress func(rows uint64)
-	// keepsAuthors is not set during an upgrade, when some nodes could not read them.
-	keepsAuthors bool
 	// until, unless zero, makes the rows a standby's versions up to that time.
 	until hlc.Timestamp
 
@@ -88,7 +85,7 @@ type answer struct {
 func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows uint64)) *Writer {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangesAtOnce)
-	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress, keepsAuthors: p.router.Has(protocol.Authors)}
+	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
 	if last := p.lastAnswer.Load(); last != nil && last.id == id {
 		w.answered = make(chan struct{})
 		close(w.answered)
@@ -110,9 +107,7 @@ func (w *Writer) Delete(key []byte) error { return w.add(new(rows.Deletion(key))
 
 func (w *Writer) add(row *rows.Entry) error {
 	key := row.Key
-	if w.keepsAuthors {
-		row.Author = w.Author
-	}
+	row.Author = w.Author
 	if order := bytes.Compare(key, w.last); order < 0 || order == 0 && w.until == 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
 	}

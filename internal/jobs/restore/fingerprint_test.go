@@ -1,8 +1,6 @@
 package restore_test
 
 import (
-	"encoding/binary"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // B15, here and below.
@@ -43,31 +40,4 @@ func TestLinkThatLacksRowsFailsItsRestoreAndItsVerification(t *testing.T) {
 	_, err := archive.Verify(t.Context(), c.store(url))
 	require.ErrorIs(t, err, waybill.ErrDamaged)
 	require.ErrorContains(t, err, "the cluster had 200")
-}
-
-// U3.
-func TestChainTakesTheNewFormatOnlyOnceAllNodesReadIt(t *testing.T) {
-	var old atomic.Bool
-	c := seeded(t, 1, lastRelease(&old))
-	nextVersion := func() uint32 {
-		link := c.backUp()
-		require.EqualValues(t, 1, link.Chain)
-		file, err := c.store(chainURL).Get(t.Context(), chain.ID{Chain: 1, Link: link.Link}.ManifestName())
-		require.NoError(t, err)
-		return binary.BigEndian.Uint32(file[8:])
-	}
-	before := c.now("before the upgrade")
-	require.EqualValues(t, 3, nextVersion())
-	old.Store(false)
-	c.Stop(0)
-	c.Restart(0)
-	c.write(state{"k/001": "changed"})
-	after := c.now("after it")
-	require.EqualValues(t, 4, nextVersion())
-	c.requireRestores(before, after)
-
-	behind := start(t, 1, c.blobs, lastRelease(new(atomic.Bool)))
-	_, err := behind.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: after.at})
-	require.ErrorIs(t, err, waybill.ErrRefused)
-	require.Nil(t, behind.restore(waybill.RestoreOptions{AsOf: before.at}).Setup)
 }

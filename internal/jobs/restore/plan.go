@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
@@ -55,9 +54,6 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if plan, err = r.plan(catalog); err != nil {
 		return nil, nil, err
 	}
-	if err := r.checkFormat(ctx, plan); err != nil {
-		return nil, nil, err
-	}
 	stopRenewing, tooLate, err := r.pin(ctx, store, catalog.Find(plan.Chain).NextBase())
 	if err != nil {
 		return nil, nil, err
@@ -70,17 +66,6 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	return plan, stopRenewing, nil
-}
-
-// checkFormat fails if some node that may get a unit could not read it.
-func (r *run) checkFormat(ctx context.Context, plan *chainpb.Plan) error {
-	if plan.Format == 0 {
-		return nil
-	}
-	if has, err := r.Has(ctx, protocol.BackupFormat4); has || err != nil {
-		return err
-	}
-	return api.Errorf(api.Code_REFUSED, "the backup has format version %d, which not all nodes of this cluster read: finish their upgrade first", plan.Format)
 }
 
 // checkExpected fails unless the heads that the caller has kept prove the backup (B13). A later owner is bound to

@@ -1,26 +1,21 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // A restore that replaces its target keeps writers out of it, ingests its rows, and then has the ranges delete all others (I13).
 
-func (s *Service) checkReplace(ctx context.Context, req *api.StartRestoreRequest) error {
+func checkReplace(req *api.StartRestoreRequest) error {
 	if !req.ReplaceSpan {
 		return nil
 	}
 	if len(req.Span.GetFrom())+len(req.Span.GetTo()) == 0 {
 		return api.Errorf(api.Code_INVALID, "name the span that the restore is to replace, by a prefix or a bound")
-	}
-	if has, err := s.cfg.Has(ctx, protocol.BulkChanges); !has {
-		return cmp.Or(err, api.ErrNoBulkChanges())
 	}
 	return nil
 }

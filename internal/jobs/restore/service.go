@@ -103,11 +103,8 @@ func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest
 		if _, err := chain.ParseHead(head); err != nil {
 			return nil, err
 		}
-		if has, err := s.cfg.Has(ctx, protocol.ExpectedHeads); !has {
-			return nil, cmp.Or(err, chain.CannotExpect())
-		}
 	}
-	if err := s.checkReplace(ctx, req); err != nil {
+	if err := checkReplace(req); err != nil {
 		return nil, err
 	}
 	spec, err := req.MarshalVT()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -19,8 +18,6 @@ const maxRevocations = 4096
 type Certificates struct {
 	api.UnimplementedCertificatesServer
 	Admin *Service
-	// Has reports whether every member understands a feature.
-	Has func(context.Context, protocol.Feature) (bool, error)
 }
 
 // RevokeCertificate implements api.Certificates. It takes no turn, since no later order can overrule it.
@@ -53,11 +50,7 @@ func (c Certificates) RevokeCertificate(ctx context.Context, req *api.Revocation
 }
 
 func (c Certificates) checkRevocable(ctx context.Context, serial string) error {
-	switch has, err := c.Has(ctx, protocol.Revocations); {
-	case err != nil:
-		return err
-	case !has:
-		return api.Errorf(api.Code_REFUSED, "some nodes run a release that would ignore a revocation; upgrade them first")
+	switch {
 	case c.Admin.cfg.Certs == nil:
 		return api.Errorf(api.Code_REFUSED, "this cluster runs without TLS, so it lets everyone in")
 	case serial == auth.CallerOf(ctx).Serial:

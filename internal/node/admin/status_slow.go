@@ -10,7 +10,7 @@ import (
 // slowParts names the part of a node that each cause lies in.
 var slowParts = map[slowness.Cause]string{slowness.CPU: "CPU", slowness.Writes: "disk", slowness.Reads: "disk", slowness.Link: "network"}
 
-// slowPart takes a node that names no cause to have a slow disk, which is all that protocol 4 looks for.
+// slowPart takes a node that names no cause to have a slow disk, as one with a faulty disk does.
 func slowPart(cause string) string { return slowParts[cmp.Or(slowness.Cause(cause), slowness.Writes)] }
 
 // judgeSlow names a slow node. It is a problem while it is slow, since its ranges would be too if another node were taken away.

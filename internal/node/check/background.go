@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -34,9 +33,6 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 		last, due = now, span.NewSet(due...)
-		if !s.cfg.Members.Has(protocol.Checks) {
-			continue
-		}
 		if looks%looksPerReview == 0 {
 			due = span.NewSet(append(due, s.ownMismatches(ctx)...)...)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -53,9 +52,6 @@ func (s *Service) Replace(ctx context.Context, req *wire.ReplaceReplicaRequest) 
 
 // CheckRanges implements api.ChecksServer.
 func (s *Service) CheckRanges(ctx context.Context, req *api.CheckRangesRequest) (*api.CheckRangesResponse, error) {
-	if !s.cfg.Members.Has(protocol.Checks) {
-		return nil, api.Errorf(api.Code_REFUSED, "replicas can be compared only once every node has been upgraded")
-	}
 	within := keys.UserSpan(req.From, req.To)
 	if req.Own {
 		within = span.Span{Start: keys.All.Start, End: keys.Users.Start}

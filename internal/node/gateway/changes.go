@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
@@ -70,7 +69,7 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 			continue
 		}
 		resp := &api.ChangesResponse{Resolved: batch.Resolved, Cursor: batch.Cursor}
-		if req.Until == 0 && s.db.Router().Has(protocol.Cursors) { // A node of protocol version 4 refuses any but its own.
+		if req.Until == 0 {
 			resp.Resolving = batch.Resolving
 		}
 		for _, v := range batch.Versions {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
@@ -43,7 +42,7 @@ func (inc *incarnation) condition() *wire.Member {
 	m.ClockBad, m.Slow = !inc.liveness.ClockOK(), speed.Slow() || faulty
 	// A fault ends a probation, under which the node would still take and keep the leases that are placed on it.
 	m.SlowCause, m.OnProbation = "", false
-	if inc.members.Has(protocol.Vitals) && !faulty {
+	if !faulty {
 		m.SlowCause, m.OnProbation = string(speed.Cause), speed.OnProbation
 	}
 	m.DiskUsedBytes, m.DiskTotalBytes = inc.storage.disk.Used()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
@@ -25,8 +24,6 @@ func (s sealServer) Ask(ctx context.Context, req *wire.SealRequest) (*wire.SealA
 
 // sealNeighbours implements seal.Neighbours.
 type sealNeighbours struct{ inc *incarnation }
-
-func (n sealNeighbours) Sealing() bool { return n.inc.members.Has(protocol.Seals) }
 
 func (n sealNeighbours) Fate(store wire.StoreID) liveness.Fate { return n.inc.gone(store) }
 

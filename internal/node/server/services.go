@@ -84,7 +84,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Backups:    backups.Health, Purges: imports.ScheduleProblems, Vouched: inc.store.Vouched, Describe: inc.describe, Standby: inc.standby,
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
-	api.RegisterCertificatesServer(inc.server, admin.Certificates{Admin: inc.admin, Has: inc.has})
+	api.RegisterCertificatesServer(inc.server, admin.Certificates{Admin: inc.admin})
 	inc.background(inc.awaitCatchUp)
 
 	protocol.Scatter = inc.admin.Scatter

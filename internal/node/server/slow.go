@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/diskhealth"
@@ -35,9 +34,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		now.Stolen = theft.Look(took, now.Cores)
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
 		inc.liveness.SetSlow(verdict.Slow())
-		if inc.members.Has(protocol.Vitals) {
-			inc.liveness.Tell(vitals)
-		}
+		inc.liveness.Tell(vitals)
 		if verdict != inc.speed() {
 			inc.verdict.Store(&verdict)
 			inc.publish()

@@ -138,7 +138,7 @@ func (c *collector) leavesUnread(u *usage, oldest hlc.Timestamp, history time.Du
 func (c *collector) collect(ctx context.Context, d *wire.Descriptor, oldest hlc.Timestamp, unread bool) error {
 	var below hlc.Timestamp
 	for key := d.Start; len(key) > 0; {
-		step := &wire.Collect{Oldest: oldest, WithinKeys: true, Below: below, Unread: unread}
+		step := &wire.Collect{Oldest: oldest, Below: below, Unread: unread}
 		began := time.Now()
 		resp, err := c.ask(ctx, stepTimeout, &wire.Request{Key: key, End: d.End, Collect: step})
 		if err != nil {

@@ -12,8 +12,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/cores"
-	"github.com/tallowmere/waybill/internal/base/protocol"
-	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 )
@@ -162,7 +160,7 @@ func (m *meter) all() iter.Seq[*usage] {
 }
 
 // take notes the replicas' present counts, and returns the requests a second since the last time, and their surcharge.
-func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster, weighs bool) (requests, surcharge float64) {
+func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster) (requests, surcharge float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byID == nil {
@@ -180,9 +178,6 @@ func (m *meter) take(infos iter.Seq[store.RangeInfo], cluster *balance.Cluster, 
 			before = u.RangeInfo
 		}
 		rate, extra := perSecond(before.Requests, info.Requests, elapsed), perSecond(before.Surcharge, info.Surcharge, elapsed)
-		if !weighs {
-			extra = 0 // The others' loads lack it, so this node would seem the busiest.
-		}
 		requests, surcharge = requests+rate, surcharge+extra
 		switch route := info.Route; {
 		case before.Route == route:
@@ -238,8 +233,7 @@ func (u *usage) read(now time.Time, elapsed time.Duration, load, surcharge float
 // measure takes the replicas' loads and some of their sizes, and gives gossip the sums.
 func (k *Maintainer) measure(ctx context.Context) {
 	cluster, _ := k.cluster()
-	weighs := protocol.Weights.In(member.ClusterVersion(k.Members.Policy()))
-	latest, latestSurcharge := k.meter.take(k.Store.EachRange(), cluster, weighs)
+	latest, latestSurcharge := k.meter.take(k.Store.EachRange(), cluster)
 	k.flushForSizes()
 	k.takeSizes(ctx)
 	var load, surcharge, writes, proposals float64
@@ -255,10 +249,8 @@ func (k *Maintainer) measure(ctx context.Context) {
 		// A range that has just split or arrived has no load yet, and must not make the node look idle.
 		m.Replicas, m.Leases, m.RequestsPerS, m.Bytes = replicas, leases, uint32(max(load-surcharge, latest)), bytes
 		m.WritesPerS, m.ProposalsPerS = uint32(writes), uint32(proposals)
-		if weighs {
-			m.SurchargePerS = uint32(max(surcharge, latestSurcharge))
-			m.Cores = uint32(k.Cores())
-		}
+		m.SurchargePerS = uint32(max(surcharge, latestSurcharge))
+		m.Cores = uint32(k.Cores())
 	})
 }
 

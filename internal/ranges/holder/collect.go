@@ -109,7 +109,7 @@ func (h *collector) settle(state *command.State, page span.Span, before hlc.Time
 		if imp.Phase == command.Import_COMMITTED && max(imp.Timestamp, imp.Learnt) < before {
 			imp.Uncover(page)
 			if imp.Restores() {
-				h.noteRestore(state, imp.Timestamp)
+				noteRestore(state, imp.Timestamp)
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		switch {
 		case err == nil:
 			outcome.Results = req.Results
-			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Author: h.author(req.Txn.Author), Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
+			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Author: req.Txn.Author, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
 			}

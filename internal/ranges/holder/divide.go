@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -31,7 +30,7 @@ func (h *reshaper) clearCut(c *Call, left, right *wire.Descriptor) verdict {
 		return in.Part != nil && !in.Within(left.Span()) && !in.Within(right.Span())
 	}
 	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
-		divisible := in.Durable && in.Commit == 0 && outOfReach(in, mono) && h.has(protocol.DividedParts)
+		divisible := in.Durable && in.Commit == 0 && outOfReach(in, mono)
 		return crosses(in) && !divisible
 	}); in != nil {
 		splitMetPart.Hit()

@@ -4,7 +4,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -41,12 +40,8 @@ func (h *Holder) Outrank(d *wire.Descriptor, lost uint64) {
 }
 
 // noteRestore has the range's next state say that its rows up to a time came from another cluster.
-func (h *core) noteRestore(next *command.State, until hlc.Timestamp) {
-	if h.has(protocol.RestoresApart) {
-		next.RestoredUntil = max(next.RestoredUntil, until)
-	} else {
-		next.LostUntil = max(next.LostUntil, until)
-	}
+func noteRestore(next *command.State, until hlc.Timestamp) {
+	next.RestoredUntil = max(next.RestoredUntil, until)
 }
 
 // errLost refuses to go on from a time whose versions the range may lack (F2, I12, S8). It names no window, so that

@@ -69,7 +69,7 @@ func (h *collector) ownIDs(c *Call) Wait {
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) verdict {
 		if from := req.OwnIds.UnknownUntil; from > h.state.OutcomesFrom() {
 			state := h.state.CloneVT()
-			h.noteRestore(state, from)
+			noteRestore(state, from)
 			return h.change(&command.Command{State: state})
 		}
 		r = h.begin(req, now)

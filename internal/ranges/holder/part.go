@@ -165,7 +165,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		part := &command.Part{
 			Key: key, Id: req.Id, Attempt: req.Attempt, Vote: h.highWater.Next(now),
-			Reads: plan.Guarded(), Writes: plan.Writes, Adds: plan.Adds, Results: results, Author: h.author(req.Txn.Author),
+			Reads: plan.Guarded(), Writes: plan.Writes, Adds: plan.Adds, Results: results, Author: req.Txn.Author,
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)

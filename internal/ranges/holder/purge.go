@@ -36,7 +36,7 @@ func (h *importer) stageDeletions(c *Call) Wait {
 		pageBytes *= calmPages
 	}
 	page, err := h.env.Engine.PlanPurge(r.span, mvcc.PurgeOptions{
-		Import: imp.Id, Opened: imp.Opened, UpTo: upTo, Outcomes: r.state.Committed, Author: h.author(step.Author),
+		Import: imp.Id, Opened: imp.Opened, UpTo: upTo, Outcomes: r.state.Committed, Author: step.Author,
 		MaxBytes: pageBytes, MaxScanned: h.env.PageScanned,
 	})
 	if err == nil && imp.Guarded() {

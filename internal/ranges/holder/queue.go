@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -76,7 +75,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 	}
 	plan, blind := whole, false
 	if crosses {
-		if slices.ContainsFunc(whole.Txn.Writes, (*wire.Write).MayShare) && h.has(protocol.SharedCounters) {
+		if slices.ContainsFunc(whole.Txn.Writes, (*wire.Write).MayShare) {
 			whole.Share()
 		}
 		plan, blind = whole.Clip(h.state.Range.Span())

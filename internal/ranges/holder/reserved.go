@@ -5,7 +5,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -15,7 +14,7 @@ import (
 // empty for one key. Once the restore is promised, other ranges may show it, so reads wait for its outcome instead (I2).
 func (h *core) checkFilled(state *command.State, s span.Span, upTo hlc.Timestamp) error {
 	imp := state.Undecided(s.Start, s.End, func(imp *command.Import) bool { return imp.Reserves() && !imp.Promised() && imp.Opened <= upTo })
-	if imp == nil || !keys.Users.Contains(s.Start) || h.env.Has != nil && !h.env.Has(protocol.BusyReads) {
+	if imp == nil || !keys.Users.Contains(s.Start) {
 		return nil
 	}
 	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling the keys that this read covers, from %q on: wait until it has ended", imp.Id, keys.Bare(s.Start))

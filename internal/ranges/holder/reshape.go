@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -120,7 +119,7 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
-	locks := h.txns.Carried(h.env.Mono(), h.has(protocol.LockTimes))
+	locks := h.txns.Carried(h.env.Mono(), true)
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to, Locks: locks}})
 	return waitFor(Wait{For: longestWait, Unserved: true})
@@ -162,6 +161,3 @@ func driveMerge(ctx context.Context, ask Ask, left *wire.Descriptor, intent *com
 		_, _ = send(left.Start, &wire.MergeStep{Step: wire.MergeStep_ABORT})
 	}
 }
-
-//nolint:unparam // The features differ, though one version has added them all.
-func (h *core) has(f protocol.Feature) bool { return h.env.Has == nil || h.env.Has(f) }

@@ -303,7 +303,7 @@ func (h *importer) endStandby(c *Call, now hlc.Timestamp) verdict {
 	state := h.state.WithStandby(func(s *command.Standby) { s.Phase = command.Standby_ENDED })
 	// The primary may have committed under any ID until now (X7).
 	if promotes && keys.Txns.Contains(state.Range.Start) {
-		h.noteRestore(state, ts)
+		noteRestore(state, ts)
 	}
 	return h.change(&command.Command{Timestamp: ts, State: state})
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
@@ -29,7 +28,7 @@ func (h *importer) drained(imp *command.Import) verdict {
 	}
 	mono, covered := h.env.Mono(), imp.Covered()
 	inTheWay := func(in *txn.Intent) bool {
-		return earlier(in) && (in.Part == nil || touches(in.Part, covered) || !h.has(protocol.ImportsAhead))
+		return earlier(in) && (in.Part == nil || touches(in.Part, covered))
 	}
 	if in := h.txns.Intents.Find(inTheWay); in != nil {
 		return await(in.Gone())

@@ -31,7 +31,7 @@ func (m *machine) ask(now instant, p *peer) {
 func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
-	r.WeighsDoubt, r.WriteTime = true, int64(m.vitals.writeTime)
+	r.WriteTime = int64(m.vitals.writeTime)
 	r.Vitals, r.Promise = m.vitals.told, m.self.promise
 	own := m.time.OwnReading(now.clocks())
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members

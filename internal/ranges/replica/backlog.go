@@ -84,7 +84,7 @@ func (r *Replica) backlogged() bool {
 	return since != 0 && r.env.Mono() >= since+backlogTime || r.group.Status().Commit > r.machine.Progress.Index+backlogEntries
 }
 
-// unproven reports whether a follower may have heavy work left. One of protocol 4 does not say, and is taken to have none.
+// unproven reports whether a follower may have heavy work left. One that has not said is taken to have none.
 func (r *Replica) unproven(f *follower) bool {
 	return f.applied != 0 && max(f.applied, f.inquiry.cleared) < r.workload.heavy
 }

@@ -22,8 +22,6 @@ import (
 
 // Neighbours is the rest of the cluster. Its methods may be called on any goroutine.
 type Neighbours interface {
-	// Sealing reports whether all members understand seals.
-	Sealing() bool
 	// Live returns the stores that seem to be running, in order.
 	Live() []wire.StoreID
 	Fate(wire.StoreID) liveness.Fate

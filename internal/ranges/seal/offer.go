@@ -35,7 +35,7 @@ func (b *Book) Offer(taker, absent wire.StoreID) *wire.Seal {
 	key, farewell := pair{taker, absent}, b.farewellOf(absent)
 	if !farewell.Covers(b.self.Store, taker) {
 		farewell = nil
-		if b.heard(absent) || b.gone(absent) || !b.neighbours.Sealing() {
+		if b.heard(absent) || b.gone(absent) {
 			return nil
 		}
 	}

@@ -39,7 +39,7 @@ type Parting struct {
 // Part is for a store that is about to stop, and has these peers. It promises only those that are there to hear it, since it
 // will need their leave, and adds nothing to a promise that still binds it.
 func (b *Book) Part(peers []wire.StoreID) Parting {
-	if len(peers) < 2 || !b.neighbours.Sealing() || b.live.Peer(b.self.Store).Promise() != nil {
+	if len(peers) < 2 || b.live.Peer(b.self.Store).Promise() != nil {
 		return Parting{}
 	}
 	p := Parting{Promise: &wire.Promise{Promised: slices.Sorted(slices.Values(peers))}, to: map[wire.StoreID]uint64{}}

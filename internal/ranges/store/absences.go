@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -70,9 +69,6 @@ func (all absences) spared(d *wire.Descriptor, store wire.StoreID) (overlap time
 
 // wantsOfAbsent returns all entries of the ranges that an absence concerns.
 func (s *Store) wantsOfAbsent() (wants []raftlog.Want) {
-	if !s.has(protocol.Shelves) {
-		return nil
-	}
 	s.index.mu.RLock()
 	peers := slices.Collect(maps.Keys(s.index.shared))
 	s.index.mu.RUnlock()

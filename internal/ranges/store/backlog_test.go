@@ -97,7 +97,7 @@ func TestStoreThatDoesNotSayWhatItHasAppliedStillGetsLeases(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
 			if from == 3 && m.Kind == wire.RangeMessage_BACKING {
-				m.Index = 0 // as in protocol 4
+				m.Index = 0
 			}
 			return true
 		})

@@ -8,9 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
-	"github.com/tallowmere/waybill/internal/storage/mvcc"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -25,7 +23,7 @@ const (
 
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
-	s.cfg.Engine.CollectInCompactions(s.horizons)
+	s.cfg.Engine.CollectInCompactions(replica.Horizons)
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(s.tendClaims)
@@ -45,13 +43,6 @@ func (s *Store) maintain() {
 			return
 		}
 	}
-}
-
-func (s *Store) horizons(locals mvcc.LocalsFunc) []mvcc.Horizon {
-	if !s.has(protocol.Sieves) {
-		return nil
-	}
-	return replica.Horizons(locals)
 }
 
 // Lost returns how much time the store's loops have lost since it opened, on average: to a lack of CPU, a

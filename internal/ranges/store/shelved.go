@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 	"github.com/tallowmere/waybill/internal/storage/raftlog/shelf"
@@ -26,16 +25,13 @@ var (
 // stuckTime is how long a replica may apply none of the shelved entries before it gets a copy.
 const stuckTime = 20 * time.Second
 
-//nolint:unparam // The features of one version have one value.
-func (s *Store) has(f protocol.Feature) bool { return s.cfg.Has != nil && s.cfg.Has(f) }
-
 // ShelfGaveWay reports whether the shelf has had no room for entries that an absent store lacks.
-func (s *Store) ShelfGaveWay() bool { return !s.has(protocol.Shelves) || s.cfg.Log.ShelfGaveWay() }
+func (s *Store) ShelfGaveWay() bool { return s.cfg.Log.ShelfGaveWay() }
 
 // SendCopy sends a stranded follower the entries that it lacks, if the shelf has them, and otherwise the range's rows.
 func (h host) SendCopy(ctx context.Context, from raftlog.GroupID, to *wire.Replica, leaderTerm uint64, lack replica.Lack) (uint64, error) {
 	r := h.index.get(from.Range)
-	if r != nil && lack.Stranded && h.cfg.Log.ShelvedBytes() > 0 && h.has(protocol.Shelves) {
+	if r != nil && lack.Stranded && h.cfg.Log.ShelvedBytes() > 0 {
 		index, err := h.sendShelved(ctx, r, to, leaderTerm, lack.Has)
 		if !api.HasCode(err, api.Code_NOT_FOUND) {
 			return index, err

@@ -6,13 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
 func TestStoreThatWasCutOffShelvesNothingForTheOthers(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		c.Has = func(protocol.Feature) bool { return true }
 		c.Stop(3)
 		c.Restart(3)
 		time.Sleep(time.Minute)
@@ -29,7 +27,6 @@ func TestStoreThatWasCutOffShelvesNothingForTheOthers(t *testing.T) {
 
 func TestStoreGoesOnShelvingForAPeerThatWasAwayBeforeItsOwnCut(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		c.Has = func(protocol.Feature) bool { return true }
 		c.Stop(3)
 		c.Restart(3)
 		time.Sleep(time.Minute)

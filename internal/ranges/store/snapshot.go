@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -60,10 +59,8 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 			Range: m.State.Range, From: from, To: to.Serial, LeaderTerm: leaderTerm, Bytes: bytes,
 			State: command.Encode(m.State), Progress: command.Encode(m.Progress), Horizon: h.horizon.at.Load(),
 		}
-		if h.has(protocol.Shelves) {
-			needlessFrom = h.needlessFrom(own, lack)
-			header.Body, header.NeedlessFrom = wire.SnapshotHeader_PACKED_ROWS, needlessFrom
-		}
+		needlessFrom = h.needlessFrom(own, lack)
+		header.Body, header.NeedlessFrom = wire.SnapshotHeader_PACKED_ROWS, needlessFrom
 		if err := begin(header); err != nil {
 			return err
 		}

@@ -14,8 +14,6 @@ type SealFilter func(*wire.SealRequest) bool
 // SetSealFilter replaces the filter. A nil one passes everything.
 func (c *Cluster) SetSealFilter(f SealFilter) { c.sealFilter.Store(&f) }
 
-func (network) Sealing() bool { return true }
-
 func (n network) Fate(id wire.StoreID) liveness.Fate {
 	if n.cluster.node(id).abandoned.Load() {
 		return liveness.Lost
