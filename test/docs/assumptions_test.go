@@ -8,7 +8,7 @@ import (
 )
 
 func TestAssumptionsThatTestsBreakAreStated(t *testing.T) {
-	mark := regexp.MustCompile(`known\.Assumption\(t, "(.+)"\)`)
+	mark := regexp.MustCompile(`known\.Assumption\(t, "([^"]+)",`)
 	for _, source := range testSources(t) {
 		for _, match := range mark.FindAllStringSubmatch(source, -1) {
 			require.Contains(t, read(t, "docs/guarantees.md"), "- **"+match[1]+".** ")

@@ -9,7 +9,7 @@ import (
 )
 
 func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
-	mark, entry := regexp.MustCompile(`known\.Issue\(t, "(.+)"\)`), regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\* `)
+	mark, entry := regexp.MustCompile(`known\.Issue\(t, "([^"]+)",`), regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\* `)
 	var shown, listed []string
 	for _, source := range testSources(t) {
 		for _, match := range mark.FindAllStringSubmatch(source, -1) {

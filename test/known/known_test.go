@@ -2,6 +2,7 @@ package known
 
 import (
 	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,16 +13,17 @@ func TestOnlyATestThatFailsShowsAnIssue(t *testing.T) {
 		body  func(*testing.T)
 		shown bool
 	}{
-		"fails":  {func(t *testing.T) { t.Fail() }, true},
-		"panics": {func(*testing.T) { panic("a bug") }, true},
-		"passes": {func(*testing.T) {}, false},
+		"fails":           {func(t *testing.T) { t.Error("a bug") }, true},
+		"fails otherwise": {func(t *testing.T) { t.Error("no free port") }, false},
+		"panics":          {func(*testing.T) { panic("a bug") }, true},
+		"passes":          {func(t *testing.T) { t.Log("a bug") }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv(showing) == t.Name() {
 				c.body(t)
 				return
 			}
-			shown, output, _ := runApart(t)
+			shown, output, _ := runApart(t, regexp.MustCompile("a bug"))
 			require.Equal(t, c.shown, shown, "%s", output)
 		})
 	}

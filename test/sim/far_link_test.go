@@ -58,7 +58,7 @@ func TestReadsAmongTransactionsAreQuickOverAQuickLink(t *testing.T) {
 }
 
 func TestReadsAmongTransactionsTakeFewRoundTripsOverASlowLink(t *testing.T) {
-	if known.Issue(t, "Reads can wait seconds when a busy node's link turns slow") {
+	if known.Issue(t, "Reads can wait seconds when a busy node's link turns slow", `is not less than "250ms"`) {
 		return
 	}
 	onStage(t, 3, func(s stage) { require.Less(s.t, s.slowestRead(30, 100*time.Millisecond), farReadLimit) })

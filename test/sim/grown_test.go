@@ -109,7 +109,7 @@ func TestLoneNodeWithNoJoinListDoesNotGrow(t *testing.T) {
 }
 
 func TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld(t *testing.T) {
-	if known.Assumption(t, "A node's join list is not put back with its disk") {
+	if known.Assumption(t, "A node's join list is not put back with its disk", `it read "`) {
 		return
 	}
 	onStage(t, 1, func(s stage) {

@@ -44,7 +44,7 @@ func TestPositionResumesAfterOneOldDiskAndALaterLostOne(t *testing.T) {
 }
 
 func TestPositionResumesAfterOneOldDiskAndAnotherLostMomentsLater(t *testing.T) {
-	if known.Issue(t, "A feed can be refused though nothing was lost") {
+	if known.Issue(t, "A feed can be refused though nothing was lost", `writes that the feed gave may be lost`) {
 		return
 	}
 	onStage(t, 3, func(s stage) { s.requireResumed(s.loseTwoDisksInTurn(true)) })
@@ -138,7 +138,7 @@ func TestPositionIsRefusedThoughTheDisksThatWentBackLeftNoRow(t *testing.T) {
 }
 
 func TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack(t *testing.T) {
-	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time", `not covered" in chain but got nil`) {
 		return
 	}
 	onStillStage(t, 8, func(s stage) { s.requireNotResumed(s.loseUnrecorded(true, 4, 5, 6)) })

@@ -28,7 +28,7 @@ func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
 }
 
 func TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce(t *testing.T) {
-	if known.Issue(t, "A lease move can send an import's rows over a slow link twice") {
+	if known.Issue(t, "A lease move can send an import's rows over a slow link twice", `actual  : int64\(2\)`) {
 		return
 	}
 	simulate(t, func(t *testing.T, w *world) {

@@ -251,7 +251,7 @@ func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait(t *testing.T)
 
 // Nothing on the disks differs from what a power cut leaves, and the cluster backs up to no URL.
 func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
-	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time", `does not allow the request" in chain but got nil`) {
 		return
 	}
 	c := seeded(t, 1)

@@ -27,7 +27,7 @@ func TestRobbedNodeIsFoundWhileMostPeersAreBusy(t *testing.T) {
 }
 
 func TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle(t *testing.T) {
-	if known.Issue(t, "A node that is short of CPU can keep its leases while other nodes are slow") {
+	if known.Issue(t, "A node that is short of CPU can keep its leases while other nodes are slow", `expected: slowness.Verdict{Cause:"cpu"`) {
 		return
 	}
 	require.Equal(t, Verdict{Cause: CPU}, robbedBeside(7))

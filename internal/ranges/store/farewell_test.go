@@ -65,7 +65,7 @@ func TestStopEndsOnlyOnceItsRangesAreSealed(t *testing.T) {
 }
 
 func TestRangeServesAfterACrashInAChangeOfVotersBesideAStoppedStore(t *testing.T) {
-	if known.Issue(t, "A crash during a change of voters can make a range wait for an absent node") {
+	if known.Issue(t, "A crash during a change of voters can make a range wait for an absent node", `no store served key.* get:`) {
 		return
 	}
 	Run(t, 4, func(c *Cluster) {

@@ -132,7 +132,7 @@ func TestTwoOldDisksLoseNothingThatTheThirdHas(t *testing.T) {
 
 // P9: the write was on stores 1 and 2 alone.
 func TestTwoOldDisksAreNoticed(t *testing.T) {
-	if known.Assumption(t, "At most one disk of a range is lost or put back at a time") {
+	if known.Assumption(t, "At most one disk of a range is lost or put back at a time", `actual  : "old"`) {
 		return
 	}
 	Run(t, 3, func(c *Cluster) {

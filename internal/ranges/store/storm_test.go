@@ -94,7 +94,7 @@ func TestRangesThatRequestsWaitForElectFirst(t *testing.T) {
 }
 
 func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
-	if known.Issue(t, "A failover takes over 3 s if requests wait for more ranges than the cores can elect") {
+	if known.Issue(t, "A failover takes over 3 s if requests wait for more ranges than the cores can elect", `is not less than "3s"`) {
 		return
 	}
 	// This is too much work even for the four loops that a store has on a large machine.
