@@ -11,6 +11,7 @@ import (
 
 func TestStoreThatWasCutOffShelvesNothingForTheOthers(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
+		c.ShelfBytes = 1 << 20
 		c.Stop(3)
 		c.Restart(3)
 		time.Sleep(time.Minute)
@@ -27,6 +28,7 @@ func TestStoreThatWasCutOffShelvesNothingForTheOthers(t *testing.T) {
 
 func TestStoreGoesOnShelvingForAPeerThatWasAwayBeforeItsOwnCut(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
+		c.ShelfBytes = 1 << 20
 		c.Stop(3)
 		c.Restart(3)
 		time.Sleep(time.Minute)
