@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/gateway"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
+	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
@@ -63,6 +64,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)
 
+	inc.storage.engine.CollectInCompactions(replica.Horizons)
 	keeper := maintenance.New(maintenance.Config{
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Garbage: inc.storage.engine, Logger: inc.log,
 		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling, Cores: inc.cfg.Cores,

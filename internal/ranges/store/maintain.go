@@ -23,7 +23,6 @@ const (
 
 // maintain wakes all replicas when support between stores changes, and starts the periodic chores.
 func (s *Store) maintain() {
-	s.cfg.Engine.CollectInCompactions(replica.Horizons)
 	s.tasks.Go(func() { pace.Every(s.ctx, time.Second, s.cutLog) })
 	s.tasks.Go(s.expireOutcomes)
 	s.tasks.Go(s.tendClaims)
