@@ -60,9 +60,11 @@ func (r *Replica) Mend(sound func(wire.StoreID) bool, insists bool) {
 		key := r.desc().Start
 		r.env.Host.Go(func(ctx context.Context) {
 			r.handOver(ctx, key, current)
-			if len(current) > 0 {
-				r.env.Host.Post(r, r.askForCopy) // That steps down, if none would take the lease.
-			}
+			r.env.Host.Post(r, func() {
+				if len(current) > 0 && r.Unsound() { // The copy may have come meanwhile.
+					r.askForCopy() // That steps down, if none would take the lease.
+				}
+			})
 		})
 	}
 }

@@ -118,8 +118,9 @@ func (r *Replica) address(mail []Envelope, m *wire.RangeMessage) []Envelope {
 	return mail
 }
 
+// enclose adds nothing for a replica that is out of its group, as one may be by the time that a posted function runs.
 func (r *Replica) enclose(mail []Envelope, to wire.StoreID, m *wire.RangeMessage) []Envelope {
-	if r.shuns(to) {
+	if r.group == nil || r.shuns(to) {
 		return mail
 	}
 	r.carrySeal(to, m)

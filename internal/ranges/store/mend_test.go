@@ -37,3 +37,21 @@ func TestASplitWaitsOnlyWhileAMajorityAwaitsCopies(t *testing.T) {
 		require.True(t, splitWaits("f", 2, 3))
 	})
 }
+
+// A holder that must be mended hands its lease on, and then asks for a copy. By then it may be installing one already.
+func TestReplicaThatIsInstallingACopyAsksForNoOther(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("a", "kept"))
+		time.Sleep(3 * time.Second) // No store votes just after its start (L3).
+		c.Stop(3)                   // The other two now rely on a seal, which their messages carry.
+		id := c.Route("a").Range.Id
+		c.LagAnswers(1, 1500*time.Millisecond)
+		c.StallInstalls(1, true)
+		var replacing errgroup.Group
+		replacing.Go(func() error { return c.Store(1).Replace(c.T.Context(), id) })
+		time.Sleep(3 * time.Second)
+		c.StallInstalls(1, false)
+		require.NoError(c.T, replacing.Wait())
+		requireServedBy(c, 1, "a", "kept")
+	})
+}

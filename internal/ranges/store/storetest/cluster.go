@@ -6,6 +6,7 @@ package storetest
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,10 +59,13 @@ type node struct {
 	stalled atomic.Bool
 	// engineStalled is stalled for the engine's files.
 	engineStalled atomic.Bool
+	// installsStalled is stalled for its manifest alone.
+	installsStalled atomic.Bool
 	// old says that the disk has been put back, and retired that the store has found that out.
 	old, retired atomic.Bool
 	abandoned    atomic.Bool
 	lag          atomic.Int64
+	answerLag    atomic.Int64
 	asks         atomic.Int64
 	running      atomic.Pointer[process]
 }
@@ -253,8 +257,16 @@ func (n *node) beforeLog(op errorfs.Op) error {
 // StallEngine is Stall for the engine's files, so no flush ends.
 func (c *Cluster) StallEngine(id wire.StoreID, stalled bool) { c.node(id).engineStalled.Store(stalled) }
 
+// StallInstalls is Stall for the engine's manifest, so a copy arrives but does not take effect.
+func (c *Cluster) StallInstalls(id wire.StoreID, stalled bool) {
+	c.node(id).installsStalled.Store(stalled)
+}
+
 func (n *node) beforeEngine(op errorfs.Op) error {
-	for (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && n.engineStalled.Load() {
+	stalled := func() bool {
+		return n.engineStalled.Load() || n.installsStalled.Load() && strings.Contains(strings.ToLower(op.Path), "manifest")
+	}
+	for (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && stalled() {
 		time.Sleep(time.Millisecond)
 	}
 	return nil

@@ -107,7 +107,13 @@ func (n network) SendSnapshot(ctx context.Context, to wire.StoreID, write wire.S
 // Asks counts the requests that a store has made of its own accord.
 func (c *Cluster) Asks(id wire.StoreID) int64 { return c.node(id).asks.Load() }
 
+// LagAnswers makes the answers to those requests take so long to reach it.
+func (c *Cluster) LagAnswers(id wire.StoreID, by time.Duration) {
+	c.node(id).answerLag.Store(int64(by))
+}
+
 func (n network) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
 	n.node.asks.Add(1)
+	defer time.Sleep(time.Duration(n.node.answerLag.Load()))
 	return n.cluster.do(ctx, req, func(to wire.StoreID) bool { return to == n.node.id || n.reach(to) != nil })
 }
