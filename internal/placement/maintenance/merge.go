@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 var probeQuietMerge = probe.New("merge_of_quiet_ranges")
@@ -28,7 +29,8 @@ const (
 var errStayApart = errors.New("the ranges should stay apart")
 
 func (u *usage) mergeable(after time.Duration) bool {
-	return u.Held && u.readings > 0 && !u.sized.IsZero() && !u.History.Importing && time.Since(u.quiet) >= after
+	return u.Held && u.readings > 0 && !u.sized.IsZero() && !u.History.Importing && time.Since(u.quiet) >= after &&
+		u.History.State.SizeVT() < command.CrowdedStateBytes/mergedShare
 }
 
 // Gauge implements wire.Maintenance.

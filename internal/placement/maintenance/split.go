@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/placement/balance"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 var (
@@ -44,6 +45,15 @@ func (k *Maintainer) splitLarge(ctx context.Context) {
 			k.meter.edit(u.desc().Id, func(u *usage) { u.bytes = min(u.bytes, limit) })
 		}
 		k.failed(ctx, "split", u.desc(), err)
+	}
+}
+
+// splitCrowded halves the ranges held here that remember many imports. Each step of an import writes all those records.
+func (k *Maintainer) splitCrowded(ctx context.Context) {
+	for _, u := range k.meter.pick(func(u *usage) bool { return u.splittable() && u.History.State.SizeVT() > command.CrowdedStateBytes }) {
+		if key := u.History.State.ImportsMiddle(); key != nil && k.stillHeld(u.desc()) {
+			k.failed(ctx, "split", u.desc(), k.split(ctx, key))
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type History struct {
 	Written hlc.Timestamp
 	// Importing says that an undecided import may yet add versions.
 	Importing bool
+	// State is the range's, which lists the imports of its history. It must not be changed.
+	State *command.State
 }
 
 // collector removes the versions and outcomes that have grown old, and says what is left.
@@ -36,7 +38,7 @@ type collector struct{ *core }
 func (h *collector) history() History {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	history := History{Oldest: h.state.Oldest, Collected: h.state.Collected, Written: h.newest}
+	history := History{Oldest: h.state.Oldest, Collected: h.state.Collected, Written: h.newest, State: h.state}
 	for _, imp := range h.state.Imports {
 		history.Written = max(history.Written, h.state.Committed(imp.Id))
 		if len(h.state.Imports) > importsKept {

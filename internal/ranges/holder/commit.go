@@ -110,6 +110,9 @@ func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, results
 	if err := outcomeToRow(id, cmd); err != nil {
 		return refuse(err)
 	}
+	if err := cmd.CheckLimits(); err != nil {
+		return refuse(err)
+	}
 	cmd.Fresh, cmd.Born = true, id.Born
 	h.births.Add(id)
 	both := &struct {

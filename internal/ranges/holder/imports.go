@@ -98,6 +98,10 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 		return refuse(api.Errorf(api.Code_SPAN_BUSY,
 			"job %d is loading keys from %q on, and a restore or a replacement shares its keys with no other job: wait for that one, or cancel it", other.Id, keys.Bare(s.Start)))
 	}
+	if h.state.SizeVT()+len(s.Start)+len(s.End) > command.MaxStateBytes {
+		return refuse(api.Errorf(api.Code_REFUSED, "range %d remembers %d imports, and has no room for another until the oldest have left the history: "+
+			"split the range, or make fewer and larger imports", h.state.Range.Id, len(h.state.Imports)))
+	}
 	ts := h.highWater.Next(now)
 	return h.change(&command.Command{Timestamp: ts, State: h.state.WithImport(step.Import, func(imp *command.Import) {
 		imp.Cover(s)
@@ -292,6 +296,9 @@ func rowsIn(block []byte, s span.Span, covered span.Set) ([]byte, error) {
 	from, to := 0, 0
 	for rest, e := block, new(rows.Entry); len(rest) > 0; {
 		after, err := e.Cut(rest)
+		if err == nil {
+			err = command.CheckRow(e.Key, e.Value)
+		}
 		if err != nil {
 			return nil, err
 		}

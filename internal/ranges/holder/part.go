@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -169,8 +170,12 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		record := command.PartRecord(part)
 		record.Value = command.Encode(part)
-		h.txns.Queue.Overtake(plan.Writes)
 		cmd := &command.Command{Timestamp: part.Vote, Fresh: true, Records: []*command.Record{record}}
+		// A part that has committed can no longer be refused, so its writes are checked now.
+		if err := cmp.Or(cmd.CheckLimits(), command.CheckWrites(part.Writes)); err != nil {
+			return refuse(err)
+		}
+		h.txns.Queue.Overtake(plan.Writes)
 		p := &proposal{intent: h.addPart(part), stays: true}
 		// If the part were lost, a later call under a caller's own ID could conflict while this one can still commit (X4).
 		mayBeLost := req.MayVoteEarly && (req.Id.Born != 0 || len(plan.Txn.Reads) == 0)

@@ -54,7 +54,7 @@ func (s *shaper) beginMerge(c *Call) move {
 	case d.Span().Contains(right.Start):
 		return move{describe: true}
 	case c.begun:
-		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "the merge of ranges %d and %d was given up: one of them changed, has an undecided import or a long transaction, or has a replica that lags", d.Id, right.Id))}
+		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "the merge of ranges %d and %d was given up: one of them changed, has an undecided import or a long transaction, or has a replica that lags, or together they remember too many imports", d.Id, right.Id))}
 	case !bytes.Equal(d.End, right.Start) || d.Start[0] != right.Start[0]:
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge with range %d, which is not next to it", d.Id, right.Id))}
 	case !sameVoters(d, right):
@@ -134,7 +134,8 @@ func (s *shaper) finishMerge(req *wire.MergeStep) move {
 	if err := right.UnmarshalVT(req.State); err != nil {
 		return move{verdict: refuse(err)}
 	}
-	if right.FrozenFor != s.state.Range.Generation || !sameVoters(s.state.Range, right.Range) || !s.state.CanAbsorb(right) {
+	fits := s.state.SizeVT()+len(req.State) <= command.MaxStateBytes
+	if !fits || right.FrozenFor != s.state.Range.Generation || !sameVoters(s.state.Range, right.Range) || !s.state.CanAbsorb(right) {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot take over range %d as it is", s.state.Range.Id, right.Range.Id))}
 	}
 	if s.oddIn(right.Range) {

@@ -185,6 +185,9 @@ func versionsIn(block []byte, s span.Span, complete, until hlc.Timestamp) (kept 
 	kept = make([]byte, 0, len(block))
 	for rest := block; len(rest) > 0; {
 		v, after, err := rows.Cut(rest)
+		if err == nil {
+			err = command.CheckRow(v.Key, v.Value)
+		}
 		switch {
 		case err != nil:
 			return nil, err

@@ -133,7 +133,9 @@ func write(batch *mvcc.Batch, c *command.Command, apply func(*command.Record, tx
 		apply(record, batch)
 	}
 	if c.State != nil {
-		batch.SetLocal(stateLocal(c.State))
+		for _, local := range stateLocals(c.State) {
+			batch.SetLocal(local)
+		}
 	}
 	if c.Right != nil {
 		for _, local := range Locals(command.NewMachine(c.Right, c.Timestamp)) {

@@ -95,7 +95,7 @@ func checkFrozen(engine *mvcc.Engine, c *command.Command, left *wire.Descriptor)
 	if c.Absorb == 0 {
 		return nil
 	}
-	stored, err := engine.Local(localName(statePrefix, c.Absorb))
+	stored, err := readState(engine.Local, c.Absorb)
 	right := &command.State{}
 	if err == nil && (right.UnmarshalVT(stored) != nil || right.FrozenFor != left.Generation) {
 		probeNotFrozen.Hit()

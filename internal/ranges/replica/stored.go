@@ -17,14 +17,12 @@ const (
 	progressPrefix = 'p'
 	// tombstonePrefix holds the serial number of the store's last removed replica of the range.
 	tombstonePrefix = 'g'
+	// piecePrefix holds the pieces of a long state. Their numbers follow the ID.
+	piecePrefix = 'q'
 )
 
 func localName(prefix byte, rangeID uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), rangeID)
-}
-
-func stateLocal(s *command.State) mvcc.Local {
-	return mvcc.Local{Name: localName(statePrefix, s.Range.Id), Value: command.Encode(s)}
 }
 
 func progressLocal(m command.Machine) mvcc.Local {
@@ -33,7 +31,7 @@ func progressLocal(m command.Machine) mvcc.Local {
 
 // Locals returns what the engine must hold for a replica to be found in state m.
 func Locals(m command.Machine) []mvcc.Local {
-	return []mvcc.Local{stateLocal(m.State), progressLocal(m)}
+	return append(stateLocals(m.State), progressLocal(m))
 }
 
 func tombstoneLocals(id raftlog.GroupID) []mvcc.Local {
@@ -74,7 +72,7 @@ func Decode(state, progress []byte) (command.Machine, error) {
 
 // Load reads one replica's state through local, which looks up the engine's locals.
 func Load(local func(name []byte) ([]byte, error), rangeID uint64) (command.Machine, error) {
-	state, err := local(localName(statePrefix, rangeID))
+	state, err := readState(local, rangeID)
 	if err != nil {
 		return command.Machine{}, err
 	}

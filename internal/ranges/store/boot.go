@@ -56,6 +56,9 @@ func (s *Store) load() error {
 	if err := cmp.Or(s.dropped.check(s.cfg.Log, s.cfg.Engine), s.horizon.load(s.cfg.Engine), s.env.OddKeys.Load(s.cfg.Log)); err != nil {
 		return err
 	}
+	if err := replica.DropSparePieces(s.cfg.Engine); err != nil {
+		return err
+	}
 	ids, err := replica.Stored(s.cfg.Engine)
 	if err != nil {
 		return err

@@ -8,10 +8,14 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // Local is a value that belongs to the store. A nil Value deletes it.
 type Local struct{ Name, Value []byte }
+
+// Fits reports whether the engine can store the local.
+func (l Local) Fits() bool { return entry.Size(1+len(l.Name), len(l.Value)) <= entry.MaxBytes }
 
 // Batch is writes that take effect together. It copies its arguments. Reads do not see it until it
 // is committed.
