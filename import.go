@@ -70,7 +70,11 @@ type ImportOptions struct {
 	Format, Delimiter, Encoding string
 	// Quoting is "on" or "off", for a CSV file whose quotes may or may not be plain text.
 	Quoting string
-	// DeleteIf, as in "op=CANCEL", makes the records that have that value in that field delete their keys.
+	// HeaderLine, counted from 1, is the header of CSV files in which several lines could be.
+	HeaderLine uint32
+	// KeepMarks stores CSV cells such as '007 as they are. By default they are refused, since output for spreadsheets has such marks.
+	KeepMarks bool
+	// DeleteIf, as in "op=CANCEL", makes the records that have that value in that field delete their keys. `op=""` stands for a blank.
 	DeleteIf string
 }
 
@@ -98,6 +102,7 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
 		Format: &api.ImportFormat{
 			Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting, DeleteIf: o.DeleteIf,
+			HeaderLine: o.HeaderLine, KeepMarks: o.KeepMarks,
 		},
 	}
 }

@@ -638,8 +638,12 @@ type ImportFormat struct {
 	// "on" reads quotes in CSV as RFC 4180 does, and "off" as plain text. The default is as "on", but takes
 	// a quote inside a tab-separated field as text, and refuses what looks like stray quotes around whole rows.
 	Quoting string `protobuf:"bytes,5,opt,name=quoting,proto3" json:"quoting,omitempty"`
-	// "COLUMN=VALUE". A record that has this value in this column deletes its key.
-	DeleteIf      string `protobuf:"bytes,6,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`
+	// "COLUMN=VALUE". A record that has this value in this column deletes its key. A VALUE of two quotes stands for a blank.
+	DeleteIf string `protobuf:"bytes,6,opt,name=delete_if,json=deleteIf,proto3" json:"delete_if,omitempty"`
+	// The line of each CSV file that is its header, from 1. The default is the only one that can be.
+	HeaderLine uint32 `protobuf:"varint,7,opt,name=header_line,json=headerLine,proto3" json:"header_line,omitempty"`
+	// CSV cells that look marked for a spreadsheet, such as '007, are stored as they are. The default refuses them.
+	KeepMarks     bool `protobuf:"varint,8,opt,name=keep_marks,json=keepMarks,proto3" json:"keep_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +718,20 @@ func (x *ImportFormat) GetDeleteIf() string {
 		return x.DeleteIf
 	}
 	return ""
+}
+
+func (x *ImportFormat) GetHeaderLine() uint32 {
+	if x != nil {
+		return x.HeaderLine
+	}
+	return 0
+}
+
+func (x *ImportFormat) GetKeepMarks() bool {
+	if x != nil {
+		return x.KeepMarks
+	}
+	return false
 }
 
 // ImportRows is some rows of one input, in any order.
@@ -1266,14 +1284,18 @@ const file_api_import_proto_rawDesc = "" +
 	"\vOnDuplicate\x12\x12\n" +
 	"\x0eDUPLICATE_FAIL\x10\x00\x12\x13\n" +
 	"\x0fDUPLICATE_FIRST\x10\x01\x12\x12\n" +
-	"\x0eDUPLICATE_LAST\x10\x02\"\xba\x01\n" +
+	"\x0eDUPLICATE_LAST\x10\x02\"\xfa\x01\n" +
 	"\fImportFormat\x12\x16\n" +
 	"\x06syntax\x18\x01 \x01(\tR\x06syntax\x12!\n" +
 	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\tR\tdelimiter\x12\x1a\n" +
 	"\bencoding\x18\x04 \x01(\tR\bencoding\x12\x18\n" +
 	"\aquoting\x18\x05 \x01(\tR\aquoting\x12\x1b\n" +
-	"\tdelete_if\x18\x06 \x01(\tR\bdeleteIf\"\x8a\x01\n" +
+	"\tdelete_if\x18\x06 \x01(\tR\bdeleteIf\x12\x1f\n" +
+	"\vheader_line\x18\a \x01(\rR\n" +
+	"headerLine\x12\x1d\n" +
+	"\n" +
+	"keep_marks\x18\b \x01(\bR\tkeepMarks\"\x8a\x01\n" +
 	"\n" +
 	"ImportRows\x12\x14\n" +
 	"\x05input\x18\x01 \x01(\rR\x05input\x12\x12\n" +

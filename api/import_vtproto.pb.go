@@ -296,6 +296,8 @@ func (m *ImportFormat) CloneVT() *ImportFormat {
 	r.Encoding = m.Encoding
 	r.Quoting = m.Quoting
 	r.DeleteIf = m.DeleteIf
+	r.HeaderLine = m.HeaderLine
+	r.KeepMarks = m.KeepMarks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1143,6 +1145,21 @@ func (m *ImportFormat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepMarks {
+		i--
+		if m.KeepMarks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.HeaderLine != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeaderLine))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.DeleteIf) > 0 {
 		i -= len(m.DeleteIf)
 		copy(dAtA[i:], m.DeleteIf)
@@ -1681,6 +1698,12 @@ func (m *ImportFormat) SizeVT() (n int) {
 	l = len(m.DeleteIf)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeaderLine != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeaderLine))
+	}
+	if m.KeepMarks {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3598,6 +3621,45 @@ func (m *ImportFormat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeleteIf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderLine", wireType)
+			}
+			m.HeaderLine = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderLine |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepMarks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepMarks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6012,6 +6074,45 @@ func (m *ImportFormat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DeleteIf = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderLine", wireType)
+			}
+			m.HeaderLine = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderLine |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepMarks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepMarks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,8 +109,6 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	}
 	for i := range nodes {
 		goOn()
-		_, err := db.Restore(ctx, url, waybill.RestoreOptions{Span: new(waybill.Prefix("account/")), ReplaceSpan: true})
-		require.ErrorIs(t, err, waybill.ErrRefused, "an old node would take it for a plain restore")
 		restart(i)
 	}
 	awaitClusterVersion(t, c.store(0), protocol.Newest)

@@ -84,7 +84,7 @@ func archiveChangesCommand(a *app) *cobra.Command {
 
 func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
 	return listing[waybill.Event]{
-		columns: []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor"},
+		columns: []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor", "author"},
 		object: func(e waybill.Event) apijson.Object {
 			switch {
 			case e.Resolved != 0:

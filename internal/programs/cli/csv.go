@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,19 +33,34 @@ func newCSVWriter(out io.Writer, columns []string) *csvWriter {
 
 func (w *csvWriter) write(object apijson.Object) error {
 	clear(w.cells)
-	for name, value := range object.Fields() {
-		if t, ok := timeOf(value); ok && name == "timestamp" {
-			w.set("time", csvCell(value))
-			value = strconv.FormatUint(t, 10)
+	for column, cell := range csvCells(object) {
+		i := slices.Index(w.columns, column)
+		if i < 0 {
+			return fmt.Errorf("--csv has no column for the field %q; use --json", column)
 		}
-		w.set(strings.TrimSuffix(name, "_base64"), csvCell(value))
+		w.cells[i] = cell
 	}
 	return w.out.Write(w.cells)
 }
 
-func (w *csvWriter) set(column, cell string) {
-	if i := slices.Index(w.columns, column); i >= 0 {
-		w.cells[i] = cell
+// csvCells yields an object's cells, each with the name of its column.
+func csvCells(object apijson.Object) iter.Seq2[string, string] {
+	return func(yield func(column, cell string) bool) {
+		for name, value := range object.Fields() {
+			if t, ok := timeOf(value); ok && name == "timestamp" {
+				if !yield("time", csvCell(value)) {
+					return
+				}
+				value = strconv.FormatUint(t, 10)
+			}
+			// Only bytes get this suffix from JSON. On any other field it is part of the user's own name.
+			if _, binary := value.([]byte); binary {
+				name = strings.TrimSuffix(name, "_base64")
+			}
+			if !yield(name, csvCell(value)) {
+				return
+			}
+		}
 	}
 }
 
@@ -61,14 +78,10 @@ func writeCSV(out io.Writer, list []any) error {
 		if objects[i], err = asObject(item); err != nil {
 			return err
 		}
-		for name, value := range objects[i].Fields() {
-			if name = strings.TrimSuffix(name, "_base64"); slices.Contains(columns, name) {
-				continue
+		for column := range csvCells(objects[i]) {
+			if !slices.Contains(columns, column) {
+				columns = append(columns, column)
 			}
-			if _, ok := timeOf(value); ok && name == "timestamp" {
-				columns = append(columns, "time")
-			}
-			columns = append(columns, name)
 		}
 	}
 	w := newCSVWriter(out, columns)
@@ -128,7 +141,7 @@ func csvCell(value any) string {
 		return source.SpreadsheetCell(string(v))
 	case json.RawMessage:
 		const digitsKept = 15 // by a spreadsheet
-		if digits := strings.TrimPrefix(string(v), "-"); len(digits) > digitsKept && strings.Trim(digits, "0123456789") == "" {
+		if digits := strings.Replace(strings.TrimPrefix(string(v), "-"), ".", "", 1); len(digits) > digitsKept && strings.Trim(digits, "0123456789") == "" {
 			return source.SpreadsheetCell(string(v))
 		}
 	}

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/csv"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,4 +65,22 @@ func TestEveryListHasCSV(t *testing.T) {
 		require.Greater(t, len(records), 1, command)
 		require.Contains(t, records[0], column, command)
 	}
+}
+
+func TestCSVHasEachOfAValuesFieldsUnderItsOwnName(t *testing.T) {
+	s := clusterShell(t)
+	s.ok("put", "a1", `{"label":"Leith","label_base64":"JVBERi0x","sum":1234567890123456.78}`)
+	require.Equal(t, [][]string{{"key", "label", "label_base64", "sum"}, {"a1", "Leith", "JVBERi0x", "'1234567890123456.78"}},
+		s.csv("scan", "--fields", "label,label_base64,sum"))
+	s.fails(2, "invalid", "scan", "--fields", "key_base64")
+}
+
+func TestCSVOfChangesNamesTheirAuthors(t *testing.T) {
+	s := startSecured(t)
+	since := strings.TrimSpace(s.ok(s.as("read", "now")...))
+	s.ok(s.as("admin", "cert", "create", "--role", "write", "--name", "billing", "--out", s.dirs["write"])...)
+	s.ok(s.as("write", "put", "k", "v")...)
+	records := s.csv(s.as("read", "changes", "--since", since)...)
+	require.Contains(t, records[0], "author")
+	require.Equal(t, "billing", records[1][slices.Index(records[0], "author")])
 }

@@ -80,7 +80,7 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 			opts.UnchangedSince = unchangedSince.at
 			_, err := source.NewFormat(&api.ImportFormat{
 				Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding, Quoting: opts.Quoting,
-				DeleteIf: opts.DeleteIf,
+				DeleteIf: opts.DeleteIf, HeaderLine: opts.HeaderLine,
 			})
 			return cmp.Or(err, keys.check())
 		},
@@ -118,6 +118,8 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 	flags.StringVar(&opts.Format, "format", "", "`csv|jsonl` (default by each file's name, or else its start)")
 	flags.StringVar(&opts.Delimiter, "delimiter", "", "the `CHARACTER` between CSV fields (default the header's: comma, semicolon, tab or bar)")
 	flags.StringVar(&opts.Quoting, "quoting", "", "`on|off`: whether quotes enclose CSV fields or are plain text (default on, refusing what looks like stray quotes)")
+	flags.Uint32Var(&opts.HeaderLine, "header-line", 0, "the header of CSV files is their line `N` (default the only line that can be)")
+	flags.BoolVar(&opts.KeepMarks, "keep-marks", false, "store CSV cells such as '007 as they are (default: refuse them, as marks of --csv)")
 	flags.StringVar(&opts.Encoding, "encoding", "", "the files' encoding, by a `NAME` such as windows-1252 (default UTF-8, or UTF-16 by its byte-order mark)")
 	return cmd
 }

@@ -27,8 +27,8 @@ func addViewFlags(cmd *cobra.Command) *rowView {
 	cmd.MarkFlagsMutuallyExclusive("keys-only", "fields")
 	cmd.Args = cobra.MatchAll(cmd.Args, func(*cobra.Command, []string) error {
 		for i, name := range v.fields {
-			if name == "" || name == "key" || name == "cursor" || slices.Contains(v.fields[:i], name) {
-				return usagef("--fields cannot print %q: each column needs a name of its own, and key and cursor are taken", name)
+			if name == "" || name == "key" || name == "key_base64" || name == "cursor" || slices.Contains(v.fields[:i], name) {
+				return usagef("--fields cannot print %q: each column needs a name of its own, and key, key_base64 and cursor are taken", name)
 			}
 		}
 		return nil

@@ -2,11 +2,13 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +26,7 @@ type csvParser struct {
 	numbers rowNumbers
 }
 
-// lastRecord is where some text's records end, and whether the last is headed like a row of totals.
+// lastRecord is where some text's records end, and whether the last looks like a row of totals.
 type lastRecord struct {
 	line   uint64
 	totals bool
@@ -36,6 +38,9 @@ var errRepeatedHeader = errors.New("this line repeats the header; " + importApar
 
 var totalsLabels = []string{"total", "totals", "grand total"}
 
+// rowCount matches the line with which psql and sqlcmd end their output.
+var rowCount = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
+
 // readCSV reads the text that follows a header.
 func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	c := chunker{in: in, text: text, line: h.nextLine, cut: h.lastRecordEnd}
@@ -43,6 +48,7 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	var mu sync.Mutex
 	var last lastRecord
 	var numbers []rowNumbers
+	var seen marks
 	err := c.parseAll(func(chunk []byte, line uint64) error {
 		p := &csvParser{rowMaker: newRowMaker(in, m), header: h}
 		err := p.parse(chunk, line)
@@ -53,6 +59,7 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 		if p.numbers.line != 0 {
 			numbers = append(numbers, p.numbers)
 		}
+		seen.add(p.marks)
 		mu.Unlock()
 		return err
 	})
@@ -62,7 +69,7 @@ func readCSV(in Input, text io.Reader, h header, m mapping) error {
 	if err != nil {
 		return err
 	}
-	return checkRowNumbers(in, numbers)
+	return cmp.Or(checkRowNumbers(in, numbers), seen.check(in, m))
 }
 
 // cellBytes is a chunker's fieldBytes. A record's cells are kept in one piece, so far fewer are allowed than would fit.
@@ -89,6 +96,9 @@ func (f *csvParser) parse(chunk []byte, firstLine uint64) error {
 		if err == nil && f.header.swallowsRows(r, len(f.header.names)) {
 			err = fmt.Errorf("a quote here is closed only on line %d, and each line up to there looks like a whole row; "+
 				"pass --quoting off if the quotes are plain text, or --quoting on if the lines are one field", line+uint64(bytes.Count(r.text, newline)))
+		}
+		if bytes.IndexByte(r.text, 0) >= 0 {
+			err = errNUL
 		}
 		if err != nil {
 			return f.in.errorAt(line, err)
@@ -117,10 +127,29 @@ func (f *csvParser) addCells(cells []string, line uint64) error {
 			return f.in.errorAt(line, fmt.Errorf("the cells have %d bytes, and the limit of the value that they make is %d", size, api.MaxValueBytes))
 		}
 		label := strings.TrimSuffix(cells[0], ":")
-		f.last = lastRecord{line, slices.ContainsFunc(totalsLabels, func(totals string) bool { return sameName(label, totals) })}
+		f.last = lastRecord{line, strings.HasPrefix(label, "(") && rowCount.MatchString(label) ||
+			slices.ContainsFunc(totalsLabels, func(totals string) bool { return sameName(label, totals) })}
 		f.object = appendObject(f.object[:0], f.header.names, cells)
 	}
+	if f.hasPosition() && isOnlyPosition(f.header.filledNames(cells)) {
+		return nil
+	}
 	return f.addRecord(line, f.object)
+}
+
+// filledNames returns the names of the columns in which a record has anything.
+func (h *header) filledNames(cells []string) (names []string) {
+	for i, name := range h.names {
+		if cells[i] != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isRule reports whether each cell is a run of dashes, as sqlcmd prints below its header.
+func isRule(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return cell == "" || strings.Trim(cell, "- ") != "" }) && textBytes(cells) > len(cells)
 }
 
 func textBytes(cells []string) (size int) {
@@ -132,15 +161,18 @@ func textBytes(cells []string) (size int) {
 
 func (f *csvParser) checkCells(cells []string, line uint64) error {
 	names := f.header.names
-	if f.header.isRepeatedBy(cells) {
+	switch width := f.header.width; {
+	case f.header.isRepeatedBy(cells):
 		return errRepeatedHeader
-	}
-	if len(cells) < len(names) {
-		return fmt.Errorf("the header has %d columns, and this line, which starts %.40q, has %d", len(names), cells[0], len(cells))
-	}
-	if filled(cells[len(names):]) > 0 {
-		return fmt.Errorf("the header has %d columns, and this line, which starts %.40q, has %d; put a field that contains %q in quotes",
-			len(names), cells[0], len(cells), f.header.delimiter)
+	case f.header.isRivalledBy(cells, line, f.mapping):
+		return f.header.errRival()
+	case len(cells) < width:
+		return fmt.Errorf("the header has %d columns, and this line has %d", width, len(cells))
+	case len(cells) > width || filled(cells[len(names):]) > 0:
+		return fmt.Errorf("the header has %d columns, and this line has %d; put a field that contains %q in quotes, and end no line with one more than the header",
+			len(names), len(cells), f.header.delimiter)
+	case line == f.header.nextLine && !f.header.named && isRule(cells[:len(names)]):
+		return errors.New("this line looks like a rule below the header; remove it or, if it is data, pass --header-line")
 	}
 	for i, name := range names {
 		if !utf8.ValidString(cells[i]) {
@@ -148,7 +180,7 @@ func (f *csvParser) checkCells(cells []string, line uint64) error {
 		}
 		switch {
 		case !f.templated():
-			if f.header.quoting == "" && slices.Contains(f.header.columns[:deletedField], i) && isMarked(cells[i]) {
+			if !f.keepMarks && slices.Contains(f.header.columns[:deletedField], i) && isMarked(cells[i]) {
 				return errSpreadsheetOutput
 			}
 		case name != "" || cells[i] == "":

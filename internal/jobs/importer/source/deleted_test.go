@@ -22,7 +22,7 @@ func TestMarkedRecordsDeleteTheirKeys(t *testing.T) {
 		"key,value,deleted,cursor\na,v,,\nk,,true,\n,,,'-c\n":                                  {},
 		"key;value; Deleted\na;v;FALSCH\nk;v;WAHR\n":                                           {DeleteIf: "deleted=WAHR"},
 		"id,Op\na,\nk,CANCEL\n":                                                                {DeleteIf: "op=CANCEL", KeyTemplate: "{id}"},
-		"id,op\na,KEEP\nk,\n":                                                                  {DeleteIf: "op=", KeyTemplate: "{id}"},
+		"id,op\na,KEEP\nk,\n":                                                                  {DeleteIf: `op=""`, KeyTemplate: "{id}"},
 	} {
 		rows, err := read(strings.NewReader(file), format)
 		require.NoError(t, err, file)

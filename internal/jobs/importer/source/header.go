@@ -21,13 +21,17 @@ type header struct {
 	names []string
 	// columns has the column of each of the mapping's names, or -1.
 	columns []int
+	// width is how many cells each record must have.
+	width int
+	// named says that the caller has named its line, so that no other can be it.
+	named bool
 }
 
 // findHeader returns the first line that, with one of the delimiters, names the columns that the
 // mapping needs. So neither the delimiter nor the header is ever guessed from the data.
 func (f *Format) findHeader(in Input, head []byte) (header, error) {
 	var found, widest header
-	at, m := header{line: 1, dialect: dialect{quoting: f.quoting}}, f.mapping
+	at, m := header{line: 1, named: f.headerLine != 0, dialect: dialect{quoting: f.quoting}}, f.mapping
 	for line := range bytes.Lines(head) {
 		// A line with one name may be a title that happens to be a column's name.
 		if at.line > maxLinesBeforeHeader || filled(found.names) > 1 {
@@ -35,12 +39,12 @@ func (f *Format) findHeader(in Input, head []byte) (header, error) {
 		}
 		mostCells := 0
 		for _, at.delimiter = range f.delimiters {
-			if len(bytes.TrimSpace(line)) == 0 {
+			if len(bytes.TrimSpace(line)) == 0 || at.named && at.line != f.headerLine {
 				break
 			}
 			cells, size := at.firstRecord(head[at.offset:])
 			at.setNames(cells, m)
-			at.end = at.offset + size
+			at.end, at.width = at.offset+size, len(cells)
 			switch {
 			case m.check(at.fields()) != nil:
 				if len(at.names) > len(widest.names) {
@@ -51,7 +55,7 @@ func (f *Format) findHeader(in Input, head []byte) (header, error) {
 					found, mostCells = at, len(cells)
 				}
 			case filled(at.names) > 1:
-				return at, in.errorAt(at.line, fmt.Errorf("this line could be the header, and so could line %d; remove the one that is not", found.line))
+				return at, in.errorAt(at.line, found.errRival())
 			}
 		}
 		at.offset, at.line = at.offset+len(line), at.line+1
@@ -59,22 +63,53 @@ func (f *Format) findHeader(in Input, head []byte) (header, error) {
 	if found.line != 0 {
 		found.nextLine = 1 + uint64(bytes.Count(head[:found.end], newline))
 		found.spaced = len(found.names) > 1 && found.countUnquoted(head[found.offset:found.end], string(found.delimiter)+" ") >= len(found.names)-1
-		return found, cmp.Or(found.check(in, head), found.checkTitles(in, head, m))
+		found.narrow(head[found.end:])
+		return found, cmp.Or(found.check(in, head, m), found.checkTitles(in, head, m))
 	}
 	first, _, _ := bytes.Cut(head, []byte("\n"))
 	if cause := explainForeign(first); cause != nil {
 		return at, in.errorAt(1, cause)
 	}
 	widest.setNames(widest.names, m)
-	const shown = 12
-	return at, in.errorAt(cmp.Or(widest.line, 1),
-		fmt.Errorf("taken as the header, it has the columns %.40q, so %w", widest.names[:min(len(widest.names), shown)], m.check(widest.fields())))
+	return at, in.errorAt(cmp.Or(widest.line, f.headerLine, 1), fmt.Errorf("taken as the header, it has %d columns, and %w", len(widest.names), m.check(widest.fields())))
+}
+
+// narrow lets the records do without unnamed columns at the header's end, if the first does. All must be alike,
+// since one with a cell more or less than the others has its cells under the wrong names.
+func (h *header) narrow(rows []byte) {
+	for r, err := range h.records(rows) {
+		if err != nil || h.end+r.end == headBytes {
+			return
+		}
+		if filled(r.cells) > 0 {
+			h.width = min(h.width, max(len(r.cells), len(h.names)))
+			return
+		}
+	}
+}
+
+func (h *header) errRival() error {
+	return fmt.Errorf("this line could be the header, and so could line %d; remove the one that is not, or pass --header-line", h.line)
+}
+
+// isRivalledBy reports whether a record names the needed columns as a header would: near the top, where the
+// header may have been a title, or under the key's own name, where another file may have been joined on.
+func (h *header) isRivalledBy(cells []string, line uint64, m mapping) bool {
+	isName := func(column int) bool {
+		return column >= 0 && column < len(cells) && slices.ContainsFunc(m.names[:m.keyFields()], func(name string) bool { return sameName(cells[column], name) })
+	}
+	if h.named || line > maxLinesBeforeHeader && !slices.ContainsFunc(h.columns[:m.keyFields()], isName) {
+		return false
+	}
+	var rival header
+	rival.setNames(cells, m)
+	return m.check(rival.fields()) == nil
 }
 
 func (h *header) setNames(cells []string, m mapping) {
 	h.names, h.columns = nil, nil
 	for _, cell := range cells {
-		h.names = append(h.names, strings.TrimSpace(cell))
+		h.names = append(h.names, strings.TrimSpace(strings.TrimLeft(cell, byteOrderMark)))
 	}
 	for len(h.names) > 0 && h.names[len(h.names)-1] == "" {
 		h.names = h.names[:len(h.names)-1]
@@ -104,8 +139,8 @@ func (h *header) fields() []field {
 	return fields
 }
 
-// check refuses a header that is no text, has a stray line end, or repeats a name.
-func (h *header) check(in Input, head []byte) error {
+// check refuses a header that is no text, has a stray line end or delimiter, or repeats a name.
+func (h *header) check(in Input, head []byte, m mapping) error {
 	if h.end == headBytes {
 		return in.errorAt(h.line, fmt.Errorf("the header must end within the first %d KiB", headBytes>>10))
 	}
@@ -115,6 +150,11 @@ func (h *header) check(in Input, head []byte) error {
 	for i, name := range h.names {
 		if cause := explainForeign([]byte(name)); cause != nil {
 			return in.errorAt(h.line, cause)
+		}
+		for j, wanted := range m.names {
+			if h.columns[j] < 0 && sameName(strings.Trim(name, ",;|"), wanted) {
+				return in.errorAt(h.line, fmt.Errorf("the column %q has another delimiter in its name; save the file with one kind of delimiter", name))
+			}
 		}
 		if name != "" && slices.ContainsFunc(h.names[:i], func(other string) bool { return sameName(other, name) }) {
 			return in.errorAt(h.line, fmt.Errorf("two columns are named %q; rename one", name))

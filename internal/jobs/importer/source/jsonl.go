@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"unicode/utf8"
-
-	"github.com/tallowmere/waybill/api"
 )
 
 // members are those of one object. Each has a key of its own, so that a repeated name does not replace the first.
@@ -30,19 +28,17 @@ func readJSONLines(in Input, text io.Reader, m mapping) error {
 		const perMember = 160
 		return perMember * min(bytes.Count(text, []byte(",")), bytes.Count(text, []byte(":")), bytes.Count(text, quote)/2)
 	}
-	// Only the records that delete need the field of --delete-if. If none has it, it may well be misspelt.
-	var anyHas, anyLacks atomic.Bool
+	var mu sync.Mutex
+	var seen marks
 	err := c.parseAll(func(chunk []byte, line uint64) error {
 		r := newRowMaker(in, m)
 		err := parseJSONLines(r, chunk, line)
-		anyHas.CompareAndSwap(false, r.hadColumn)
-		anyLacks.CompareAndSwap(false, r.lackedColumn)
+		mu.Lock()
+		defer mu.Unlock()
+		seen.add(r.marks)
 		return err
 	})
-	if err == nil && anyLacks.Load() && !anyHas.Load() {
-		return api.Errorf(api.Code_INVALID, "no record of %s has the field %q, which --delete-if needs", in.Name, m.deleteIf.column)
-	}
-	return err
+	return cmp.Or(err, seen.check(in, m))
 }
 
 func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
@@ -50,20 +46,35 @@ func parseJSONLines(r *rowMaker, chunk []byte, number uint64) error {
 	for line := range bytes.Lines(chunk) {
 		// Joined files have a mark at the start of each.
 		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
-			clear(object)
-			if err := parseObject(line, object); err != nil {
-				return r.in.errorAt(number, err)
-			}
-			if err := r.pickFields(object); err != nil {
-				return r.in.errorAt(number, err)
-			}
-			if err := r.addRecord(number, line); err != nil {
+			if err := r.addObject(object, line, number); err != nil {
 				return err
 			}
 		}
 		number++
 	}
 	return r.Flush()
+}
+
+// addObject parses a line into object, which is only reused, and adds its row.
+func (r *rowMaker) addObject(object members, line []byte, number uint64) error {
+	clear(object)
+	if err := parseObject(line, object); err != nil {
+		return r.in.errorAt(number, err)
+	}
+	if err := r.pickFields(object); err != nil {
+		return r.in.errorAt(number, err)
+	}
+	if r.hasPosition() && isOnlyPosition(object.names()) {
+		return nil
+	}
+	return r.addRecord(number, line)
+}
+
+func (m members) names() (names []string) {
+	for name := range m {
+		names = append(names, *name.text)
+	}
+	return names
 }
 
 func parseObject(line []byte, into members) error {
@@ -74,14 +85,14 @@ func parseObject(line []byte, into members) error {
 		return errors.New("this is a JSON array, and JSON Lines has one object on each line; convert it with jq -c '.[]'")
 	}
 	if err := json.Unmarshal(line, &into); err != nil || line[0] != '{' {
-		return cmp.Or(explainForeign(line), fmt.Errorf("%.40q is not one whole JSON object, which each line must be%s", line, syntaxDetail(err)))
+		return cmp.Or(explainForeign(line), fmt.Errorf("this is not one whole JSON object, which each line must be%s", syntaxDetail(err)))
 	}
 	return nil
 }
 
 func syntaxDetail(err error) string {
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Sprintf(": %v, at byte %d", syntax, syntax.Offset)
+		return fmt.Sprintf(": it goes wrong at byte %d", syntax.Offset)
 	}
 	return ""
 }

@@ -25,6 +25,8 @@ type mapping struct {
 	literals []string
 	// deleteIf is nil unless a column's value marks the records that delete their keys.
 	deleteIf *condition
+	// keepMarks lets CSV cells pass that look marked for a spreadsheet.
+	keepMarks bool
 }
 
 // The places among those names of the mark that feeds put on a deletion, of a feed's position, and of its end over HTTP.
@@ -64,6 +66,14 @@ func (m mapping) templated() bool { return m.literals != nil }
 
 // templateFields is how many of the names the template reads.
 func (m mapping) templateFields() int { return len(m.literals) - 1 }
+
+// keyFields is how many of the names, from the first on, a key is made of.
+func (m mapping) keyFields() int {
+	if m.templated() {
+		return m.templateFields()
+	}
+	return 2
+}
 
 // sameName reports whether a name in a file stands for a wanted one.
 func sameName(written, wanted string) bool {
@@ -113,8 +123,7 @@ type rowMaker struct {
 	// fields is filled in for each record, in the order of mapping.names.
 	fields     []field
 	key, value []byte
-	// These say whether any record so far had the column of deleteIf, and whether any lacked it.
-	hadColumn, lackedColumn bool
+	marks      marks
 }
 
 func newRowMaker(in Input, m mapping) *rowMaker {
@@ -123,13 +132,10 @@ func newRowMaker(in Input, m mapping) *rowMaker {
 
 // addRecord adds the row that r.fields make. With a template, object is its value.
 func (r *rowMaker) addRecord(line uint64, object []byte) error {
-	if r.isPosition() {
-		return nil
-	}
 	if err := r.makeKey(); err != nil {
 		return r.in.errorAt(line, err)
 	}
-	deletes, err := r.deletes()
+	deletes, err := r.deletes(line)
 	switch {
 	case err != nil:
 		return r.in.errorAt(line, err)

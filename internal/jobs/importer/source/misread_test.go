@@ -114,7 +114,7 @@ func TestOutputForSpreadsheetsIsNotImportedWithItsMarks(t *testing.T) {
 		text := "key,value\na," + cell + "\n"
 		_, err := read(strings.NewReader(text), nil)
 		require.ErrorContains(t, err, "line 2: this looks like the output of --csv", cell)
-		rows, err := read(strings.NewReader(text), &api.ImportFormat{Quoting: "on"})
+		rows, err := read(strings.NewReader(text), &api.ImportFormat{KeepMarks: true})
 		require.NoError(t, err)
 		require.Equal(t, []row{{"a", cell, 2}}, rows)
 	}

@@ -64,7 +64,7 @@ func TestLargestValueMayBeAllPunctuation(t *testing.T) {
 	for _, file := range []string{
 		"key,value\nk,\"" + strings.Repeat(",", api.MaxValueBytes) + "\"\n" + strings.Repeat("a,\n", 200_000),
 		`{"key":"k","value":{"":0` + strings.Repeat(`,"":0`, api.MaxValueBytes/5-2) + "}}\n" + strings.Repeat(`{"key":1,"value":1}`+"\n", 30_000),
-		"key,value\n" + strings.Repeat("k,v"+strings.Repeat(",", 60_000)+"\n", 30),
+		"key,value" + strings.Repeat(",", 60_000) + "\n" + strings.Repeat("k,v"+strings.Repeat(",", 60_000)+"\n", 30),
 	} {
 		_, err := read(strings.NewReader(file), nil)
 		require.NoError(t, err)

@@ -3,6 +3,7 @@
 // The client runs it over local files and nodes run it over blobs, so both read alike. It accepts
 // files as spreadsheets and editors save them, and where it cannot be sure of a file's meaning it
 // fails with INVALID, naming the file, the line and the cause. docs/imports.md has the rules.
+// A message may quote a key but nothing else of a record, since it is stored with the job and logged.
 package source
 
 import (
@@ -88,6 +89,8 @@ type Format struct {
 	delimiters []rune
 	encoding   encoding.Encoding
 	mapping    mapping
+	// headerLine is zero unless the caller has named it.
+	headerLine uint64
 }
 
 // NewFormat checks a format, which may be nil.
@@ -98,6 +101,9 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 	}
 	if f.quoting != "" && f.quoting != quotingOn && f.quoting != quotingOff {
 		return nil, api.Errorf(api.Code_INVALID, "the quoting %q is neither on nor off", f.quoting)
+	}
+	if f.headerLine = uint64(spec.GetHeaderLine()); f.headerLine > maxLinesBeforeHeader {
+		return nil, api.Errorf(api.Code_INVALID, "the header must be among the first %d lines", maxLinesBeforeHeader)
 	}
 	if d := spec.GetDelimiter(); d != "" {
 		if utf8.RuneCountInString(d) != 1 || strings.ContainsAny(d, "\"\r\n\x00\uFFFD") {
@@ -117,6 +123,7 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 	}
 	var err error
 	f.mapping, err = newMapping(spec.GetKeyTemplate())
+	f.mapping.keepMarks = spec.GetKeepMarks()
 	if err == nil && spec.GetDeleteIf() != "" {
 		err = f.mapping.setDeleteIf(spec.DeleteIf)
 	}
@@ -213,6 +220,7 @@ var (
 	errNotUTF8       = errors.New("the text is not UTF-8; name its encoding, as in --encoding windows-1252, or give binary data as key_base64 or value_base64")
 	errNotDecoded    = errors.New("the text is not valid in its encoding, or has U+FFFD; check --encoding, or convert the file to UTF-8")
 	errMixedLineEnds = errors.New("some lines end with a bare carriage return and some do not; save the file with one kind of line end")
+	errNUL           = errors.New("it has a NUL byte, as a crash or a broken download leaves them; fetch the file again, or give binary data as key_base64 or value_base64")
 	errTooWide       = errors.New("the record has too many cells or fields to parse; remove those that are not needed")
 	errTooLong       = fmt.Errorf("the record is longer than %d MiB; is a quote or a line end missing?", maxRecordBytes>>20)
 )

@@ -92,7 +92,7 @@ func TestFilesAsPeopleSaveThemReadLikeACleanOne(t *testing.T) {
 		"title":             "Night's \"drop\",\n\n,\nkey,value\n" + body + ",\n  \n",
 		"semicolons":        "sep=;\nkey;value\n007;\"two\nlines, \"\"quoted\"\"\"\nzürich;\n",
 		"tabs":              "value\tkey\n\"two\nlines, \"\"quoted\"\"\"\t007\n\tzürich\n",
-		"empty columns":     ",key,value,\n,007,\"two\nlines, \"\"quoted\"\"\",\n,zürich,\n",
+		"empty columns":     ",key,value,\n,007,\"two\nlines, \"\"quoted\"\"\",\n,zürich,,\n",
 		"JSON Lines":        jsonl,
 		"JSON Lines, BOM":   "\ufeff\r\n" + strings.ReplaceAll(strings.ReplaceAll(jsonl, "\n", "\r\n\r\n"), `"key"`, `"Key"`),
 	} {
@@ -133,10 +133,10 @@ func TestRecordsBecomeRows(t *testing.T) {
 func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 	const ok = `{"key":"a","value":"1"}` + "\n"
 	for _, c := range []struct{ text, template, want string }{
-		{"a,1\nb,2\n", "", `file line 1: taken as the header, it has the columns ["a" "1"], so there is no field "key"`},
+		{"a,1\nb,2\n", "", `file line 1: taken as the header, it has 2 columns, and there is no field "key"`},
 		{"a,1\nkey,value\n", "", "line 1: this looks like data"},
 		{"key,value,Key\n", "", `two columns are named "Key"`},
-		{"key,value\na,1\nb\n", "", `line 3: the header has 2 columns, and this line, which starts "b", has 1`},
+		{"key,value\na,1\nb\n", "", `line 3: the header has 2 columns, and this line has 1`},
 		{"key,value\na,1,5\n", "", "line 2: the header has 2 columns"},
 		{"key,value\na,1\nkey,value\n", "", "line 3: this line repeats the header"},
 		{"key,value\na,1\nb,\"open\nc,3\n", "", "line 3: extraneous or missing \""},
@@ -170,7 +170,7 @@ func TestBadFilesGetAMessageWithLineAndCause(t *testing.T) {
 		{ok + `{"key":"b","value":"\ud800"}`, "", "surrogate"},
 		{ok + `{"key":["b"],"value":""}`, "", "must be a string or a number"},
 		{ok + `{"key":"b","key_base64":"Yg==","value":""}`, "", "both key and key_base64"},
-		{ok + "null", "", "line 2: \"null\" is not one whole JSON object"},
+		{ok + "null", "", "line 2: this is not one whole JSON object"},
 		{"[" + ok + "]", "", "JSON array"},
 		{strings.Repeat(ok, 50_000) + "{\n" + strings.Repeat(ok+"}\n", 50_000), "", "line 50001: "},
 		{ok, "{id", "stray brace"},

@@ -12,20 +12,20 @@ import (
 const binaryPrefix = "base64:"
 
 var (
-	// alteredBySpreadsheets matches what they would run as a formula, and numbers whose digits they would drop.
-	alteredBySpreadsheets = regexp.MustCompile(`^(?:[\t\r\n]|[\s\pZ]*[-=+@－＝＋＠]|(?:0\d+(?:\.\d*)?|(?:\.?\d){16,}|[\d.]+[eE][-+]?\d+)$)`)
+	// alteredBySpreadsheets matches what they would run as a formula, numbers whose digits they would drop, and what passes for blank.
+	alteredBySpreadsheets = regexp.MustCompile(`^(?:[\t\r\n]|[\s\v\x{85}\pZ]+$|[\s\pZ]*[-=+@－＝＋＠]|(?:0\d+(?:\.\d*)?|(?:\.?\d){16,}|[\d.]+[eE][-+]?\d+)$)`)
 	// innerFormula matches where a spreadsheet that splits at semicolons or tabs would start a formula within a cell.
 	innerFormula = regexp.MustCompile(`[;\t\r\n][\s\pZ"]*(?:[=＝]|[-+@－＋＠][^;\t\r\n]*[(|!])`)
 
 	errSpreadsheetOutput = errors.New("this looks like the output of --csv, whose apostrophes and base64: would be stored; " +
-		"export with --json instead, or pass --quoting on if the cells are meant as they are")
+		"export with --json instead, or pass --keep-marks if the cells are meant as they are")
 )
 
 // SpreadsheetCell returns bytes as the cell that --csv prints, which a spreadsheet neither runs nor rounds. So that a
 // reader can undo that, text that starts with an apostrophe, or like a binary cell, gets an apostrophe too.
 func SpreadsheetCell(text string) string {
 	switch {
-	case !utf8.ValidString(text) || innerFormula.MatchString(strings.TrimLeft(text, "\t\r\n")):
+	case !utf8.ValidString(text) || strings.Contains(text, "\r\n") || strings.Contains(text, "\x00") || innerFormula.MatchString(strings.TrimLeft(text, "\t\r\n")):
 		return binaryPrefix + base64.StdEncoding.EncodeToString([]byte(text))
 	case strings.HasPrefix(text, "'") || strings.HasPrefix(text, binaryPrefix) || alteredBySpreadsheets.MatchString(text):
 		return "'" + text

@@ -9,6 +9,9 @@ import (
 
 // checkTitles refuses a line above the header that may be a row, as sorting a file leaves them.
 func (h *header) checkTitles(in Input, head []byte, m mapping) error {
+	if h.named {
+		return nil
+	}
 	var number uint64
 	above := head[:h.offset]
 	for line := range bytes.Lines(above) {
