@@ -3468,6 +3468,8 @@ type OwnIDs struct {
 	// If not zero, the span is of users' keys, and the response's rows are the anchors and timestamps of its receipts after this
 	// time. If the response has a timestamp, it lacks those after that.
 	ReceiptsAfter uint64 `protobuf:"fixed64,2,opt,name=receipts_after,json=receiptsAfter,proto3" json:"receipts_after,omitempty"`
+	// If set, the range first records it. The span may be of users' keys.
+	Forfeit       *Forfeit `protobuf:"bytes,3,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3514,6 +3516,75 @@ func (x *OwnIDs) GetReceiptsAfter() uint64 {
 		return x.ReceiptsAfter
 	}
 	return 0
+}
+
+func (x *OwnIDs) GetForfeit() *Forfeit {
+	if x != nil {
+		return x.Forfeit
+	}
+	return nil
+}
+
+// Forfeit is a period whose commits a recovery has given up.
+type Forfeit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	// All their writes were reverted. Otherwise any of them may be kept or lost.
+	Undone        bool `protobuf:"varint,3,opt,name=undone,proto3" json:"undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forfeit) Reset() {
+	*x = Forfeit{}
+	mi := &file_api_wire_request_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forfeit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forfeit) ProtoMessage() {}
+
+func (x *Forfeit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
+func (*Forfeit) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Forfeit) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Forfeit) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Forfeit) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
 }
 
 var File_api_wire_request_proto protoreflect.FileDescriptor
@@ -3852,10 +3923,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aCollect\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\x06R\x06oldest\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\x06R\x05below\x12\x16\n" +
-	"\x06unread\x18\x04 \x01(\bR\x06unreadJ\x04\b\x02\x10\x03\"T\n" +
+	"\x06unread\x18\x04 \x01(\bR\x06unreadJ\x04\b\x02\x10\x03\"\x85\x01\n" +
 	"\x06OwnIDs\x12#\n" +
 	"\runknown_until\x18\x01 \x01(\x06R\funknownUntil\x12%\n" +
-	"\x0ereceipts_after\x18\x02 \x01(\x06R\rreceiptsAfterB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x0ereceipts_after\x18\x02 \x01(\x06R\rreceiptsAfter\x12/\n" +
+	"\aforfeit\x18\x03 \x01(\v2\x15.waybill.wire.ForfeitR\aforfeit\"M\n" +
+	"\aForfeit\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x16\n" +
+	"\x06undone\x18\x03 \x01(\bR\x06undoneB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_request_proto_rawDescOnce sync.Once
@@ -3870,7 +3946,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -3910,11 +3986,12 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*MergeStep)(nil),          // 35: waybill.wire.MergeStep
 	(*Collect)(nil),            // 36: waybill.wire.Collect
 	(*OwnIDs)(nil),             // 37: waybill.wire.OwnIDs
-	(*api.Error)(nil),          // 38: waybill.v1.Error
-	(*Route)(nil),              // 39: waybill.wire.Route
-	(*Reached)(nil),            // 40: waybill.wire.Reached
-	(*Span)(nil),               // 41: waybill.wire.Span
-	(*Descriptor)(nil),         // 42: waybill.wire.Descriptor
+	(*Forfeit)(nil),            // 38: waybill.wire.Forfeit
+	(*api.Error)(nil),          // 39: waybill.v1.Error
+	(*Route)(nil),              // 40: waybill.wire.Route
+	(*Reached)(nil),            // 41: waybill.wire.Reached
+	(*Span)(nil),               // 42: waybill.wire.Span
+	(*Descriptor)(nil),         // 43: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -3939,17 +4016,17 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	36, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
 	37, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
 	28, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	38, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	39, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	39, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	40, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	40, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	41, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
 	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	41, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	42, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
 	11, // 28: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
 	10, // 29: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
 	11, // 30: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
 	11, // 31: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	41, // 32: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	42, // 32: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
 	19, // 33: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
 	20, // 34: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
 	11, // 35: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
@@ -3969,12 +4046,13 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	3,  // 49: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	30, // 50: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
 	4,  // 51: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	42, // 52: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 52: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	38, // 53: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -3990,7 +4068,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ Survivors are at different points, so they may have parts of transactions ([341]
 **Easy to miss.** `apply` cannot see what the other stores were given. A node with `--whole` that started late would undo what the others had served, so `--keep-partial` leaves an order too, and the first one holds.
 A node that joins has no order, so none is admitted meanwhile. A second loss may put its whole time inside the period that the first reverted, so surveys carry the last order.
 
-**Limits.** The past between the whole time and the revert still shows what it did. A generated ID, and a job, still report a commit that was undone.
+**Limits.** The past between the whole time and the revert still shows what it did.
 
 The whole time must also heed what other ranges decide about users' keys ([770](../bugs/770-whole-recovery-kept-a-barred-outcome.md)). There are two such decisions, and the whole time lies before each that is in doubt:
 

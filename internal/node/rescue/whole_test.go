@@ -36,8 +36,15 @@ func (c *cluster) planFor(lost ...uint32) *rescue.Plan {
 func (c *cluster) applyWhole(plan rescue.Plan, to waybill.Timestamp) {
 	require.NoError(c.t, plan.ChooseWhole())
 	plan.Whole = uint64(to)
-	require.NoError(c.t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir))
-	c.Crash(0)
+	c.apply(&plan, 0)
+}
+
+// apply carries a plan out on stopped nodes, and then cuts their power.
+func (c *cluster) apply(plan *rescue.Plan, indexes ...int) {
+	for _, i := range indexes {
+		require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
+		c.Crash(i)
+	}
 }
 
 // R20

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -99,6 +100,7 @@ type Node struct {
 	DB      *kv.DB
 	Members *member.Table
 	Jobs    *job.Manager
+	Imports *ingest.Protocol
 	Logger  *slog.Logger
 }
 

@@ -45,10 +45,10 @@ func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
 	}
 	// A revert removes the refusals after its time again. They are for a restore as of a time in between.
 	if r.record.To != 0 {
-		work = slices.Concat(steps{r.endImports}, work, steps{r.revertRows, r.flush})
+		work = slices.Concat(steps{r.endImports, r.doubtJobs}, work, steps{r.revertRows, r.flush, r.failJobs})
 	}
 	if work != nil {
-		work = append(work, r.awaitOutcomes)
+		work = append(work, r.awaitOutcomes, r.forfeit)
 	}
 	for _, step := range work {
 		if err := step(ctx); err != nil {

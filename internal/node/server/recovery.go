@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
 )
@@ -19,15 +20,16 @@ var operatorServices = []string{
 	api.Certificates_ServiceDesc.ServiceName, api.Diagnostics_ServiceDesc.ServiceName,
 }
 
-func (inc *incarnation) finishRecovery(ctx context.Context) {
-	inc.recovery.Run(ctx, rewind.Node{DB: inc.db, Members: inc.members, Jobs: inc.jobs, Logger: inc.log})
+func (inc *incarnation) finishRecovery(ctx context.Context, imports *ingest.Protocol) {
+	inc.recovery.Run(ctx, rewind.Node{DB: inc.db, Members: inc.members, Jobs: inc.jobs, Imports: imports, Logger: inc.log})
 }
 
 // checkRecovered refuses a gRPC call that must wait until a recovery is finished (R20). A node that joined
-// meanwhile would know nothing of it, and would serve.
+// meanwhile would know nothing of it, and would serve. A caller that waits for a job could hear of a success that is about to be undone.
 func (n *Node) checkRecovered(method string) error {
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	waits := method == wire.Enrolment_Join_FullMethodName || isPublic(service) && !slices.Contains(operatorServices, service)
+	waits := method == wire.Enrolment_Join_FullMethodName || method == api.Jobs_GetJob_FullMethodName ||
+		isPublic(service) && !slices.Contains(operatorServices, service)
 	if inc := n.current(); inc != nil && waits {
 		return inc.recovery.Check()
 	}

@@ -97,6 +97,6 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs
-	inc.background(inc.finishRecovery)
+	inc.background(func(ctx context.Context) { inc.finishRecovery(ctx, protocol) })
 	inc.startConsole(keeper, backups, archives)
 }

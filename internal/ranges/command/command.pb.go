@@ -165,6 +165,8 @@ type State struct {
 	// Transactions up to this time may have their outcomes only in the cluster that the rows came from, by a restore or
 	// a takeover. No version is missing. Before protocol 5, this time was put in lost_until.
 	RestoredUntil uint64 `protobuf:"fixed64,32,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
+	// The periods whose commits recoveries gave up, in the order of those recoveries.
+	Forfeits []*wire.Forfeit `protobuf:"bytes,35,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	// At or above Import.decided of every import that the range has forgotten.
 	ImportsForgotten uint64 `protobuf:"fixed64,31,opt,name=imports_forgotten,json=importsForgotten,proto3" json:"imports_forgotten,omitempty"`
 	// The backups' links whose history the range has, newest first.
@@ -287,6 +289,13 @@ func (x *State) GetRestoredUntil() uint64 {
 		return x.RestoredUntil
 	}
 	return 0
+}
+
+func (x *State) GetForfeits() []*wire.Forfeit {
+	if x != nil {
+		return x.Forfeits
+	}
+	return nil
 }
 
 func (x *State) GetImportsForgotten() uint64 {
@@ -1743,7 +1752,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xc4\x04\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xf7\x04\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1759,7 +1768,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x1e \x01(\x06R\tlostUntil\x12%\n" +
-	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x12+\n" +
+	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x121\n" +
+	"\bforfeits\x18# \x03(\v2\x15.waybill.wire.ForfeitR\bforfeits\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
 	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf8\x01\n" +
@@ -1932,54 +1942,56 @@ var file_internal_ranges_command_command_proto_goTypes = []any{
 	(*Outcome)(nil),                 // 17: waybill.command.Outcome
 	(*Part)(nil),                    // 18: waybill.command.Part
 	(*wire.Descriptor)(nil),         // 19: waybill.wire.Descriptor
-	(*wire.Span)(nil),               // 20: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 21: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 22: waybill.v1.Error
-	(*wire.Row)(nil),                // 23: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 24: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 25: waybill.wire.Attempt
+	(*wire.Forfeit)(nil),            // 20: waybill.wire.Forfeit
+	(*wire.Span)(nil),               // 21: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 22: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 23: waybill.v1.Error
+	(*wire.Row)(nil),                // 24: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 25: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 26: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	19, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
 	7,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
 	6,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
 	5,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	4,  // 4: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	3,  // 5: waybill.command.State.standby:type_name -> waybill.command.Standby
-	0,  // 6: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	20, // 7: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	20, // 8: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	19, // 9: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 10: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	20, // 11: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	20, // 12: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	21, // 13: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	10, // 14: waybill.command.Command.writes:type_name -> waybill.command.Version
-	11, // 15: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 16: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 17: waybill.command.Command.right:type_name -> waybill.command.State
-	12, // 18: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	13, // 19: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	16, // 20: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 21: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	20, // 22: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	20, // 23: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	20, // 24: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 25: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	20, // 26: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	22, // 27: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	23, // 28: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	24, // 29: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	25, // 30: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	20, // 31: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	10, // 32: waybill.command.Part.writes:type_name -> waybill.command.Version
-	23, // 33: waybill.command.Part.results:type_name -> waybill.wire.Row
-	10, // 34: waybill.command.Part.adds:type_name -> waybill.command.Version
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
+	4,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	3,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
+	0,  // 7: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	21, // 8: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	21, // 9: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	19, // 10: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 11: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	21, // 12: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	21, // 13: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	22, // 14: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	10, // 15: waybill.command.Command.writes:type_name -> waybill.command.Version
+	11, // 16: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 17: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 18: waybill.command.Command.right:type_name -> waybill.command.State
+	12, // 19: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	13, // 20: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	16, // 21: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 22: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	21, // 23: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	21, // 24: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	21, // 25: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	15, // 26: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	21, // 27: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	23, // 28: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	24, // 29: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	25, // 30: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	26, // 31: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	21, // 32: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	10, // 33: waybill.command.Part.writes:type_name -> waybill.command.Version
+	24, // 34: waybill.command.Part.results:type_name -> waybill.wire.Row
+	10, // 35: waybill.command.Part.adds:type_name -> waybill.command.Version
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

@@ -25,6 +25,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.LostUntil, next.RestoredUntil = max(s.LostUntil, right.LostUntil), max(s.RestoredUntil, right.RestoredUntil)
+	next.Forfeits = JoinForfeits(next.Forfeits, right.Forfeits)
 	next.ImportsForgotten = max(s.ImportsForgotten, right.ImportsForgotten)
 	next.Witnessed = joinWitnessed(next.Witnessed, right.Witnessed)
 	next.Born = max(s.Born, right.Born)

@@ -22,7 +22,7 @@ func (o outcomes) ofTxn(id *wire.TxnID) (*command.Outcome, error) {
 	if outcome == nil && err == nil && id.Born != 0 && id.Born < o.core.env.Horizon.Load() {
 		return nil, errTooOld
 	}
-	return outcome, err
+	return o.state.AfterRecoveries(outcome), err
 }
 
 // ofOwnID looks in the ID's row, and then in the record that the first release kept for it. A restore of all
@@ -38,7 +38,7 @@ func (o outcomes) ofOwnID(id *wire.TxnID) (*command.Outcome, error) {
 		if outcome != nil && o.state.Undone(id.Anchor, outcome.Timestamp) {
 			return nil, err
 		}
-		return outcome, err
+		return o.state.AfterRecoveries(outcome), err
 	}
 	outcome := &command.Outcome{}
 	return outcome, outcome.UnmarshalVT(row.Value)

@@ -62,7 +62,7 @@ func (h *committer) withKnown(refusal error, id *wire.TxnID, now hlc.Timestamp) 
 	return e
 }
 
-// ownIDs says from when a backup of the range holds every outcome under an own ID, after raising that time.
+// ownIDs says from when a backup of the range holds every outcome under an own ID, after recording what the request says is lost.
 func (h *collector) ownIDs(c *Call) Wait {
 	req := c.Request
 	var r reading
@@ -71,6 +71,12 @@ func (h *collector) ownIDs(c *Call) Wait {
 			state := h.state.CloneVT()
 			noteRestore(state, from)
 			return h.change(&command.Command{State: state})
+		}
+		if f := req.OwnIds.Forfeit; f != nil {
+			state := h.state.CloneVT()
+			if state.Forfeits = command.JoinForfeits(state.Forfeits, []*wire.Forfeit{f.CloneVT()}); len(state.Forfeits) > len(h.state.Forfeits) {
+				return h.change(&command.Command{State: state})
+			}
 		}
 		r = h.begin(req, now)
 		return verdict{}
