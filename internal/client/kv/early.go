@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -135,11 +136,16 @@ func (tx *Tx) handOver(anchor []byte) {
 		return
 	}
 	i := tx.writes.find(b.key)
-	if i < 0 || !bytes.Equal(anchor, b.key) || tx.writes.list[i].Kind == wire.Write_ADD || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
+	if i < 0 || !bytes.Equal(anchor, b.key) || tx.mayFailToAdd() || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
 		tx.leaveBatch()
 		return
 	}
 	tx.claim.Keep = tx.offer(tx.writes.list[i], tx.claim.Position+1)
+}
+
+// mayFailToAdd reports whether the commit has an add. No state has its writes if that counter is full, or is no number (X8).
+func (tx *Tx) mayFailToAdd() bool {
+	return tx.adds && slices.ContainsFunc(tx.writes.list, func(w *wire.Write) bool { return w.Kind == wire.Write_ADD })
 }
 
 // passOn is handOver for a transaction that cannot use the lock which it has got for its batch.

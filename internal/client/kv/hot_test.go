@@ -21,22 +21,28 @@ import (
 )
 
 // stall starts a transaction that puts "pending" under "a" and "z", and waits for an abandoned part on "z". Half
-// a second later that is settled. The transaction then commits or, if it is doomed, fails a condition there.
+// a second later that is settled. The transaction then commits or, if it is doomed, conflicts there.
 func (f *fixture) stall(doomed bool) (ended <-chan error) {
 	router, z := f.cluster.KV(0).Router(), keys.User([]byte("z"))
+	stale, err := f.Put(f.ctx, []byte("z"), []byte("overwritten"))
+	require.NoError(f.t, err)
 	f.put("a", "stored", "z", "stored")
-	_, err := router.Do(f.ctx, &wire.Request{Key: z, Prepare: &wire.Prepare{
+	_, err = router.Do(f.ctx, &wire.Request{Key: z, Prepare: &wire.Prepare{
 		Id:      &wire.TxnID{Anchor: z, Born: router.Time(), Nonce: rand.Uint64()},
 		Attempt: &wire.Attempt{Nonce: rand.Uint64() | 1, Born: router.Time(), Priority: router.Time() + uint64(time.Hour)},
 		Txn:     &wire.Txn{Writes: []*wire.Write{{Key: z}}},
 	}})
 	require.NoError(f.t, err)
-	pending, result := waybill.NewTxn().IfValue([]byte("a"), []byte("stored")).Put([]byte("a"), []byte("pending")).Put([]byte("z"), []byte("pending")), make(chan error, 1)
+	a, result := keys.User([]byte("a")), make(chan error, 1)
+	pending := &wire.Txn{
+		Conditions: []*wire.Condition{{Key: a, Value: []byte("stored")}},
+		Writes:     []*wire.Write{{Key: a, Value: []byte("pending")}, {Key: z, Value: []byte("pending")}},
+	}
 	if doomed {
-		pending.IfAbsent([]byte("z"))
+		pending.ReadTimestamp, pending.Reads = uint64(stale), []*wire.Span{{Start: z}}
 	}
 	go func() {
-		_, err := f.Exec(f.ctx, pending)
+		_, err := router.Do(f.ctx, &wire.Request{Key: a, Commit: &wire.Commit{Id: &wire.TxnID{Anchor: a, Born: router.Time(), Nonce: rand.Uint64()}, Txn: pending}})
 		result <- err
 	}()
 	return result
@@ -171,7 +177,7 @@ func TestNoOtherReadSeesAPendingWrite(t *testing.T) {
 				return nil
 			})
 			require.NoError(t, err)
-			require.ErrorIs(t, <-ended, waybill.ErrConditionFailed)
+			require.ErrorIs(t, <-ended, waybill.ErrConflict)
 		})
 	}
 }

@@ -25,5 +25,5 @@ func TestRemoteFunctionSeesNoPendingWrite(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, err)
-	require.ErrorIs(t, <-ended, waybill.ErrConditionFailed)
+	require.ErrorIs(t, <-ended, waybill.ErrConflict)
 }

@@ -209,6 +209,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 		case outcome == nil && !req.Bar && !orphan:
 			return refuse(h.withKnown(errNotCommitted, req.Id, now))
 		case outcome == nil:
+			h.dequeue(req.Id, false) // No early read may see its writes from now on (X8).
 			bar := record.With(&command.Outcome{Timestamp: h.highWater.Next(now), Refusal: errBarred})
 			cmd := &command.Command{Timestamp: h.highWater.Next(now), Records: []*command.Record{bar}}
 			return h.store(c, req.Id, cmd, nil, h.withKnown(errBarred, req.Id, now))

@@ -93,7 +93,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		if crosses {
 			e.trial.Parts = whole.Footprint(bounds)
 		}
-		e.expected = h.txns.Expected(plan, mono)
+		e.expected, e.trial.Unproven = h.txns.Expected(plan, mono), !h.txns.Queue.Proves(whole, plan, places, mono)
 	}
 	return e, v
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -52,6 +53,19 @@ func (q *Queue) OriginOf(id *wire.TxnID, p *Plan) Origin {
 		o.key = id.Anchor
 	}
 	return o
+}
+
+// Proves reports whether a transaction can commit if the trial of its plan here passes. That takes all its conditions, gets and
+// counters. A queued write that one of them meets must be proven too, and ahead of the transaction in one of its places,
+// since only there would that write's failure make it doubtful.
+func (q *Queue) Proves(whole, tried *Plan, places [][]byte, now time.Duration) bool {
+	if len(tried.Lookups()) < len(whole.Lookups()) {
+		return false
+	}
+	return q.Empty() || !slices.ContainsFunc(tried.Lookups(), func(lookup *wire.Span) bool {
+		c := q.expectedWriter(lookup.Start, now)
+		return c != nil && (c.Unproven || !slices.ContainsFunc(places, func(key []byte) bool { return bytes.Equal(key, lookup.Start) }))
+	})
 }
 
 // Agrees returns the latest time at which other keys may have been written, if the chain of key is to be seen beside them.

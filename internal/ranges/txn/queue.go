@@ -21,7 +21,7 @@ const (
 
 // Queue orders the commits that have come to their anchor and given up their locks, but cannot be proposed
 // yet: those whose other ranges are preparing, and those that came later for the same keys. A commit waits
-// only for earlier ones. An early read sees the last one's write.
+// only for earlier ones. An early read sees the last one's write, unless that is unproven.
 //
 // The queue predicts and decides nothing. Each commit is evaluated in full when it leaves, so one that is
 // lost, or out of place, costs others a retry at most.
@@ -45,6 +45,8 @@ type Queued struct {
 	Writes []*command.Version
 	// Doubtful says that it is expected to fail instead.
 	Doubtful bool
+	// Unproven says that no state is known in which it makes those writes, so no early read sees them (X8).
+	Unproven bool
 	// Spoilable says that it has read something, and so can be made to conflict.
 	Spoilable bool
 	// Crosses says that it has parts in other ranges, Blind that those read nothing, and Preparing that
@@ -205,11 +207,16 @@ func (q *Queue) Writer(key []byte, now time.Duration) *Queued {
 // Newest returns the version that key is expected to have once the queue is through, or nil if that leaves
 // it as it is.
 func (q *Queue) Newest(key []byte, now time.Duration) *wire.Row {
-	c := q.last(key, nil, now, func(c *Queued) bool { return !c.Doubtful && find(c.Writes, key, nil) != nil })
+	c := q.expectedWriter(key, now)
 	if c == nil {
 		return nil
 	}
 	return rowOf(find(c.Writes, key, nil), 0)
+}
+
+// expectedWriter returns the last commit that is expected to write key, or nil.
+func (q *Queue) expectedWriter(key []byte, now time.Duration) *Queued {
+	return q.last(key, nil, now, func(c *Queued) bool { return !c.Doubtful && find(c.Writes, key, nil) != nil })
 }
 
 // Len returns how many commits have a place on key.

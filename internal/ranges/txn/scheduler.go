@@ -52,9 +52,14 @@ func (s *Scheduler) lockingRead(key []byte, early bool, now time.Duration) (*wir
 			chainFull.Hit()
 			return nil, first
 		}
-		row := s.Queue.Newest(key, now)
-		if row == nil {
+		var row *wire.Row
+		switch c := s.Queue.expectedWriter(key, now); {
+		case c == nil:
 			row = s.Intents.Newest(key)
+		case c.Unproven:
+			return nil, c.Gone()
+		default:
+			row = rowOf(find(c.Writes, key, nil), 0)
 		}
 		if row == nil || len(row.Value) <= wire.MaxEarlyBytes {
 			return row, nil
