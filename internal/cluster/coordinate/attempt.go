@@ -172,7 +172,7 @@ func (a *attempt) decide() orders {
 		if commit.Results, err = a.merge(); err != nil {
 			return a.end(wire.Failure(err))
 		}
-		if err := txn.CheckResults(commit.Results); err != nil {
+		if err := txn.CheckResults(a.commit.Txn, commit.Results); err != nil {
 			return a.report(err)
 		}
 	}

@@ -128,7 +128,7 @@ func (p *Plan) read(i int) bool {
 func (p *Plan) large() bool { return len(p.Reads)+len(p.Writes) > maxIndexedKeys }
 
 // Run checks the conditions and works out the counters, given each key's present version. It returns
-// a row for each get, then one for each counter.
+// a row for each get, then one for each counter. That of an add which commutes is empty, since its caller learns no sum.
 func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, error) {
 	for _, c := range p.Txn.Conditions {
 		row, err := present(c.Key)
@@ -159,9 +159,13 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 			return nil, err
 		}
 		find(p.Writes, w.Key, nil).Value = sum
-		results = append(results, &wire.Row{Key: w.Key, Value: sum})
+		result := &wire.Row{}
+		if !w.Commutes {
+			result.Key, result.Value = w.Key, sum
+		}
+		results = append(results, result)
 	}
-	return results, CheckResults(results)
+	return results, CheckResults(p.Txn, results)
 }
 
 // Conflict returns the error for a transaction whose read of key no longer holds.

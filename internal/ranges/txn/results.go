@@ -54,11 +54,16 @@ func CheckValues(t *wire.Txn, bytes int) error {
 	return nil
 }
 
-// CheckResults refuses gets and counters that exceed the limit on a transaction's size.
-func CheckResults(results []*wire.Row) error {
+// CheckResults refuses gets and counters that exceed the limit on a transaction's size. A counter counts as it does
+// in the transaction, by its key, so counters alone are never over it.
+func CheckResults(t *wire.Txn, results []*wire.Row) error {
 	size := 0
-	for _, row := range results {
-		size += len(row.Key) + len(row.Value)
+	for i, row := range results {
+		if i < len(t.Gets) {
+			size += len(row.Key) + len(row.Value)
+		} else {
+			size += max(len(row.Key)-1, 0)
+		}
 	}
 	if size > api.MaxTxnBytes {
 		return errLargeResults

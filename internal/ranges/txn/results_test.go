@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -32,4 +33,17 @@ func TestGetsOverTheirRoomSayWhatTheyNeed(t *testing.T) {
 	require.Equal(t, wire.WantsRoom(3*api.MaxValueBytes), wire.Failure(err).Err())
 	_, err = runGets(t, 3, 3*api.MaxValueBytes)
 	require.NoError(t, err)
+}
+
+func TestAddsWithinTheLimitOfATransactionAreWithinThatOfItsResults(t *testing.T) {
+	for _, commute := range []bool{true, false} {
+		txn := &wire.Txn{}
+		for i := range api.MaxTxnBytes / api.MaxKeyBytes {
+			txn.Writes = append(txn.Writes, &wire.Write{Key: fmt.Appendf(nil, "u%0*d", api.MaxKeyBytes, i), Kind: wire.Write_ADD, Delta: 1 << 40, Commutes: commute})
+		}
+		require.Equal(t, api.MaxTxnBytes, txn.Bytes())
+		results, err := plan(t, txn).Run(func(key []byte) (*wire.Row, error) { return &wire.Row{Key: key, Deleted: true}, nil })
+		require.NoError(t, err)
+		require.Len(t, results, len(txn.Writes))
+	}
 }
