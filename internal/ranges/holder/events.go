@@ -52,7 +52,7 @@ func (h *Holder) Tick(followers Followers) (tasks []Task, due time.Duration) {
 	case due == 0 && (!c.txns.Queue.Empty() || !c.txns.Intents.Empty() || c.noteDue != 0):
 		due = mono + upkeepTime
 	}
-	return append(h.committer.abandonedParts(mono), h.reshaper.mergeTask()...), due
+	return append(h.committer.finishParts(mono), h.reshaper.mergeTask()...), due
 }
 
 // Take appends the commands that were proposed since it last gave any, unless all are being kept back.

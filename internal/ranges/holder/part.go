@@ -2,7 +2,6 @@ package holder
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 
 var (
 	partInherited = probe.New("part_inherited_with_lease")
-	partAbandoned = probe.New("part_abandoned")
 	partsOrdered  = probe.New("part_waited_for_earlier_part")
 	votedEarly    = probe.New("part_voted_before_it_was_durable")
 	partRecalled  = probe.New("prepare_met_its_abort")
@@ -26,25 +24,6 @@ var (
 
 	anchorOutOfReach = probe.New("attempt_yielded_to_part_with_lost_anchor")
 )
-
-// How long a part may be in others' way before its holder has the anchor decide it. A transaction that
-// keeps being cut short gets more time at each attempt, unless its coordinator has lost the anchor. One that holds
-// nobody up gets mostPatience more, since its coordinator is more likely busy than dead.
-const (
-	leastPatience = 500 * time.Millisecond
-	mostPatience  = 10 * time.Second
-)
-
-func patienceWith(attempt *wire.Attempt) time.Duration {
-	struggled := max(attempt.Born, attempt.Priority) - attempt.Priority
-	return leastPatience + time.Duration(min(struggled, uint64(mostPatience)))
-}
-
-// outOfReach reports whether a part is still there long after its anchor would have barred it. That range may never be
-// back, so nobody waits for the part while keeping other keys (X12).
-func outOfReach(in *txn.Intent, mono time.Duration) bool {
-	return in.Part != nil && !in.Resolving && mono >= in.Came+patienceWith(in.Part.Attempt)+txn.StuckTime
-}
 
 func (h *committer) addPart(part *command.Part) *txn.Intent {
 	mono := h.env.Mono()
@@ -80,44 +59,6 @@ func (h *committer) addStoredPart(value []byte) error {
 	in.Durable, in.Due = true, in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)
 	in.Came = in.Due - leastPatience
 	return nil
-}
-
-func (h *committer) abandonedParts(mono time.Duration) (tasks []Task) {
-	for _, part := range h.dropped {
-		tasks = append(tasks, dropPieces(part))
-	}
-	h.dropped = nil
-	h.txns.Intents.Find(func(in *txn.Intent) bool {
-		if in.Commit != 0 && !in.PiecesAsked && len(in.Part.GetPieces()) > 0 {
-			tasks = append(tasks, h.resolvePieces(in))
-		}
-		if in.Durable && !in.Resolving && in.Due <= mono && (in.Awaited() || in.Due+mostPatience <= mono) {
-			partAbandoned.Hit()
-			// A task keeps trying by itself. Ten at once for each part would keep a slow anchor from ever answering.
-			age := time.Duration(max(h.env.Clock.Now(), in.Part.Vote) - in.Part.Vote)
-			in.Due = mono + min(max(age, leastPatience), mostPatience/2)
-			spared := mono+leastPatience/2 < in.Came+patienceWith(in.Part.Attempt)
-			if spared {
-				in.Due = mono + leastPatience
-			}
-			tasks = append(tasks, settlePart(in.Part, spared))
-		}
-		return false
-	})
-	return tasks
-}
-
-// settlePart has a part's anchor decide its attempt, and resolves it accordingly (X2). One that is spared is
-// barred only if its coordinator is no longer the anchor's holder.
-func settlePart(part *command.Part, spared bool) Task {
-	return func(ctx context.Context, ask Ask) {
-		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
-		defer cancel()
-		outcome, err := ask(ctx, &wire.Request{Key: part.Id.Anchor, Settle: &wire.Settle{Id: part.Id, Attempt: part.Attempt, Bar: !spared, BarOrphan: spared}})
-		if err == nil || api.HasCode(err, api.Code_ABORTED) {
-			_, _ = ask(ctx, &wire.Request{Key: part.Key, Resolve: &wire.Resolve{Attempt: part.Attempt.Nonce, Timestamp: outcome.GetTimestamp()}})
-		}
-	}
 }
 
 // vote validates one range's part of a transaction, and replicates it as a lock on all that it

@@ -25,6 +25,8 @@ type Intent struct {
 	Part *command.Part
 	// Durable says that its command has applied, and Resolving that a part's removal is proposed.
 	Durable, Resolving bool
+	// Asking says that the holder is asking a part's anchor, and Writing that it waits for a committed part's turn.
+	Asking, Writing bool
 	// PiecesAsked says that a committed part's pieces are being resolved or have been, and PiecesWritten that they have.
 	PiecesAsked, PiecesWritten bool
 	// Came is the monotonic time at which the part was prepared, and Due when to ask its anchor about it, if it is

@@ -229,7 +229,8 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 		return blocker != nil && (t.parts == 0 || p.large())
 	})
 	if blocker == nil && len(p.Adds) > 0 && t.parts >= wire.MaxSharers {
-		return t.near(&Plan{Writes: p.Adds}, func(in *Intent) bool { return in.Part != nil && shareKey(in.Writes, p.Adds) })
+		// The sum of a written part is known, so it cannot overflow the counter. As a blocker it would mean a conflict.
+		return t.near(&Plan{Writes: p.Adds}, func(in *Intent) bool { return in.Part != nil && !in.Written() && shareKey(in.Writes, p.Adds) })
 	}
 	return blocker
 }
