@@ -12,10 +12,10 @@ import (
 )
 
 // Tx is a serializable transaction. Its reads come from one snapshot, with its own writes on top,
-// and the writes stay in the client until it commits. It is not safe for concurrent use.
+// and the writes stay in the client until it commits. Goroutines may share it, and their calls take turns.
 //
-// A read that cannot be made consistent with the earlier ones fails with [ErrConflict]. That, or a
-// refused write, fails every later call too, the commit included.
+// A read that cannot be made consistent with the earlier ones fails with [ErrConflict]. That, or any
+// other error but [ErrNotFound], fails every later call too, the commit included.
 type Tx kv.Tx
 
 // Update runs fn in a transaction and commits it. It returns the commit's timestamp.
@@ -61,7 +61,9 @@ func (tx *Tx) inner() *kv.Tx { return (*kv.Tx)(tx) }
 //
 // Once [DB.Update] has found the key contended, it may return what another transaction is still committing, as
 // [Tx.GetForUpdate] may.
-func (tx *Tx) Get(key []byte) ([]byte, error) { return tx.inner().Value(keys.User(key)) }
+func (tx *Tx) Get(key []byte) ([]byte, error) {
+	return kv.Read(tx.inner(), (*kv.Tx).Value, keys.User(key))
+}
 
 // GetForUpdate is Get for a key that the transaction is going to write. Transactions that read a hot
 // key this way take turns instead of conflicting. It is never needed for correctness.
@@ -69,63 +71,78 @@ func (tx *Tx) Get(key []byte) ([]byte, error) { return tx.inner().Value(keys.Use
 // In [DB.Update], it may return what another transaction is still committing.
 // Nothing comes out of Update until that has committed. If it does not, the run is thrown away.
 func (tx *Tx) GetForUpdate(key []byte) ([]byte, error) {
-	return tx.inner().ValueForUpdate(keys.User(key))
+	return kv.Read(tx.inner(), (*kv.Tx).ValueForUpdate, keys.User(key))
 }
 
 // GetRow is like Get, but also tells when the value was written.
-func (tx *Tx) GetRow(key []byte) (Row, error) { return ownRow(tx.inner().Get(keys.User(key))) }
+func (tx *Tx) GetRow(key []byte) (Row, error) {
+	return ownRow(kv.Read(tx.inner(), (*kv.Tx).Get, keys.User(key)))
+}
 
 // GetRowForUpdate is like GetForUpdate, but also tells when the value was written, and so waits until it has been.
 func (tx *Tx) GetRowForUpdate(key []byte) (Row, error) {
-	return ownRow(tx.inner().GetForUpdate(keys.User(key)))
+	return ownRow(kv.Read(tx.inner(), (*kv.Tx).GetForUpdate, keys.User(key)))
 }
 
 // GetMany reads keys in parallel, usually in one round trip. It returns a row for each, in the same
 // order. An absent key's is marked as deleted.
 func (tx *Tx) GetMany(keys [][]byte) ([]Row, error) {
-	return ownRows(tx.inner().GetMany(userKeys(keys)))
+	return ownRows(kv.Read(tx.inner(), (*kv.Tx).GetMany, userKeys(keys)))
 }
 
 // GetManyForUpdate is GetMany for keys that the transaction is going to write. See [Tx.GetForUpdate].
 func (tx *Tx) GetManyForUpdate(keys [][]byte) ([]Row, error) {
-	return ownRows(tx.inner().GetManyForUpdate(userKeys(keys)))
+	return ownRows(kv.Read(tx.inner(), (*kv.Tx).GetManyForUpdate, userKeys(keys)))
 }
 
 // Scan streams a span's rows, with the writes that the transaction made before the loop began. If it
 // stops early, by a limit or a break, only the keys that it passed can cause a conflict.
 func (tx *Tx) Scan(s Span, opts ...ScanOption) iter.Seq2[Row, error] {
-	return scannedRows(tx.inner().Scan(s.tagged(), scanOptions(0, opts)), opts)
+	return scannedRows(tx.inner().ReadEach(tx.inner().Scan(s.tagged(), scanOptions(0, opts))), opts)
 }
 
 // Put sets a key's value.
 func (tx *Tx) Put(key, value []byte) error {
-	return tx.inner().Put(keys.User(key), bytes.Clone(value))
+	return tx.inner().Write(func() error { return tx.inner().Put(keys.User(key), bytes.Clone(value)) })
 }
 
 // Delete removes a key, whether or not it exists.
-func (tx *Tx) Delete(key []byte) error { return tx.inner().Delete(keys.User(key)) }
+func (tx *Tx) Delete(key []byte) error {
+	return tx.inner().Write(func() error { return tx.inner().Delete(keys.User(key)) })
+}
 
 // Add adds delta to a counter: a value in decimal digits, or zero if absent. It does not read the key, so any
 // number of transactions add to it at once, and none conflicts with another. A value that is no 64-bit integer,
 // or a sum that overflows, fails the whole transaction with [ErrInvalid].
 //
 // A later read of the key in the same transaction sees the sum, and contends for the key like any other.
-func (tx *Tx) Add(key []byte, delta int64) error { return tx.inner().Add(keys.User(key), delta) }
+func (tx *Tx) Add(key []byte, delta int64) error {
+	return tx.inner().Write(func() error { return tx.inner().Add(keys.User(key), delta) })
+}
 
 // Commit ends a transaction from [DB.Begin] and returns its timestamp. After [ErrConflict] or
 // [ErrAborted] nothing was applied, and a new transaction may succeed. Inside [DB.Update] or [DB.View] it
 // fails with [ErrInvalid], and so does the transaction.
-func (tx *Tx) Commit() (Timestamp, error) { return stamped(tx.inner().Commit()) }
+func (tx *Tx) Commit() (at Timestamp, err error) {
+	tx.inner().InTurn(func() { at, err = stamped(tx.inner().Commit()) })
+	return at, err
+}
 
 // Rollback ends a transaction from [DB.Begin] without applying it. After Commit it does nothing.
-func (tx *Tx) Rollback() { tx.inner().Rollback() }
+func (tx *Tx) Rollback() { tx.inner().InTurn(tx.inner().Rollback) }
 
 // ID returns the transaction's ID for [DB.TxnStatus]. It is empty until the first write.
-func (tx *Tx) ID() string { return tx.inner().ID() }
+func (tx *Tx) ID() (id string) {
+	tx.inner().InTurn(func() { id = tx.inner().ID() })
+	return id
+}
 
 // ReadTimestamp returns the timestamp at which all reads so far hold. It is zero before the first
 // read, and a later one may raise it.
-func (tx *Tx) ReadTimestamp() Timestamp { return Timestamp(tx.inner().ReadTimestamp()) }
+func (tx *Tx) ReadTimestamp() (at Timestamp) {
+	tx.inner().InTurn(func() { at = Timestamp(tx.inner().ReadTimestamp()) })
+	return at
+}
 
 // ownRow is userRow for a row whose key the transaction still holds among its reads.
 func ownRow(found *wire.Row, err error) (Row, error) {

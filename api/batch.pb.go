@@ -374,13 +374,22 @@ func (x *Step) GetAbandon() bool {
 	return false
 }
 
-// Answers may be empty, to show that the node is there.
+// Answers may have none, and only show that the node is there.
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Only in the first message: the node's number, and its cluster's ID.
-	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Cluster       string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node    uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Only in the first message: whose own transaction IDs the connection's certificate has. An ID names the same transaction
+	// only on streams that agree in this. Nodes before protocol 6 leave it empty.
+	IdSpace string `protobuf:"bytes,4,opt,name=id_space,json=idSpace,proto3" json:"id_space,omitempty"`
+	// In the first message, and in each that has nothing else. Nodes before protocol 6 send none.
+	Beat *Beat `protobuf:"bytes,5,opt,name=beat,proto3" json:"beat,omitempty"`
+	// If the stream has the metadata waybill-pieces, a large Answers comes as pieces of its encoding, with nothing in between.
+	// So the caller sees it move, however slow the network is.
+	Piece         []byte `protobuf:"bytes,6,opt,name=piece,proto3" json:"piece,omitempty"`
+	LastPiece     bool   `protobuf:"varint,7,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +445,116 @@ func (x *Answers) GetCluster() string {
 	return ""
 }
 
+func (x *Answers) GetIdSpace() string {
+	if x != nil {
+		return x.IdSpace
+	}
+	return ""
+}
+
+func (x *Answers) GetBeat() *Beat {
+	if x != nil {
+		return x.Beat
+	}
+	return nil
+}
+
+func (x *Answers) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *Answers) GetLastPiece() bool {
+	if x != nil {
+		return x.LastPiece
+	}
+	return false
+}
+
+// Beat is what a caller judges a node by. How long a call takes says nothing, since it may be waiting its turn.
+type Beat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the last call that the node has read.
+	LastCall uint64 `protobuf:"varint,1,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	// The next message has begun to arrive. If neither this nor last_call shows a call that was sent, the way to the node is cut.
+	Receiving bool `protobuf:"varint,2,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	// The node hears from too few of the others. Use one that does not say so, if there is one.
+	CutOff bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// A certificate of the connection has been replaced, or will end. Begin further work on a new one.
+	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	// How many of the stream's transactions are open.
+	Transactions  uint32 `protobuf:"varint,5,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beat) Reset() {
+	*x = Beat{}
+	mi := &file_api_batch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beat) ProtoMessage() {}
+
+func (x *Beat) ProtoReflect() protoreflect.Message {
+	mi := &file_api_batch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beat.ProtoReflect.Descriptor instead.
+func (*Beat) Descriptor() ([]byte, []int) {
+	return file_api_batch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Beat) GetLastCall() uint64 {
+	if x != nil {
+		return x.LastCall
+	}
+	return 0
+}
+
+func (x *Beat) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
+}
+
+func (x *Beat) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *Beat) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Beat) GetTransactions() uint32 {
+	if x != nil {
+		return x.Transactions
+	}
+	return 0
+}
+
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -459,7 +578,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_batch_proto_msgTypes[5]
+	mi := &file_api_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +590,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_batch_proto_msgTypes[5]
+	mi := &file_api_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +603,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_batch_proto_rawDescGZIP(), []int{5}
+	return file_api_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -582,7 +701,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_api_batch_proto_msgTypes[6]
+	mi := &file_api_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +713,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_batch_proto_msgTypes[6]
+	mi := &file_api_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +726,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_api_batch_proto_rawDescGZIP(), []int{6}
+	return file_api_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hint) GetSpan() *KeySpan {
@@ -659,11 +778,22 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12\x12\n" +
 	"\x04name\x18\a \x01(\fR\x04name\x12\x16\n" +
 	"\x06commit\x18\b \x01(\bR\x06commit\x12\x18\n" +
-	"\aabandon\x18\t \x01(\bR\aabandon\"e\n" +
+	"\aabandon\x18\t \x01(\bR\aabandon\"\xdb\x01\n" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\tR\acluster\"\x95\x03\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x19\n" +
+	"\bid_space\x18\x04 \x01(\tR\aidSpace\x12$\n" +
+	"\x04beat\x18\x05 \x01(\v2\x10.waybill.v1.BeatR\x04beat\x12\x14\n" +
+	"\x05piece\x18\x06 \x01(\fR\x05piece\x12\x1d\n" +
+	"\n" +
+	"last_piece\x18\a \x01(\bR\tlastPiece\"\x98\x01\n" +
+	"\x04Beat\x12\x1b\n" +
+	"\tlast_call\x18\x01 \x01(\x04R\blastCall\x12\x1c\n" +
+	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12\x18\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\x12\"\n" +
+	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\x95\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12(\n" +
@@ -696,56 +826,58 @@ func file_api_batch_proto_rawDescGZIP() []byte {
 	return file_api_batch_proto_rawDescData
 }
 
-var file_api_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_batch_proto_goTypes = []any{
 	(*Calls)(nil),             // 0: waybill.v1.Calls
 	(*Call)(nil),              // 1: waybill.v1.Call
 	(*CursorRequest)(nil),     // 2: waybill.v1.CursorRequest
 	(*Step)(nil),              // 3: waybill.v1.Step
 	(*Answers)(nil),           // 4: waybill.v1.Answers
-	(*Answer)(nil),            // 5: waybill.v1.Answer
-	(*Hint)(nil),              // 6: waybill.v1.Hint
-	(*GetRequest)(nil),        // 7: waybill.v1.GetRequest
-	(*ScanRequest)(nil),       // 8: waybill.v1.ScanRequest
-	(*CountRequest)(nil),      // 9: waybill.v1.CountRequest
-	(*TxnRequest)(nil),        // 10: waybill.v1.TxnRequest
-	(*TxnStatusRequest)(nil),  // 11: waybill.v1.TxnStatusRequest
-	(*NowRequest)(nil),        // 12: waybill.v1.NowRequest
-	(*KeySpan)(nil),           // 13: waybill.v1.KeySpan
-	(*TxnRequest_Write)(nil),  // 14: waybill.v1.TxnRequest.Write
-	(*Error)(nil),             // 15: waybill.v1.Error
-	(*KeyValue)(nil),          // 16: waybill.v1.KeyValue
-	(*TxnResponse)(nil),       // 17: waybill.v1.TxnResponse
-	(*TxnStatusResponse)(nil), // 18: waybill.v1.TxnStatusResponse
+	(*Beat)(nil),              // 5: waybill.v1.Beat
+	(*Answer)(nil),            // 6: waybill.v1.Answer
+	(*Hint)(nil),              // 7: waybill.v1.Hint
+	(*GetRequest)(nil),        // 8: waybill.v1.GetRequest
+	(*ScanRequest)(nil),       // 9: waybill.v1.ScanRequest
+	(*CountRequest)(nil),      // 10: waybill.v1.CountRequest
+	(*TxnRequest)(nil),        // 11: waybill.v1.TxnRequest
+	(*TxnStatusRequest)(nil),  // 12: waybill.v1.TxnStatusRequest
+	(*NowRequest)(nil),        // 13: waybill.v1.NowRequest
+	(*KeySpan)(nil),           // 14: waybill.v1.KeySpan
+	(*TxnRequest_Write)(nil),  // 15: waybill.v1.TxnRequest.Write
+	(*Error)(nil),             // 16: waybill.v1.Error
+	(*KeyValue)(nil),          // 17: waybill.v1.KeyValue
+	(*TxnResponse)(nil),       // 18: waybill.v1.TxnResponse
+	(*TxnStatusResponse)(nil), // 19: waybill.v1.TxnStatusResponse
 }
 var file_api_batch_proto_depIdxs = []int32{
 	1,  // 0: waybill.v1.Calls.calls:type_name -> waybill.v1.Call
-	7,  // 1: waybill.v1.Call.get:type_name -> waybill.v1.GetRequest
-	8,  // 2: waybill.v1.Call.scan:type_name -> waybill.v1.ScanRequest
-	9,  // 3: waybill.v1.Call.count:type_name -> waybill.v1.CountRequest
-	10, // 4: waybill.v1.Call.txn:type_name -> waybill.v1.TxnRequest
-	11, // 5: waybill.v1.Call.status:type_name -> waybill.v1.TxnStatusRequest
-	12, // 6: waybill.v1.Call.now:type_name -> waybill.v1.NowRequest
+	8,  // 1: waybill.v1.Call.get:type_name -> waybill.v1.GetRequest
+	9,  // 2: waybill.v1.Call.scan:type_name -> waybill.v1.ScanRequest
+	10, // 3: waybill.v1.Call.count:type_name -> waybill.v1.CountRequest
+	11, // 4: waybill.v1.Call.txn:type_name -> waybill.v1.TxnRequest
+	12, // 5: waybill.v1.Call.status:type_name -> waybill.v1.TxnStatusRequest
+	13, // 6: waybill.v1.Call.now:type_name -> waybill.v1.NowRequest
 	2,  // 7: waybill.v1.Call.cursor:type_name -> waybill.v1.CursorRequest
 	3,  // 8: waybill.v1.Call.step:type_name -> waybill.v1.Step
-	13, // 9: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
-	14, // 10: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
-	8,  // 11: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
-	5,  // 12: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
-	15, // 13: waybill.v1.Answer.error:type_name -> waybill.v1.Error
-	16, // 14: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
-	13, // 15: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
-	17, // 16: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
-	18, // 17: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
-	6,  // 18: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
-	13, // 19: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
-	0,  // 20: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
-	4,  // 21: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 9: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
+	15, // 10: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
+	9,  // 11: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
+	6,  // 12: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
+	5,  // 13: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
+	16, // 14: waybill.v1.Answer.error:type_name -> waybill.v1.Error
+	17, // 15: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
+	14, // 16: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
+	18, // 17: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
+	19, // 18: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
+	7,  // 19: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
+	14, // 20: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
+	0,  // 21: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
+	4,  // 22: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
+	22, // [22:23] is the sub-list for method output_type
+	21, // [21:22] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_batch_proto_init() }
@@ -761,7 +893,7 @@ func file_api_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_batch_proto_rawDesc), len(file_api_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

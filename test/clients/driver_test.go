@@ -26,12 +26,17 @@ type language struct {
 	http                     bool
 }
 
-var languages = []language{
-	{name: "typescript", variable: "TYPESCRIPT_DRIVER", http: true},
-	{name: "python", variable: "PYTHON_DRIVER", argument: "blocking"},
-	{name: "asyncio", variable: "PYTHON_DRIVER", argument: "asyncio"},
-	{name: "java", variable: "JAVA_DRIVER"},
-}
+var (
+	typescript = language{name: "typescript", variable: "TYPESCRIPT_DRIVER", http: true}
+	python     = language{name: "python", variable: "PYTHON_DRIVER", argument: "blocking"}
+	asyncio    = language{name: "asyncio", variable: "PYTHON_DRIVER", argument: "asyncio"}
+	java       = language{name: "java", variable: "JAVA_DRIVER"}
+	golang     = language{name: "go"}
+
+	// languages are those of the thin clients.
+	languages    = []language{typescript, python, asyncio, java}
+	allLanguages = append([]language{golang}, languages...)
+)
 
 type driver struct {
 	language
@@ -46,7 +51,7 @@ type driver struct {
 }
 
 // eachLanguage runs a test for all of them at once.
-func eachLanguage(t *testing.T, test func(*testing.T, *driver)) {
+func eachLanguage(t *testing.T, languages []language, test func(*testing.T, *driver)) {
 	for _, l := range languages {
 		t.Run(l.name, func(t *testing.T) {
 			t.Parallel()
@@ -56,6 +61,10 @@ func eachLanguage(t *testing.T, test func(*testing.T, *driver)) {
 }
 
 func startDriver(t *testing.T, l language) *driver {
+	if l == golang {
+		in, out := startGoDriver(t)
+		return newDriver(l, os.Getpid(), in, out)
+	}
 	require.NotEmpty(t, os.Getenv(l.variable), "set %s, as .ci/clients does", l.variable)
 	cmd := exec.CommandContext(context.WithoutCancel(t.Context()), "sh", "-c", "exec "+os.Getenv(l.variable)+" "+l.argument)
 	cmd.Stderr = os.Stderr
@@ -68,7 +77,11 @@ func startDriver(t *testing.T, l language) *driver {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
 	})
-	d := &driver{language: l, pid: cmd.Process.Pid, in: in, talks: map[string]*talk{}}
+	return newDriver(l, cmd.Process.Pid, in, out)
+}
+
+func newDriver(l language, pid int, in io.Writer, out io.Reader) *driver {
+	d := &driver{language: l, pid: pid, in: in, talks: map[string]*talk{}}
 	go d.listen(out)
 	return d
 }
@@ -109,8 +122,8 @@ func (d *driver) start(words ...any) *talk {
 	return c
 }
 
-func (c *talk) say(words ...any) {
-	line := []byte(c.id)
+func lineOf(talk string, words []any) []byte {
+	line := []byte(talk)
 	for _, word := range words {
 		if data, ok := word.([]byte); ok {
 			line = hex.AppendEncode(append(line, " x"...), data)
@@ -118,10 +131,17 @@ func (c *talk) say(words ...any) {
 			line = fmt.Append(append(line, ' '), word)
 		}
 	}
+	return append(line, '\n')
+}
+
+func (c *talk) say(words ...any) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	_, _ = c.in.Write(append(line, '\n')) // If the driver has died, next says so.
+	_, _ = c.in.Write(lineOf(c.id, words)) // If the driver has died, next says so.
 }
+
+// cancellation is the message of a failure in which the driver has found its language's own sign of one.
+const cancellation = "cancelled"
 
 // failure is how a client's call has failed.
 type failure struct{ code, txnID, message string }

@@ -104,6 +104,10 @@ func (n *network) setFilter(filter func(l *link, request bool, data []byte) bool
 // divert sends all connections elsewhere, until heal.
 func (n *network) divert(address string) {
 	n.detour.Store(&address)
+	n.cutAll()
+}
+
+func (n *network) cutAll() {
 	for l := range n.links.Range {
 		l.(*link).cut()
 	}
@@ -112,9 +116,7 @@ func (n *network) divert(address string) {
 func (n *network) heal() {
 	n.filter.Store(nil)
 	if n.detour.Swap(nil) != nil {
-		for l := range n.links.Range {
-			l.(*link).cut()
-		}
+		n.cutAll()
 	}
 }
 

@@ -41,7 +41,7 @@ type stage struct {
 }
 
 func TestScenes(t *testing.T) {
-	playScenes(t, map[string]func(*stage){
+	playScenes(t, languages, map[string]func(*stage){
 		"reads": reads, "own IDs": ownIDs, "transactions": transactions, "own error": ownError, "busy key": busyKey,
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
 		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
@@ -52,13 +52,13 @@ func TestScenes(t *testing.T) {
 
 // TestLongScenes has those that mostly wait, so that they do that beside the others.
 func TestLongScenes(t *testing.T) {
-	playScenes(t, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
+	playScenes(t, languages, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
 }
 
-func playScenes(t *testing.T, scenes map[string]func(*stage)) {
+func playScenes(t *testing.T, languages []language, scenes map[string]func(*stage)) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	eachLanguage(t, func(t *testing.T, d *driver) {
+	eachLanguage(t, languages, func(t *testing.T, d *driver) {
 		for name, scene := range scenes {
 			t.Run(name, func(t *testing.T) {
 				s := &stage{T: t, net: startNetwork(t, c.addresses(d)), cluster: c, prefix: t.Name() + "/"}
@@ -72,6 +72,8 @@ func playScenes(t *testing.T, scenes map[string]func(*stage)) {
 }
 
 func (s *stage) key(name string) []byte { return []byte(s.prefix + name) }
+
+func (s *stage) span() waybill.Span { return waybill.Prefix(s.prefix) }
 
 func (s *stage) hurry() {
 	s.client = s.driver.open(s.T, s.net.endpoints, impatient, time.Second, "")

@@ -29,7 +29,7 @@ func TestTLSAndOtherClusters(t *testing.T) {
 	command(t, "cert", "create", "--certs-dir", certs, "--role", "write", "--prefix", "limited/", "--out", limited)
 	command(t, "cert", "create", "--certs-dir", filepath.Join(strange, "authority"), "--role", "write", "--out", strange)
 	one, other := startCluster(t, 1, "--certs-dir", certs), startCluster(t, 1, "--certs-dir", certs)
-	eachLanguage(t, func(t *testing.T, d *driver) {
+	eachLanguage(t, languages, func(t *testing.T, d *driver) {
 		s := &stage{T: t, prefix: d.name, client: d.open(t, one.addresses(d), patient, 5*time.Second, certs)}
 		var burst errgroup.Group // bug 157
 		for i := range 200 {
@@ -100,7 +100,7 @@ func standIn(t *testing.T, pair, node string) (string, *atomic.Int32) {
 func TestServerNeedsTheUnrevokedCertificateOfANode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	eachLanguage(t, func(t *testing.T, d *driver) {
+	eachLanguage(t, languages, func(t *testing.T, d *driver) {
 		certs, servers := t.TempDir(), t.TempDir()
 		command(t, "cert", "create", "--certs-dir", certs)
 		command(t, "cert", "create", "--certs-dir", certs, "--role", "blob", "--hosts", "127.0.0.1", "--out", servers)
@@ -124,5 +124,48 @@ func TestServerNeedsTheUnrevokedCertificateOfANode(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(certs, auth.RevokedFile), []byte("junk\n00:"+strings.ToUpper(node.Serial)+"\n"), 0o600))
 		require.Eventually(t, func() bool { return codeOf(count()) == "unavailable" }, patient, 50*time.Millisecond)
 		requireRefused("node")
+	})
+}
+
+// Bug 1311.
+func TestOwnIDKeepsItsMeaningUnderAnotherCertificate(t *testing.T) {
+	t.Parallel()
+	certs := t.TempDir()
+	command(t, "cert", "create", "--certs-dir", certs)
+	c := startCluster(t, 1, "--certs-dir", certs)
+	plain, limited := []string{"--name", "billing"}, []string{"--name", "billing", "--prefix", "invoice/"}
+	eachLanguage(t, allLanguages, func(t *testing.T, d *driver) {
+		for name, change := range map[string][2][]string{
+			"narrowed": {plain, limited}, "widened": {limited, plain}, "renamed": {limited, {"--name", "other", "--prefix", "invoice/"}},
+		} {
+			t.Run(name, func(t *testing.T) {
+				dir := t.TempDir()
+				issue := func(flags []string) {
+					command(t, append([]string{"cert", "create", "--certs-dir", certs, "--role", "write", "--out", dir}, flags...)...)
+				}
+				issue(change[0])
+				s := &stage{T: t, net: startNetwork(t, c.addresses(d)), prefix: "invoice/" + t.Name()}
+				s.client = d.open(t, s.net.endpoints, patient, 5*time.Second, dir)
+				id := d.name + name
+				first := s.ok("add", []byte(id), s.key("n"), s.key("a"), marked)
+				issue(change[1])
+				// Under its other meaning the ID has no outcome, and the repeat fails by its condition.
+				for range 8 {
+					s.net.cutAll()
+					if again, err := s.call("add", []byte(id), s.key("n"), s.key("a"), marked); err == nil {
+						require.Equal(t, first, again)
+					} else {
+						require.ErrorContains(t, err, "make a new client")
+					}
+					if status, err := s.call("status", id); err == nil {
+						require.Equal(t, "committed", status[0])
+					} else {
+						require.ErrorContains(t, err, "make a new client")
+					}
+				}
+				s.ok("put", s.key("b"), marked)
+				require.Equal(t, "2", s.ok("add", "-", s.key("n"), s.key("c"), marked)[1])
+			})
+		}
 	})
 }

@@ -5,7 +5,7 @@ const gatewayTests = "./internal/node/gateway"
 var streamBugs = []bug{
 	{
 		"X4", "a stream takes a call that comes twice",
-		[]edit{{"internal/node/gateway/batch.go", "call.Id <= b.lastID", "call.Id < b.lastID"}},
+		[]edit{{"internal/node/gateway/batch.go", "call.Id <= lastID", "call.Id < lastID"}},
 		gatewayTests, "TestBatchEndsAtARepeatedCallOrWithItsCaller",
 	},
 	{

@@ -34,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes the calls that the scenes in test/clients ask for. */
@@ -94,7 +95,8 @@ public final class Driver {
     try {
       say("ok", op.equals("open") ? open(a) : call(op, CLIENTS.get(a[0]), Arrays.copyOfRange(a, 1, a.length)));
     } catch (WaybillException failure) {
-      say("err", List.of(failure.code().name().toLowerCase(Locale.ROOT), failure.txnId(), Bytes.of(failure.getMessage())));
+      String message = thread.isInterrupted() ? "cancelled" : failure.getMessage();
+      say("err", List.of(failure.code().name().toLowerCase(Locale.ROOT), failure.txnId(), Bytes.of(message)));
     } catch (RuntimeException thrown) {
       say("err", List.of(thrown instanceof ArithmeticException ? "thrown" : "crash", "-", Bytes.of(thrown.toString())));
     } finally {
@@ -174,21 +176,52 @@ public final class Driver {
       } catch (InterruptedException interrupted) {
         throw new IllegalStateException(interrupted);
       }
-      switch (a[0]) {
-        case "get" -> {
-          var rows = a.length == 2 ? List.of(tx.get(unhex(a[1]))) : tx.getMany(Arrays.stream(a).skip(1).map(Driver::unhex).toList());
-          say("got", rows.stream().map(row -> row.map(Row::value)).toList());
-        }
-        case "lock" -> say("got", List.of(tx.getForUpdate(unhex(a[1])).map(Row::value)));
-        case "scan" -> say("got", tx.scan(new Span(unhex(a[1]), unhex(a[2]))).stream().map(Row::key).toList());
-        case "put" -> tx.put(unhex(a[1]), unhex(a[2]));
-        case "delete" -> tx.delete(unhex(a[1]));
-        case "throw" -> throw new ArithmeticException();
-        default -> {
-          return null;
+      if (a[0].equals("return")) {
+        return null;
+      }
+      step(tx, a);
+    }
+  }
+
+  private void step(Transaction tx, String[] a) {
+    switch (a[0]) {
+      case "get" -> {
+        var rows = a.length == 2 ? List.of(tx.get(unhex(a[1]))) : tx.getMany(Arrays.stream(a).skip(1).map(Driver::unhex).toList());
+        say("got", rows.stream().map(row -> row.map(Row::value)).toList());
+      }
+      case "lock" -> say("got", List.of(tx.getForUpdate(unhex(a[1])).map(Row::value)));
+      case "scan" -> say("got", tx.scan(new Span(unhex(a[1]), unhex(a[2]))).stream().map(Row::key).toList());
+      case "put" -> tx.put(unhex(a[1]), unhex(a[2]));
+      case "delete" -> tx.delete(unhex(a[1]));
+      case "try" -> {
+        try {
+          step(tx, Arrays.copyOfRange(a, 1, a.length));
+        } catch (RuntimeException failed) {
+          say("got", List.of("caught"));
         }
       }
+      case "bad" -> misuse(tx, a[1]);
+      case "fan" -> IntStream.range(0, Integer.parseInt(a[2]))
+          .mapToObj(worker -> readAndWrite(tx, unhex(a[1]).text() + worker + "/", Integer.parseInt(a[3]))).toList().forEach(CompletableFuture::join);
+      case "stray" -> readAndWrite(tx, unhex(a[1]).text(), 1);
+      default -> throw new ArithmeticException();
     }
+  }
+
+  private static void misuse(Transaction tx, String call) {
+    String half = String.valueOf(Character.MIN_HIGH_SURROGATE);
+    switch (call) {
+      case "put" -> tx.put("a", half);
+      case "get" -> tx.get(half);
+      default -> tx.scan((Span) null);
+    }
+  }
+
+  private static CompletableFuture<Void> readAndWrite(Transaction tx, String prefix, int rows) {
+    return CompletableFuture.runAsync(() -> {
+      tx.get(prefix);
+      IntStream.range(0, rows).forEach(i -> tx.put(prefix + i, ""));
+    }, THREADS);
   }
 
   private static List<?> measure(Client db, boolean gets, String prefix, int keys, int callers, long seconds) {

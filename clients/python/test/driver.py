@@ -5,6 +5,7 @@ import contextlib
 import inspect
 import queue
 import random
+import signal
 import sys
 import threading
 import time
@@ -15,12 +16,18 @@ from typing import Any
 import waybill
 
 BLOCKING = sys.argv[1] == "blocking"
+SWITCH_SECONDS = sys.getswitchinterval()
 clients: dict[str, Any] = {}
 output = threading.Lock()
+threads = ThreadPoolExecutor(1000)
 
 
 class Thrown(Exception):
     """A transaction's own error."""
+
+
+class TimeLimit(TimeoutError):
+    """What a signal's handler raises."""
 
 
 async def done(result: Any) -> Any:
@@ -62,18 +69,18 @@ class Talk:
             print(line, flush=True)
 
     async def serve(self, op: str, *args: str) -> None:
+        end: list[object]
         try:
-            self.say("ok", *await (self.open(*args) if op == "open" else self.call(op, clients[args[0]], *args[1:])))
+            end = ["ok", *await (self.open(*args) if op == "open" else self.call(op, clients[args[0]], *args[1:]))]
         except waybill.WaybillError as error:
-            self.say("err", error.code, error.txn_id, error.message.encode())
-        except Thrown:
-            self.say("err", "thrown", None, b"")
-        except asyncio.CancelledError:
-            self.say("err", "unavailable", None, b"cancelled")
+            end = ["err", error.code, error.txn_id, error.message.encode()]
+        except (asyncio.CancelledError, TimeLimit):
+            end = ["err", "unavailable", None, b"cancelled"]
         except Exception as error:
-            self.say("err", "crash", None, repr(error).encode())
-        finally:
-            del talks[self.name]
+            own = ExceptionGroup("", [error]).split(Thrown)[1] is None
+            end = ["err", "thrown" if own else "crash", None, repr(error).encode()]
+        del talks[self.name]
+        self.say(*end)
 
     async def open(self, endpoints: str, timeout: str, node_timeout: str, certs: str) -> list[object]:
         kind = waybill.Client if BLOCKING else waybill.AsyncClient
@@ -127,26 +134,68 @@ class Talk:
 
     async def run(self, tx: Any) -> None:
         self.say("run")
-        while True:
-            match await done(self.inbox.get()):
-                case "get" | "lock" as op, key:
-                    row = await done(tx.get(unhex(key), for_update=op == "lock"))
-                    self.say("got", row and row.value)
-                case "get", *keys:
-                    self.say("got", *(row and row.value for row in await done(tx.get_many(map(unhex, keys)))))
-                case "scan", start, end:
-                    self.say("got", *(row.key for row in await done(tx.scan(waybill.Span(unhex(start), unhex(end))))))
-                case "put", key, value:
-                    lent = bytearray(unhex(key)), bytearray(unhex(value))
-                    tx.put(*lent)
-                    for buffer in lent:
-                        buffer[:] = b"\xff" * len(buffer)
-                case "delete", key:
-                    tx.delete(unhex(key))
-                case ("throw",):
-                    raise Thrown
-                case _:
-                    return
+        while (order := await done(self.inbox.get())) != ["return"]:
+            await self.step(tx, *order)
+
+    async def step(self, tx: Any, *order: str) -> None:
+        match order:
+            case "get" | "lock" as op, key:
+                row = await done(tx.get(unhex(key), for_update=op == "lock"))
+                self.say("got", row and row.value)
+            case "get", *keys:
+                self.say("got", *(row and row.value for row in await done(tx.get_many(map(unhex, keys)))))
+            case "scan", start, end:
+                self.say("got", *(row.key for row in await done(tx.scan(waybill.Span(unhex(start), unhex(end))))))
+            case "put", key, value:
+                lent = bytearray(unhex(key)), bytearray(unhex(value))
+                tx.put(*lent)
+                for buffer in lent:
+                    buffer[:] = b"\xff" * len(buffer)
+            case "delete", key:
+                tx.delete(unhex(key))
+            case "try", *inner:
+                try:
+                    await self.step(tx, *inner)
+                except waybill.WaybillError:
+                    self.say("got", "caught")
+            case "bad", call:
+                await done(tx.put("a", "\ud83d") if call == "put" else getattr(tx, call)("\ud83d"))
+            case "fan", prefix, workers, rows:
+                await together([read_and_write(tx, b"%b%d/" % (unhex(prefix), i), int(rows)) for i in range(int(workers))], 1e-6)
+            case "stray", key:
+                self.stray = in_background(read_and_write(tx, unhex(key), 1))
+            case "group", *keys:
+                async with asyncio.TaskGroup() as group:
+                    for key in keys:
+                        group.create_task(read_and_throw(tx, unhex(key)))
+            case _:
+                raise Thrown
+
+
+async def read_and_write(tx: Any, prefix: bytes, rows: int) -> None:
+    await done(tx.get(prefix))
+    for i in range(rows):
+        tx.put(b"%b%d" % (prefix, i), b"")
+
+
+async def read_and_throw(tx: Any, key: bytes) -> None:
+    await tx.get(key)
+    raise Thrown
+
+
+def in_background(work: Coroutine[Any, Any, None]) -> object:
+    return threads.submit(block, work) if BLOCKING else asyncio.gather(work, return_exceptions=True)
+
+
+async def together(works: list[Coroutine[Any, Any, None]], switch_seconds: float = SWITCH_SECONDS) -> None:
+    if not BLOCKING:
+        await asyncio.gather(*works)
+        return
+    sys.setswitchinterval(switch_seconds)
+    try:
+        list(threads.map(block, works))
+    finally:
+        sys.setswitchinterval(SWITCH_SECONDS)
 
 
 async def measure(db: Any, kind: str, prefix: bytes, keys: int, callers: int, seconds: float) -> list[Any]:
@@ -163,34 +212,45 @@ async def measure(db: Any, kind: str, prefix: bytes, keys: int, callers: int, se
             await done(db.get(key) if kind == "get" else db.update((lambda tx: block(rewrite(tx))) if BLOCKING else rewrite))
             took.append(time.monotonic() - began)
 
-    if BLOCKING:
-        with ThreadPoolExecutor(callers) as threads:
-            list(threads.map(block, [caller() for _ in range(callers)]))
-    else:
-        await asyncio.gather(*(caller() for _ in range(callers)))
+    await together([caller() for _ in range(callers)])
     took.sort()
     return [len(took), round(took[len(took) // 2] * 1e6), round(took[len(took) * 99 // 100] * 1e6)]
 
 
 talks: dict[str, Talk] = {}
+# Only the main thread gets signals, so a blocking update runs there unless another does.
+for_main_thread: queue.SimpleQueue[Coroutine[Any, Any, None] | None] = queue.SimpleQueue()
 
 
-async def main() -> None:
-    lines, threads = asyncio.StreamReader(limit=1 << 26), ThreadPoolExecutor(1000)
+async def listen() -> None:
+    lines, on_main_thread = asyncio.StreamReader(limit=1 << 26), ""
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
     async for line in lines:
         name, mark, *words = line.decode().split()
         talk = talks.get(name)
         if mark == "new":
             talk = talks[name] = Talk(name)
-            if BLOCKING:
-                threads.submit(block, talk.serve(*words))
-            else:
+            if not BLOCKING:
                 talk.task = asyncio.create_task(talk.serve(*words))
-        elif talk and talk.task and mark == "cancel":
-            talk.task.cancel()
-        elif talk:
+            elif words[0] == "update" and on_main_thread not in talks:
+                on_main_thread = name
+                for_main_thread.put(talk.serve(*words))
+            else:
+                threads.submit(block, talk.serve(*words))
+        elif talk and mark != "cancel":
             talk.inbox.put_nowait([mark, *words])
+        elif talk and talk.task:
+            talk.task.cancel()
+        elif talk and name == on_main_thread:
+            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGALRM)
+    for_main_thread.put(None)
 
 
-asyncio.run(main())
+def expire(*_: object) -> None:
+    raise TimeLimit
+
+
+signal.signal(signal.SIGALRM, expire)
+threading.Thread(target=asyncio.run, args=(listen(),), daemon=True).start()
+while work := for_main_thread.get():
+    block(work)

@@ -1,7 +1,8 @@
 import { createHash, type Hash } from "node:crypto";
 import { type Bounds, type Json, type Row, rowOf, type Timestamp, toBytes } from "./data.js";
-import { WaybillError } from "./error.js";
-import { type CallOptions, Deadline, NoAnswer, passes, type Transport } from "./transport.js";
+import { Deadline } from "./deadline.js";
+import { NoAnswer, WaybillError } from "./error.js";
+import type { CallOptions, Line, Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
   /** The changes go on exactly after this cursor, which must be of the same span and part. */
@@ -40,7 +41,7 @@ export async function* changes(transport: Transport, bounds: Bounds, options: Ch
       let [done, first] = [false, true];
       let resolving: Timestamp | undefined;
       let skipped = cut && createHash("sha256");
-      for await (const { line, headers } of withCursors(transport.lines("/v1/changes", request, deadline.leftMs, call.signal))) {
+      for await (const { line, headers } of withCursors(transport.lines("/v1/changes", request, deadline))) {
         // A time such as "-5m" would mean another one when it is sent again.
         if (first) [since, first] = [headers.get("Waybill-Since") ?? since, false];
         if (!end) until = headers.get("Waybill-Until") ?? until;
@@ -72,12 +73,10 @@ export async function* changes(transport: Transport, bounds: Bounds, options: Ch
     } catch (error) {
       // If a proxy has dropped the header that says what "-5m" meant, going on would leave a gap.
       if (cut && since?.startsWith("-")) throw error;
-      if (!passes(error) || !(await deadline.backOff())) throw error;
+      await deadline.retryAfter(error);
     }
   }
 }
-
-type Line = { line: Json; headers: Headers };
 
 /** Joins each line that has only a cursor to the version before it. Some line always follows a version, so none waits for long. */
 async function* withCursors(lines: AsyncIterable<Line>): AsyncGenerator<Line> {

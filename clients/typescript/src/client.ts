@@ -1,11 +1,12 @@
 import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
 import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type Row, rowOf, rowsOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
-import { hasCode, invalid, WaybillError } from "./error.js";
+import type { Deadline } from "./deadline.js";
+import { hasCode, invalid, NoAnswer, passes, WaybillError } from "./error.js";
 import { Contention, newOwner, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
-import { type CallOptions, type ClientOptions, type Deadline, NoAnswer, passes, Transport } from "./transport.js";
+import { type CallOptions, type ClientOptions, Transport } from "./transport.js";
 
 export interface ReadOptions extends CallOptions {
   /** A timestamp, an RFC 3339 time, or a negative duration such as `-5m`. */
@@ -86,9 +87,10 @@ export class Client {
   /** Returns a time, and the cursor from which a span's changes go on after it. Scan as of that time afterwards, and not before. */
   async cursor(span: Span, options: ReadOptions = {}): Promise<{ asOf: Timestamp; cursor: string }> {
     checkFields("the options", options, "asOf", "signal");
-    checkTimes(options.asOf);
-    const snapshot = new Snapshot(this.transport, options.asOf);
-    const cursor = await snapshot.cursor(Bounds.of(span), options);
+    const { asOf, ...call } = options;
+    checkTimes(asOf);
+    const snapshot = new Snapshot(this.transport, asOf);
+    const cursor = await snapshot.cursor(Bounds.of(span), call);
     return { asOf: snapshot.at!, cursor };
   }
 
@@ -117,7 +119,7 @@ export class Client {
       then: txn.writes?.map(writeJson),
       get: txn.get?.map((key) => entryJson(key)),
     };
-    return this.commit(txn.id ?? randomUUID(), request, this.transport.deadline(options));
+    return this.commit(txn.id, request, this.transport.deadline(options));
   }
 
   /**
@@ -132,7 +134,7 @@ export class Client {
       const ended = await this.runOnce(run, attempt, locks, deadline).finally(() => locks?.release());
       if (!(ended instanceof WaybillError)) return ended;
       contention.lost(snapshot.at, attempt.written);
-      if (!(await deadline.backOff())) throw ended;
+      if (!(await deadline.backOff())) throw deadline.blame(ended);
     }
   }
 
@@ -143,7 +145,8 @@ export class Client {
 
   /** Says what became of a transaction. One that is `not_committed` may yet commit. */
   async txnStatus(id: string, options: CallOptions = {}): Promise<Outcome> {
-    return (await this.transport.ask("/v1/txn/status", { id }, this.transport.deadline(options))) as Outcome;
+    const deadline = this.transport.deadline(options);
+    return (await this.transport.ask("/v1/txn/status", { id }, deadline, await this.transport.idSpace(true, deadline))) as Outcome;
   }
 
   /** Runs the function and commits. An error that calls for another run is returned, not thrown. */
@@ -151,14 +154,15 @@ export class Client {
     let value: T;
     try {
       value = await run(attempt);
+      attempt.checkWhole();
     } catch (error) {
       if (!(await this.overtaken(attempt, deadline, error))) throw error;
       return new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
     }
     const request = attempt.end();
-    if (!request) return { value, timestamp: await this.now({ signal: deadline.signal }) };
+    if (!request) return { value, timestamp: (await this.transport.ask("/v1/now", {}, deadline)).timestamp as Timestamp };
     try {
-      const { timestamp } = await this.commit(randomUUID(), request, deadline, locks?.ownerForCommit());
+      const { timestamp } = await this.commit(undefined, request, deadline, locks?.ownerForCommit());
       locks?.committed();
       return { value, timestamp };
     } catch (error) {
@@ -171,7 +175,8 @@ export class Client {
   private async overtaken(attempt: Attempt, deadline: Deadline, cause: unknown): Promise<boolean> {
     const { reads, read_timestamp } = attempt.end() ?? {};
     if (!reads) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error: WaybillError) => {
+    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error: unknown) => {
+      if (!(error instanceof WaybillError)) throw error;
       if (hasCode(error, "conflict", "not_covered")) return true;
       // The check writes nothing, so it leaves no doubt.
       const code = passes(error) || error.code === "too_old" ? "unavailable" : error.code;
@@ -180,11 +185,13 @@ export class Client {
   }
 
   /** Sends the same request until it is answered. The ID makes the cluster apply it once. */
-  private async commit(id: string, request: Json, deadline: Deadline, lock_owner?: Json): Promise<Result> {
+  private async commit(ownId: string | undefined, request: Json, deadline: Deadline, lock_owner?: Json): Promise<Result> {
+    const id = ownId ?? randomUUID();
+    let idSpace = await this.transport.idSpace(ownId !== undefined, deadline);
     const began = `${Date.now()}000000`;
     for (let doubt = false, ownersKnown = true; ; ) {
       try {
-        return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline));
+        return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline, idSpace));
       } catch (error) {
         // Every other copy of the request gets these answers too, so they end any doubt.
         if (hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
@@ -193,13 +200,21 @@ export class Client {
           [lock_owner, ownersKnown] = [undefined, false];
           continue;
         }
+        // The certificate has changed. An ID that nobody else knows, and that no node can have acted on, may move with it.
+        if (!doubt && hasCode(error, "refused")) {
+          const present = await this.transport.idSpace(ownId !== undefined, deadline);
+          if (present !== idSpace) {
+            idSpace = present;
+            continue;
+          }
+        }
         doubt ||= error instanceof NoAnswer || hasCode(error, "outcome_unknown");
         // It may have been waiting its turn, and would otherwise go to the back of the queue.
         if (doubt && ownersKnown) lock_owner ??= newOwner(began, 0);
         if (passes(error) && (await deadline.backOff())) continue;
-        if (!doubt) throw error;
+        if (!doubt) throw deadline.blame(error);
         const message = `transaction ${id} may or may not have committed: ${(error as Error).message}`;
-        throw new WaybillError({ code: "outcome_unknown", id, message });
+        throw deadline.blame(new WaybillError({ code: "outcome_unknown", id, message }));
       }
     }
   }

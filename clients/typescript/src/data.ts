@@ -103,17 +103,25 @@ export class Bounds {
 
 /** Refuses a field that would be ignored. Types do not reach JavaScript, nor an object built elsewhere. */
 export function checkFields(what: string, object: object, ...known: string[]): void {
-  if (typeof object !== "object" || object === null || ArrayBuffer.isView(object) || object instanceof Date) {
+  // A promise, a list or a signal has no fields either, and would pass for an empty object.
+  if (Object.prototype.toString.call(object) !== "[object Object]") {
     throw invalid(`${what} must be an object with the fields ${known.join(", ")}`);
   }
   const unknown = Object.entries(object).find(([name, value]) => value !== undefined && !known.includes(name));
   if (unknown) throw invalid(`${what} cannot have the field "${unknown[0]}", only ${known.join(", ")}`);
+  const empty = known.find((name) => (object as Json)[name] === null);
+  if (empty) throw invalid(`the field "${empty}" of ${what} is null; give it a value, or leave it out`);
+}
+
+/** Refuses options that would be ignored. The index and the list that `map` passes are none. */
+export function checkNoMore(call: string, more: unknown[]): void {
+  if (more.some((argument) => Object.prototype.toString.call(argument) === "[object Object]")) throw invalid(`${call} takes no options`);
 }
 
 /** Refuses a time that JSON would not carry as text. It makes null of NaN and of an invalid Date, and that means none. */
 export function checkTimes(...times: unknown[]): void {
   for (const time of times) {
-    if (time !== undefined && time !== null && typeof (time instanceof Date ? time.toJSON() : time) !== "string") {
+    if (time !== undefined && typeof (time instanceof Date ? time.toJSON() : time) !== "string") {
       throw invalid(`a time must be a string, such as a timestamp or "-5m", and not ${String(time)}`);
     }
   }

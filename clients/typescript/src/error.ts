@@ -43,3 +43,15 @@ export function hasCode(error: unknown, ...codes: Code[]): boolean {
 export function invalid(message: string): WaybillError {
   return new WaybillError({ code: "invalid", message });
 }
+
+/** The node may or may not have acted on the request. */
+export class NoAnswer extends WaybillError {
+  constructor(message: string) {
+    super({ code: "unavailable", message });
+  }
+}
+
+/** Reports whether another try, perhaps at another node, may do better. */
+export function passes(error: unknown): boolean {
+  return hasCode(error, "unavailable", "overloaded", "outcome_unknown");
+}

@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { base64, type Json, type Timestamp } from "./data.js";
-import { Deadline, type Transport } from "./transport.js";
+import { Deadline } from "./deadline.js";
+import type { Transport } from "./transport.js";
 
 /** A run renews its locks after so many conflicts, if an earlier one was long. Shorter ones get through because locks last longer with each. */
 const renewAfter = 3;

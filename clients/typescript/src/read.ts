@@ -1,6 +1,9 @@
 import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, rowsOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
-import { invalid } from "./error.js";
-import { type CallOptions, type Deadline, NoAnswer, passes, type Transport } from "./transport.js";
+import type { Deadline } from "./deadline.js";
+import { invalid, NoAnswer } from "./error.js";
+import type { CallOptions, Transport } from "./transport.js";
+
+const maxKeyBytes = 4096;
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
 export class Snapshot {
@@ -18,23 +21,23 @@ export class Snapshot {
   async getMany(keys: Bytes[], deadline: Deadline): Promise<(Row | undefined)[]> {
     if (!Array.isArray(keys)) throw invalid("the keys must be an array");
     if (keys.length === 0) return [];
-    const answer = await this.transport.ask("/v1/get", { keys: keys.map((key) => entryJson(key)), as_of: this.at }, deadline);
+    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), as_of: this.at }, deadline);
     this.at = answer.read_timestamp as Timestamp;
     return rowsOf(answer.rows);
   }
 
-  /** If its node fails, a scan goes on at another, after its last row and at the same timestamp. */
-  async *scan(rest: Bounds, { limit, reverse, ...call }: ScanOptions & CallOptions): AsyncGenerator<Row> {
+  /** If its node fails, a scan goes on at another, after its last row and at the same timestamp. Without `whole`, each step has the timeout. */
+  async *scan(rest: Bounds, { limit, reverse, ...call }: ScanOptions & CallOptions, whole?: Deadline): AsyncGenerator<Row> {
     checkLimit(limit);
-    requests: for (let deadline = this.transport.deadline(call); limit !== 0; ) {
+    requests: for (let deadline = whole ?? this.transport.deadline(call); limit !== 0; ) {
       let last: Uint8Array | undefined;
       try {
         const request = { ...rest.json(), as_of: this.at, limit, reverse };
-        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal, deadline.graceMs)) {
+        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined)) {
           this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
           if (!/^\d+$/.test(this.at ?? "")) {
-            await this.fix(deadline);
+            await this.fix(rest, deadline);
             continue requests;
           }
           if (line.done) return;
@@ -45,8 +48,8 @@ export class Snapshot {
         }
         throw new NoAnswer("the scan was cut short");
       } catch (error) {
-        if (last) [rest, deadline] = [rest.cut(last, reverse).rest, this.transport.deadline(call)];
-        if (!passes(error) || !(await deadline.backOff())) throw error;
+        if (last) [rest, deadline] = [rest.cut(last, reverse).rest, whole ?? this.transport.deadline(call)];
+        await deadline.retryAfter(error);
       }
     }
   }
@@ -54,20 +57,20 @@ export class Snapshot {
   /** Fixes the timestamp, and returns the cursor that a scan of some keys ends with. */
   async cursor(bounds: Bounds, call: CallOptions): Promise<string> {
     const deadline = this.transport.deadline(call);
-    if (!/^\d+$/.test(this.at ?? "")) await this.fix(deadline);
+    if (!/^\d+$/.test(this.at ?? "")) await this.fix(bounds, deadline);
     for (const request = { ...bounds.json(), as_of: this.at, limit: 1, with_cursor: true }; ; ) {
       try {
-        for await (const { line } of this.transport.lines("/v1/scan", request, deadline.leftMs, call.signal)) if (line.cursor) return line.cursor as string;
+        for await (const { line } of this.transport.lines("/v1/scan", request, deadline)) if (line.cursor) return line.cursor as string;
         throw new NoAnswer("the scan was cut short");
       } catch (error) {
-        if (!passes(error) || !(await deadline.backOff())) throw error;
+        await deadline.retryAfter(error);
       }
     }
   }
 
-  /** Turns the present, or a time such as "-5m", into a timestamp. */
-  private async fix(deadline: Deadline): Promise<void> {
-    if (this.at) await this.get("\0", deadline);
+  /** Turns the present, or a time such as "-5m", into a timestamp. It reads within the span, since the caller may be allowed no other keys. */
+  private async fix({ from }: Bounds, deadline: Deadline): Promise<void> {
+    if (this.at) await this.get(from.length > 0 ? from.subarray(0, maxKeyBytes) : "\0", deadline);
     else this.at = (await this.transport.ask("/v1/now", {}, deadline)).timestamp as Timestamp;
   }
 }

@@ -1,8 +1,9 @@
+import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { join } from "node:path";
 import { Readable } from "node:stream";
-import { type ConnectionOptions, connect, createSecureContext, type PeerCertificate, type SecureContext, type TLSSocket } from "node:tls";
+import { type ConnectionOptions, connect, createSecureContext, type DetailedPeerCertificate, type PeerCertificate, type SecureContext, type TLSSocket } from "node:tls";
 import { invalid } from "./error.js";
 
 /** What the client's own fetch takes besides. */
@@ -34,12 +35,26 @@ function objectionTo(server: PeerCertificate, dir: string): Error | undefined {
   }
 }
 
-/** Connects to a node, and hangs up within a second once its certificate is revoked. */
+/** Says why a chain that has passed its handshake would no longer. */
+function lapseOf(server: DetailedPeerCertificate, dir: string): Error | undefined {
+  const chain = new Set([server]);
+  for (const link of chain) if (link.issuerCertificate) chain.add(link.issuerCertificate);
+  if ([...chain].some((link) => Date.parse(link.valid_to) < Date.now())) return new Error("the server's certificate has expired");
+  try {
+    const listed = readFileSync(join(dir, "ca.crt"), "utf8").match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g) ?? [];
+    const signed = (pem: string) => [...chain].some((link) => new X509Certificate(link.raw).verify(new X509Certificate(pem).publicKey));
+    return listed.length === 0 || listed.some(signed) ? undefined : new Error("the server's authority has left ca.crt");
+  } catch {
+    return undefined; // The file is being replaced.
+  }
+}
+
+/** Connects to a node, and hangs up within a second once its certificate is revoked, has expired or has lost its authority. */
 function connectToNode(options: ConnectionOptions, dir: string): TLSSocket {
   const socket = connect({ ...options, checkServerIdentity });
   function checkServerIdentity(_host: string, server: PeerCertificate): Error | undefined {
     const checks = setInterval(() => {
-      const objection = objectionTo(server, dir);
+      const objection = objectionTo(server, dir) ?? lapseOf(server as DetailedPeerCertificate, dir);
       if (objection) socket.destroy(objection);
     }, 1000).unref();
     socket.once("close", () => clearInterval(checks));

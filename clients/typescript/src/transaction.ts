@@ -1,8 +1,8 @@
-import { base64, Bounds, type Bytes, checkFields, checkLimit, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
+import { base64, Bounds, type Bytes, checkFields, checkLimit, checkNoMore, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
+import type { Deadline } from "./deadline.js";
 import { invalid } from "./error.js";
 import type { Locks, Wanted } from "./locks.js";
 import type { Snapshot } from "./read.js";
-import type { Deadline } from "./transport.js";
 
 /** One run of the function given to `Client.update`. It reads one snapshot, and sees its own writes. */
 export interface Transaction {
@@ -20,7 +20,10 @@ export class Attempt implements Transaction {
   private readonly writes = new Map<string, { key: Uint8Array; value?: Uint8Array }>();
   private turn: Promise<unknown> = Promise.resolve();
   private readonly underWay = new Set<Promise<unknown>>();
+  private calls = 0;
   private ended = false;
+  /** Whatever the function makes of a failed call, the run cannot commit after it. */
+  private failure?: { error: unknown };
 
   constructor(
     private readonly snapshot: Snapshot,
@@ -28,7 +31,53 @@ export class Attempt implements Transaction {
     private readonly locks?: Locks,
   ) {}
 
-  async get(given: Bytes): Promise<Row | undefined> {
+  get(key: Bytes, ...more: unknown[]): Promise<Row | undefined> {
+    return this.awaited(() => (checkNoMore("a transaction's get", more), this.row(key)));
+  }
+
+  scan(span: Span, options: ScanOptions = {}): Promise<Row[]> {
+    return this.awaited(() => this.rows(span, options));
+  }
+
+  put(key: Bytes, value: Bytes, ...more: unknown[]): void {
+    this.call(() => (checkNoMore("a transaction's put", more), this.write(key, toBytes(value))));
+  }
+
+  delete(key: Bytes, ...more: unknown[]): void {
+    this.call(() => (checkNoMore("a transaction's delete", more), this.write(key)));
+  }
+
+  /** Throws unless all the function's calls have succeeded. */
+  checkWhole(): void {
+    if (this.failure) throw this.failure.error;
+    if (this.calls > 0) throw invalid("the transaction's function returned while one of its calls was under way; await everything inside it");
+  }
+
+  /** Goes around all of each call that the function makes, from the checks of its arguments on. */
+  private call<T>(body: () => T): T {
+    if (this.ended) throw invalid("the transaction has ended: await everything inside its function");
+    if (this.failure) throw this.failure.error;
+    try {
+      return body();
+    } catch (error) {
+      this.failure = { error };
+      throw error;
+    }
+  }
+
+  private async awaited<T>(body: () => Promise<T>): Promise<T> {
+    this.calls++;
+    try {
+      return await this.call(body);
+    } catch (error) {
+      this.failure ??= { error };
+      throw error;
+    } finally {
+      this.calls--;
+    }
+  }
+
+  private async row(given: Bytes): Promise<Row | undefined> {
     const key = toBytes(given);
     const own = this.writes.get(base64(key));
     if (own) return own.value && new Row(key, toBytes(own.value));
@@ -39,7 +88,7 @@ export class Attempt implements Transaction {
     });
   }
 
-  async scan(span: Span, options: ScanOptions = {}): Promise<Row[]> {
+  private async rows(span: Span, options: ScanOptions): Promise<Row[]> {
     checkFields("the options", options, "limit", "reverse");
     const { limit, reverse } = options;
     checkLimit(limit);
@@ -49,7 +98,7 @@ export class Attempt implements Transaction {
     // Each of its own writes may hide a stored row.
     const stored = { limit: limit && limit + own.size, reverse };
     return this.read(this.locks?.forScan({ ...bounds.json(), ...stored }), async () => {
-      for await (const row of this.snapshot.scan(bounds, { ...stored, signal: this.deadline.signal })) {
+      for await (const row of this.snapshot.scan(bounds, stored, this.deadline)) {
         if (!own.has(base64(row.keyBytes))) rows.push(row);
       }
       rows.sort((a, b) => Buffer.compare(a.keyBytes, b.keyBytes) * (reverse ? -1 : 1));
@@ -57,14 +106,6 @@ export class Attempt implements Transaction {
       if (bounds.contains(bounds.from)) this.reads.push((last ? bounds.cut(last.keyBytes, reverse).covered : bounds).json());
       return rows.slice(0, limit);
     });
-  }
-
-  put(key: Bytes, value: Bytes): void {
-    this.write(key, toBytes(value));
-  }
-
-  delete(key: Bytes): void {
-    this.write(key);
   }
 
   /** Returns the request that commits the transaction, or nothing if it did nothing. */
@@ -82,7 +123,6 @@ export class Attempt implements Transaction {
   }
 
   private write(key: Bytes, value?: Uint8Array): void {
-    if (this.ended) throw invalid("the transaction has ended: await everything inside its function");
     this.writes.set(base64(key), { key: toBytes(key), value });
   }
 

@@ -1,12 +1,21 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import { clusterHeader, findCluster } from "./cluster.js";
+import { clusterHeader, explain, findCluster, notANode, withAdvice } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
-import { type ErrorFields, hasCode, invalid, isCode, WaybillError } from "./error.js";
+import { Deadline, longestTimerMs } from "./deadline.js";
+import { type ErrorFields, invalid, isCode, NoAnswer, passes, WaybillError } from "./error.js";
+import { type Node, Nodes } from "./nodes.js";
 import { type ConnectingInit, fetchWithCerts } from "./tls.js";
 import { Turns } from "./turns.js";
 
 /** Each handshake takes the program's one thread for a while, so a wave of them would outlast any node's time to answer. */
 const handshakesAtOnce = 32;
+/** Names whose own transaction IDs a request means, and in an answer those of the connection's certificate. */
+const idSpaceHeader = "waybill-id-space";
+
+/** The search for the cluster knows better why it fails, so a call waits a moment for one that ends with its own time. */
+const findingSlackMs = 150;
+
+/** Why a request is stopped: for its caller's reasons, or for its node's. */
+const [timeUp, silent] = [new Error("the call's time is up"), new Error("it is silent")];
 
 export interface ClientOptions {
   /** The ID of the only cluster to use, as `waybill status` shows it. By default, the one that the endpoints agree on. */
@@ -22,131 +31,121 @@ export interface ClientOptions {
 }
 
 export interface CallOptions {
-  /** Ends the call, as its timeout would. */
+  /** Ends the call, which then fails with the signal's reason. */
   signal?: AbortSignal;
 }
 
-/** The node may or may not have acted on the request. */
-export class NoAnswer extends WaybillError {
-  constructor(message: string) {
-    super({ code: "unavailable", message });
-  }
+export interface Line {
+  line: Json;
+  headers: Headers;
 }
 
-/** Tells a call whether to go on trying. */
-export class Deadline {
-  private readonly began = performance.now();
-  private readonly end: number;
-  private failures = 0;
-
-  constructor(
-    timeoutMs: number,
-    readonly signal?: AbortSignal,
-  ) {
-    this.end = performance.now() + timeoutMs;
-  }
-
-  get leftMs(): number {
-    return this.signal?.aborted ? 0 : Math.max(this.end - performance.now(), 0);
-  }
-
-  /** How much longer than the first a try may take. A program that is behind would otherwise time out on every copy, and never catch up. */
-  get graceMs(): number {
-    return this.failures > 0 ? performance.now() - this.began : 0;
-  }
-
-  /** Waits longer after each failure, and gives false if the time is up. */
-  async backOff(): Promise<boolean> {
-    await sleep(Math.min(Math.random() * Math.min(2 ** ++this.failures, 250), this.leftMs));
-    return this.leftMs > 0;
-  }
-}
-
-/** Sends requests to one node for as long as that answers, and then to the next. */
+/** Makes requests of the nodes. */
 export class Transport {
-  private readonly urls: URL[];
-  private readonly fetch?: typeof fetch;
+  private readonly nodes: Nodes;
+  private readonly fetch: typeof fetch;
   private readonly handshakes?: Turns;
-  private current = 0;
+  private readonly timeoutMs: number;
+  private readonly nodeTimeoutMs: number;
   /** Once known, every request names it, so that no node of another cluster acts on one. */
   private cluster: string | undefined;
   private finding: Promise<string> | undefined;
-  /** The endpoints that last answered for another cluster. */
-  private readonly strays = new Set<number>();
+  private greeted = false;
+  private firstIdSpace?: string;
+  private lastIdSpace?: string;
 
-  constructor(
-    endpoints: string[],
-    private readonly options: ClientOptions,
-  ) {
+  constructor(endpoints: string[], options: ClientOptions) {
     checkFields("the options", options, "cluster", "timeoutMs", "nodeTimeoutMs", "certsDir", "fetch");
-    if (endpoints.length === 0) throw invalid("name the HTTP address of at least one node");
-    const { certsDir } = options;
-    this.urls = endpoints.map((e) => new URL(e.includes("://") ? e : `${certsDir === undefined ? "http" : "https"}://${e}`));
-    if (certsDir !== undefined && (options.fetch || this.urls.some((url) => url.protocol !== "https:"))) {
+    const { certsDir, cluster, timeoutMs = 30_000, nodeTimeoutMs = 5000 } = options;
+    if (![timeoutMs, nodeTimeoutMs].every((ms) => typeof ms === "number" && ms > 0)) throw invalid("a timeout is a number of milliseconds above zero");
+    if (![certsDir, cluster].every((text) => text === undefined || (typeof text === "string" && text !== ""))) {
+      throw invalid("cluster and certsDir are strings, and cannot be empty; leave out what is not needed");
+    }
+    const urls = urlsOf(endpoints, certsDir === undefined ? "http" : "https");
+    if (certsDir !== undefined && (options.fetch || urls.some((url) => url.protocol !== "https:"))) {
       throw invalid("certsDir goes with neither http:// addresses nor a fetch of your own");
     }
-    this.fetch = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
+    const send = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
+    this.fetch = async (url, init) => this.note(await (send ?? fetch)(url, init));
+    this.nodes = new Nodes(urls, this.fetch);
     this.handshakes = certsDir === undefined ? undefined : new Turns(handshakesAtOnce);
-    this.cluster = options.cluster?.toLowerCase() || undefined;
+    [this.cluster, this.timeoutMs, this.nodeTimeoutMs] = [cluster?.toLowerCase(), timeoutMs, nodeTimeoutMs];
   }
 
   deadline(call: CallOptions): Deadline {
     checkFields("the options", call, "signal");
-    return new Deadline(this.options.timeoutMs ?? 30_000, call.signal);
+    if (call.signal !== undefined && typeof call.signal.aborted !== "boolean") throw invalid("a signal must be an AbortSignal");
+    return new Deadline(this.timeoutMs, call.signal);
+  }
+
+  /**
+   * Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again.
+   * No commit goes out before a node has answered, so wrong settings leave no doubt about one either.
+   */
+  async idSpace(own: boolean, deadline: Deadline): Promise<string | undefined> {
+    while (!this.greeted) {
+      // Any node refuses this at once, and any proxy that serves the client passes it on.
+      await this.send("/v1/get", {}, deadline).then(() => (this.greeted = true), (error) => (this.greeted ? undefined : deadline.retryAfter(withAdvice(error))));
+    }
+    return own ? this.firstIdSpace : this.lastIdSpace;
   }
 
   /** Makes a request that changes nothing, as often as it takes. */
-  async ask(path: string, body: Json, deadline: Deadline): Promise<Json> {
+  async ask(path: string, body: Json, deadline: Deadline, idSpace?: string): Promise<Json> {
     for (;;) {
       try {
-        return await this.send(path, body, deadline);
+        return await this.send(path, body, deadline, idSpace);
       } catch (error) {
-        if (!passes(error) || !(await deadline.backOff())) throw error;
+        await deadline.retryAfter(error);
       }
     }
   }
 
   /** Makes a request once. */
-  async send(path: string, body: Json, deadline: Deadline): Promise<Json> {
+  async send(path: string, body: Json, deadline: Deadline, idSpace?: string): Promise<Json> {
     // Reading to the end keeps the connection for the next request.
     let answer: Json | undefined;
-    for await (const { line } of this.lines(path, body, deadline.leftMs, deadline.signal, deadline.graceMs)) answer = line;
+    for await (const { line } of this.exchange(path, body, deadline, () => deadline.leftMs, idSpace)) answer = line;
     if (!answer) throw new NoAnswer("the answer was empty");
     return answer;
   }
 
-  /** Makes a request once, and yields the answer's lines. Each may take patienceMs at most. */
-  async *lines(path: string, body: Json, patienceMs: number, signal?: AbortSignal, graceMs = 0): AsyncGenerator<{ line: Json; headers: Headers }> {
-    if (signal?.aborted) throw new WaybillError({ code: "unavailable", message: "the call was cancelled" });
-    if (!this.cluster && this.urls.length > 1) {
-      this.finding ??= findCluster(this.urls, this.fetch ?? fetch, Math.min(this.options.nodeTimeoutMs ?? 5000, patienceMs), signal)
-        .finally(() => (this.finding = undefined));
-      const found = await this.finding;
-      this.cluster ??= found;
-    }
-    const began = performance.now();
-    const onConnect = this.handshakes && (await this.handshakes.take(patienceMs, signal));
-    const waitedMs = performance.now() - began;
-    const expected = this.cluster;
-    const node = this.current;
-    const url = new URL(path, this.urls[node]);
+  /** Makes a request once, and yields the answer's lines. Unless the deadline is for the whole, each has what is left of it now. */
+  lines(path: string, body: Json, deadline: Deadline, whole = false): AsyncGenerator<Line> {
+    const eachMs = deadline.leftMs;
+    return this.exchange(path, body, deadline, () => (whole ? deadline.leftMs : eachMs));
+  }
+
+  private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: () => number, idSpace?: string): AsyncGenerator<Line> {
+    const { signal, graceMs } = deadline;
+    const body = JSON.stringify(json);
+    deadline.check();
     const stop = new AbortController();
-    const cancel = () => stop.abort(new Error("the call was cancelled"));
+    const cancel = () => stop.abort(timeUp);
     signal?.addEventListener("abort", cancel);
-    if (signal?.aborted) cancel();
-    const within = <T>(step: Promise<T>, spentMs = 0) => unlessStopped(step, stop, Math.min((this.options.nodeTimeoutMs ?? 5000) + graceMs, patienceMs - spentMs));
+    const silenceMs = this.nodeTimeoutMs + graceMs;
+    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(silenceMs, leftMs()), leftMs() < silenceMs ? timeUp : silent);
+    let node: Node | undefined;
+    let endHandshake: (() => void) | undefined;
     let reader: ReadableStreamDefaultReader<string> | undefined;
+    let sent = false;
     try {
+      if (!this.cluster && this.nodes.all.length > 1) await unlessStopped(this.find(deadline), stop, deadline.leftMs + findingSlackMs, timeUp);
+      endHandshake = await this.handshakes?.take(Math.min(deadline.leftMs, longestTimerMs), signal);
+      deadline.check();
+      const expected = this.cluster;
       const init: ConnectingInit = {
         method: "POST",
-        headers: { "Content-Type": "application/json", ...(expected && { [clusterHeader]: expected }) },
-        body: JSON.stringify(body),
+        headers: { "Content-Type": "application/json", "Waybill-Beats": "1", ...(expected && { [clusterHeader]: expected }), ...(idSpace && { [idSpaceHeader]: idSpace }) },
+        body,
         redirect: "manual",
         signal: stop.signal,
-        ...(onConnect && { onConnect }),
+        ...(endHandshake && { onConnect: () => ((sent = true), endHandshake!()) }),
       };
-      const response = await within((this.fetch ?? fetch)(url, init), waitedMs);
+      [node, sent] = [this.nodes.pick(), !endHandshake];
+      const response = await within(this.fetch(new URL(path, node.url), init));
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+      if (response.headers.has(clusterHeader)) this.nodes.heard(node);
       this.checkCluster(node, expected, response);
       let unfinished = "";
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
@@ -156,34 +155,53 @@ export class Transport {
       }
       if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);
     } catch (cause) {
-      const error = classify(cause, url);
-      // Calls that fail together move on by one node, not by one each.
-      if (passes(error)) this.current = (node + 1) % this.urls.length;
+      const error = classify(cause, node, sent);
+      if (node && cause === timeUp) this.nodes.givenUp(node);
+      else if (node && error !== cause) this.nodes.lost(node);
+      else if (node && passes(error)) this.nodes.leave(node);
       throw error;
     } finally {
-      onConnect?.();
+      endHandshake?.();
       signal?.removeEventListener("abort", cancel);
       reader?.cancel().catch(() => {});
       stop.abort();
     }
   }
 
+  private async find({ leftMs, signal }: Deadline): Promise<void> {
+    const urls = this.nodes.all.map((node) => node.url);
+    this.finding ??= findCluster(urls, this.fetch, Math.min(this.nodeTimeoutMs, leftMs, longestTimerMs), signal).finally(() => (this.finding = undefined));
+    const found = await this.finding;
+    this.cluster ??= found;
+  }
+
+  private note(response: Response): Response {
+    this.greeted ||= response.headers.has(clusterHeader);
+    this.lastIdSpace = response.headers.get(idSpaceHeader) ?? this.lastIdSpace;
+    this.firstIdSpace ??= this.lastIdSpace;
+    return response;
+  }
+
   /** Passes over a node that has refused a request because it belongs to another cluster, unless all do. */
-  private checkCluster(node: number, expected: string | undefined, response: Response): void {
+  private checkCluster(node: Node, expected: string | undefined, response: Response): void {
     const answered = response.headers.get(clusterHeader) ?? undefined;
     this.cluster ??= answered;
-    if (!expected || !answered || answered === expected || response.status !== 409) {
-      this.strays.delete(node);
-      return;
-    }
-    const code = this.strays.add(node).size < this.urls.length ? "unavailable" : "refused";
-    throw new WaybillError({ code, message: `${this.urls[node]!.host} belongs to cluster ${answered}, not ${expected}` });
+    node.stray = Boolean(expected && answered && answered !== expected && response.status === 409);
+    if (!node.stray) return;
+    const code = this.nodes.all.every((each) => each.stray) ? "refused" : "unavailable";
+    throw new WaybillError({ code, message: `${node.url.host} belongs to cluster ${answered}, not ${expected}` });
   }
 }
 
+function urlsOf(endpoints: string[], scheme: string): URL[] {
+  const texts = Array.isArray(endpoints) ? endpoints.map((e) => (typeof e !== "string" ? "" : e.includes("://") ? e : `${scheme}://${e}`)) : [];
+  if (texts.length === 0 || !texts.every((text) => URL.canParse(text))) throw invalid("list the HTTP address of at least one node, as HOST:PORT or as a URL");
+  return texts.map((text) => new URL(text));
+}
+
 /** Waits for a step, and stops it after a time. It does not count on fetch, whose bodies can miss an abort, to end the step. */
-function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number): Promise<T> {
-  const timer = setTimeout(() => stop.abort(new Error("timed out")), ms);
+function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number, why: Error): Promise<T> {
+  const timer = setTimeout(() => stop.abort(why), Math.min(ms, longestTimerMs));
   let fail!: () => void;
   return new Promise<T>((resolve, reject) => {
     step.then(resolve, reject);
@@ -196,12 +214,8 @@ function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number): 
   });
 }
 
-/** Reports whether another try, perhaps at another node, may do better. */
-export function passes(error: unknown): boolean {
-  return hasCode(error, "unavailable", "overloaded", "outcome_unknown");
-}
-
 function parse(text: string, response: Response): Json {
+  if (!response.headers.has(clusterHeader) && !text.trimStart().startsWith("{")) throw notANode(response, text);
   const line = JSON.parse(text) as Json;
   const error = line.error as ErrorFields | undefined;
   // A node names its cluster, once it has one. What a proxy says on its own does not tell what became of the request.
@@ -220,9 +234,12 @@ function parse(text: string, response: Response): Json {
   return line;
 }
 
-function classify(cause: unknown, url: URL): WaybillError {
+/** These come before anything is sent. */
+const unsent = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
+
+function classify(cause: unknown, node: Node | undefined, sent: boolean): WaybillError {
   if (cause instanceof WaybillError) return cause;
-  const inner = ((cause as Error).cause ?? cause) as NodeJS.ErrnoException;
-  const message = `no answer from ${url.host}: ${inner.message || inner.code}`;
-  return inner.code === "ECONNREFUSED" ? new WaybillError({ code: "unavailable", message }) : new NoAnswer(message);
+  const { code, text } = explain(cause);
+  const message = `no answer from ${node?.url.host ?? "the listed nodes"}: ${text}`;
+  return sent && !unsent.test(code) ? new NoAnswer(message) : new WaybillError({ code: "unavailable", message });
 }

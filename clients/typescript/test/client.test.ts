@@ -197,7 +197,7 @@ test("a refusal after a lost answer leaves the outcome unknown", async () => {
   assert.ok(error instanceof WaybillError && error.code === "outcome_unknown");
   assert.equal((await db.txnStatus(error.id!)).state, "committed");
   await assert.rejects(spoilt("/v1/txn", Infinity, lose, { timeoutMs: 300 }).put("doubt", "v"), { code: "outcome_unknown" });
-  await assert.rejects(db.put("unsent", "v", { signal: AbortSignal.abort() }), { code: "unavailable" });
+  await assert.rejects(db.put("unsent", "v", { signal: AbortSignal.abort() }), { name: "AbortError" });
 });
 
 test("a snapshot that history has passed runs again, unless an earlier copy of its commit is unanswered", async () => {

@@ -38,7 +38,9 @@ class Talk {
       this.say("ok", ...(await this.call(op, clients.get(first!)!, a)));
     } catch (error) {
       const known = error instanceof WaybillError ? error : undefined;
-      this.say("err", known?.code ?? (error === thrown ? "thrown" : "crash"), known?.id, Buffer.from(String(error)));
+      const cancelled = this.stop.signal.aborted && [error, known?.cause].includes(this.stop.signal.reason);
+      const code = known?.code ?? (cancelled ? "unavailable" : error === thrown ? "thrown" : "crash");
+      this.say("err", code, known?.id, Buffer.from(cancelled ? "cancelled" : String(error)));
     } finally {
       talks.delete(this.name);
     }
@@ -104,16 +106,29 @@ class Talk {
   private async run(tx: Transaction): Promise<void> {
     for (this.say("run"); ; ) {
       if (this.inbox.length === 0) await new Promise<void>((resolve) => (this.wake = resolve));
-      const [op, ...words] = this.inbox.shift()!;
-      const [key, other] = words;
-      if (op === "get" || op === "lock") this.say("got", ...(await Promise.all(words.map((w) => lend(w, (k) => tx.get(k))))).map((row) => row?.valueBytes));
-      else if (op === "scan") this.say("got", ...(await tx.scan({ from: unhex(key), to: unhex(other) })).map((row) => row.keyBytes));
-      else if (op === "put") lend(key, (k) => lend(other, (value) => tx.put(k, value)));
-      else if (op === "delete") lend(key, (k) => tx.delete(k));
-      else if (op === "throw") throw thrown;
-      else return;
+      const order = this.inbox.shift()!;
+      if (order[0] === "return") return;
+      await this.step(tx, order);
     }
   }
+
+  private async step(tx: Transaction, [op, ...words]: string[]): Promise<void> {
+    const [key, other, rows] = words;
+    if (op === "get" || op === "lock") this.say("got", ...(await Promise.all(words.map((w) => lend(w, (k) => tx.get(k))))).map((row) => row?.valueBytes));
+    else if (op === "scan") this.say("got", ...(await tx.scan({ from: unhex(key), to: unhex(other) })).map((row) => row.keyBytes));
+    else if (op === "put") lend(key, (k) => lend(other, (value) => tx.put(k, value)));
+    else if (op === "delete") lend(key, (k) => tx.delete(k));
+    else if (op === "try") await this.step(tx, words).catch(() => this.say("got", "caught"));
+    else if (op === "bad") await (key === "put" ? tx.put("a", "\ud83d") : key === "get" ? tx.get("\ud83d") : tx.scan({ prefix: "\ud83d" }));
+    else if (op === "fan") await Promise.all(Array.from({ length: +other! }, (_, worker) => readAndWrite(tx, `${unhex(key)}${worker}/`, +rows!)));
+    else if (op === "stray") readAndWrite(tx, `${unhex(key)}`, 1).catch(() => {});
+    else throw thrown;
+  }
+}
+
+async function readAndWrite(tx: Transaction, prefix: string, rows: number): Promise<void> {
+  await tx.get(prefix);
+  for (let i = 0; i < rows; i++) tx.put(prefix + i, "");
 }
 
 async function measure(db: Client, gets: boolean, prefix: string, keys: number, callers: number, seconds: number): Promise<number[]> {

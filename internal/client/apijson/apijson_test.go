@@ -209,3 +209,13 @@ func TestRequestThatTakesTooLongIsNotCalledInvalid(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1314.
+func TestNullDoesNotMakeAnotherCall(t *testing.T) {
+	_, err := apijson.ReadTxn(strings.NewReader(`{"id":null,"then":[{"add":{"key":"a","delta":1}}]}`))
+	require.ErrorContains(t, err, `"id" is null`)
+	for _, field := range []string{"cursor", "since", "until", "part", "prefix", "from", "to"} {
+		_, err = apijson.ReadChanges(strings.NewReader(`{"follow":true,"` + field + `":null}`))
+		require.ErrorContains(t, err, "is null", field)
+	}
+}

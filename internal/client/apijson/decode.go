@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -73,7 +74,7 @@ func decode(r io.Reader, into any) error {
 	}
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	tokens.UseNumber()
-	return checkFieldsOnce(tokens)
+	return checkFields(tokens, "")
 }
 
 var (
@@ -82,13 +83,20 @@ var (
 	wholeEscape = regexp.MustCompile(`\\\\|\\u[dD][89abAB]..\\u[dD][c-fC-F]..`)
 )
 
+// neverNull lists the fields whose lack makes another call of a request, such as one on all keys or at another time. A null
+// there is likely a value that the caller has failed to look up.
+var neverNull = []string{"id", "cursor", "since", "until", "as_of", "part", "prefix", "from", "to"}
+
 func hasLoneSurrogate(text []byte) bool {
 	return surrogate.Match(text) && surrogate.Match(wholeEscape.ReplaceAll(text, nil))
 }
 
-// checkFieldsOnce walks one value, which is known to be valid, and refuses a field given twice.
-func checkFieldsOnce(tokens *json.Decoder) error {
+// checkFields walks a field's value, which is known to be valid. It refuses a field given twice, and one that is null.
+func checkFields(tokens *json.Decoder, field string) error {
 	open, err := tokens.Token()
+	if open == nil && err == nil && slices.Contains(neverNull, strings.ToLower(field)) {
+		return invalid("the request's field %q is null; give it a value, or leave it out", field)
+	}
 	if _, nested := open.(json.Delim); !nested {
 		return err
 	}
@@ -99,12 +107,12 @@ func checkFieldsOnce(tokens *json.Decoder) error {
 			if err != nil {
 				return err
 			}
-			name, _ := token.(string)
-			if err := once(seen, name); err != nil {
+			field, _ = token.(string)
+			if err := once(seen, field); err != nil {
 				return err
 			}
 		}
-		if err := checkFieldsOnce(tokens); err != nil {
+		if err := checkFields(tokens, field); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // A feed reads ahead in some ranges, and holds one page of each. A page may overrun by a value.
@@ -73,7 +74,7 @@ func (f *reader) export(ctx context.Context, keys span.Set) iter.Seq2[page, erro
 			}
 		}
 		if ctx.Err() != nil {
-			yield(page{}, api.AsError(ctx.Err()))
+			yield(page{}, route.Ended(ctx, api.AsError(ctx.Err())))
 		} else if failure != nil {
 			yield(page{}, failure)
 		}

@@ -179,7 +179,7 @@ func (f *reader) run(ctx context.Context, yield func(Batch) bool) error {
 			return err
 		}
 		if !pace.Sleep(ctx, period-time.Since(began)) {
-			return api.AsError(ctx.Err())
+			return route.Ended(ctx, api.AsError(ctx.Err()))
 		}
 		// Any time will do, but a holder's is one that the others will soon serve.
 		now, err := f.do(ctx, &wire.Request{Key: f.Span.Start, Observe: &wire.Observe{}})

@@ -76,7 +76,7 @@ func (p *Pool) now(ctx context.Context, router *route.Router) (hlc.Timestamp, er
 				return a.now, result.Err
 			}
 		case <-ctx.Done():
-			return 0, api.AsError(ctx.Err())
+			return 0, route.Ended(ctx, api.AsError(ctx.Err()))
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (f *reader) followInPool(ctx context.Context, yield func(Batch) bool) error
 		select {
 		case <-done:
 		case <-ctx.Done():
-			return api.AsError(ctx.Err())
+			return route.Ended(ctx, api.AsError(ctx.Err()))
 		}
 		if t.until == 0 {
 			return nil

@@ -63,7 +63,7 @@ func inParallel(ctx context.Context, n, width int, do func(ctx context.Context, 
 	for i := range n {
 		group.Go(func() error {
 			if err := groupCtx.Err(); err != nil {
-				return api.AsError(err)
+				return route.Ended(groupCtx, api.AsError(err))
 			}
 			return do(groupCtx, i)
 		})

@@ -140,3 +140,6 @@ func (tx *Tx) Name(key []byte) (string, error) {
 
 // HoldsUpOthers reports whether others are known to queue for one of the transaction's locks.
 func (tx *Tx) HoldsUpOthers() bool { return tx.urgent }
+
+// Written returns how many keys the transaction has written, and the bytes of those and of their last values.
+func (tx *Tx) Written() (rows, bytes int) { return len(tx.writes.list), tx.writes.bytes }

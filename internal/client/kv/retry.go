@@ -87,7 +87,7 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 		}
 		at, again, err := tx.attempt(func() error {
 			if next == nil {
-				return fn(tx)
+				return tx.lend(fn)
 			}
 			replays--
 			tx.spoilt = tx.stage(next)
@@ -95,7 +95,7 @@ func (db *DB) run(ctx context.Context, readOnly bool, fn func(*Tx) error) (hlc.T
 				return tx.spoilt
 			}
 			staged := time.Now()
-			err := fn(tx)
+			err := tx.lend(fn)
 			if time.Since(staged) > slowReplay {
 				replays = 0
 			}
@@ -165,6 +165,8 @@ func (c *contested) after(tx *Tx) *contested {
 
 // attempt runs fn and ends the transaction. It reports whether a failure calls for another run.
 func (tx *Tx) attempt(fn func() error) (at hlc.Timestamp, again bool, err error) {
+	tx.turn.Lock()
+	defer tx.turn.Unlock()
 	defer tx.Rollback()
 	defer func() {
 		// X8: nothing comes out of a run whose early read has not committed, not even a panic.

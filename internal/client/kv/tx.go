@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -18,8 +19,10 @@ import (
 const unlockTimeout = time.Second
 
 // Tx is a serializable transaction. Its writes stay in the client until Commit, and its reads see
-// them on top of one snapshot. It is not safe for concurrent use.
+// them on top of one snapshot. Goroutines that share it must take turns: see [Tx.InTurn].
 type Tx struct {
+	turn sync.Mutex
+
 	db       *DB
 	ctx      context.Context
 	readOnly bool
@@ -218,7 +221,9 @@ func (tx *Tx) write(w *wire.Write) error {
 // ReadTimestamp returns the timestamp at which all reads so far hold, or zero before the first.
 // A later read may raise it.
 func (tx *Tx) ReadTimestamp() hlc.Timestamp {
-	tx.timed = true
+	if tx.err == nil {
+		tx.timed = true
+	}
 	if tx.early != nil {
 		_ = tx.confirm() // The next call fails with its error.
 	}

@@ -43,7 +43,7 @@ func TestTxGetMany(t *testing.T) {
 		written := f.put("y", "2")
 		require.Equal(t, []string{"a=1", "y=2"}, f.shown(get(tx, byteKeys("a", "y"))))
 		require.GreaterOrEqual(t, tx.ReadTimestamp(), written)
-		_, err := get(tx, byteKeys("a", ""))
+		_, err := get(f.Begin(f.ctx), byteKeys("a", ""))
 		require.ErrorIs(t, err, waybill.ErrInvalid)
 
 		f.put("a", "3", "z", "3")

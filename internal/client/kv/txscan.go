@@ -61,14 +61,21 @@ func (s *txScan) next(yield func(*wire.Row, error) bool) error {
 		if s.left > 0 {
 			continue
 		}
-		if s.reverse {
-			read.Start = key
-		} else {
-			read.End = span.Next(key)
-		}
+		s.stopAt(read, key)
 		break
 	}
 	return nil
+}
+
+// stopAt cuts a page's read down to what the loop has passed, unless another goroutine has ended the transaction meanwhile.
+func (s *txScan) stopAt(read *wire.Span, key []byte) {
+	switch {
+	case s.tx.err != nil:
+	case s.reverse:
+		read.Start = key
+	default:
+		read.End = span.Next(key)
+	}
 }
 
 // locks reports whether the transaction has lost so often that it keeps others from writing what it scans (X10).

@@ -33,7 +33,7 @@ func (r *Router) Send(ctx context.Context, req *wire.Request) (resp *wire.Respon
 func (r *Router) send(ctx context.Context, req *wire.Request, into *result) (resp *wire.Response, doubt bool, err error) {
 	c := call{router: r, req: req, result: into}
 	if resp, err = c.run(ctx); err != nil {
-		return nil, c.doubt, err
+		return nil, c.doubt, Ended(ctx, err)
 	}
 	return resp, c.doubt, resp.Err()
 }
@@ -119,7 +119,7 @@ func (c *call) makePasses(ctx context.Context, resp *wire.Response, ask bool) (*
 			c.stopSearching(true)
 		}
 		if r.ended(ctx) != nil || !c.pause(ctx) {
-			return nil, c.failure(ctx)
+			return nil, Ended(ctx, c.failure(ctx))
 		}
 		if cached := r.table.Find(c.key(), c.req.Reverse()); cached != nil {
 			c.route = cached // The table has all that the call has heard.

@@ -56,7 +56,7 @@ func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response
 	case api.HasCode(err, api.Code_ABORTED), api.HasCode(err, api.Code_CONDITION_FAILED):
 		return refused, refusal
 	default:
-		return nil, outcomeUnknown(err)
+		return nil, Ended(ctx, outcomeUnknown(err))
 	}
 }
 
@@ -74,7 +74,7 @@ func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.R
 			return resp, err
 		}
 	}
-	return nil, outcomeUnknown(err)
+	return nil, Ended(ctx, outcomeUnknown(err))
 }
 
 // isOutcome reports whether every copy of a commit under a caller's own ID gets the same refusal.

@@ -44,7 +44,7 @@ func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, bu
 	group.SetLimit(parallel)
 	for _, i := range rand.Perm(len(pieces)) {
 		if err := ctx.Err(); err != nil {
-			return cmp.Or(group.Wait(), error(api.AsError(err)))
+			return cmp.Or(group.Wait(), Ended(ctx, api.AsError(err)))
 		}
 		group.Go(func() error { return t.cover(ctx, pieces[i]) })
 	}
@@ -65,7 +65,7 @@ func (t walk) spread(ctx context.Context, s span.Span, parallel int, ranges func
 	group.SetLimit(parallel)
 	for route, err := range ranges(ctx, s) {
 		if err == nil && ctx.Err() != nil {
-			err = api.AsError(ctx.Err())
+			err = Ended(ctx, api.AsError(ctx.Err()))
 		}
 		if err != nil {
 			group.Go(func() error { return err })

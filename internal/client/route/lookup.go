@@ -75,7 +75,7 @@ func whileUnavailable[T any](ctx context.Context, r *Router, try func(tries int)
 			cause = err
 		}
 		if r.ended(ctx) != nil || !Soon.Wait(ctx, tries+1) {
-			return result, api.Errorf(api.Code_UNAVAILABLE, "%v (%v)", cause, r.ended(ctx))
+			return result, Ended(ctx, api.Errorf(api.Code_UNAVAILABLE, "%v (%v)", cause, r.ended(ctx)))
 		}
 	}
 }

@@ -29,22 +29,21 @@ var askEndpointsAgain = retry.Policy{First: rosterAtMost, Max: 2 * time.Second}
 type nodeList struct {
 	stale  chan struct{}
 	relays *relays
+	// idSpace never changes, or the repeat of an own ID could apply again.
+	idSpace []byte
 
 	mu         sync.Mutex
 	advertised map[wire.StoreID]string
 	// seeds says which store answered at which endpoint. Behind a tunnel or a proxy, that is the only
 	// address that works.
-	seeds   map[wire.StoreID]string
-	idSpace []byte
+	seeds map[wire.StoreID]string
 }
 
-// IDSpace returns that of a client whose certificate has a remit, and otherwise nil.
+// IDSpace returns that of a client whose certificate had a remit at Open, and otherwise nil.
 func (r *Router) IDSpace() []byte {
 	if r.nodeList == nil {
 		return nil
 	}
-	r.nodeList.mu.Lock()
-	defer r.nodeList.mu.Unlock()
 	return r.nodeList.idSpace
 }
 
@@ -58,6 +57,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	options.Cluster = lists[0].Cluster
 	r := newRouter(options, nil)
 	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), relays: &r.relays, seeds: map[wire.StoreID]string{}}
+	r.nodeList.idSpace = lists[0].IdSpace[:min(len(lists[0].IdSpace), keys.IDSpaceBytes)]
 	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
 	for _, list := range slices.Backward(lists) {
 		r.nodeList.note(list.NodesResponse, list.endpoint)
@@ -145,7 +145,6 @@ func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	ro.relays.choose(list.Nodes)
-	ro.idSpace = list.IdSpace[:min(len(list.IdSpace), keys.IDSpaceBytes)]
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {
 		ro.advertised[node.Store] = node.Address

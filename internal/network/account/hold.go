@@ -3,6 +3,7 @@ package account
 import (
 	"container/list"
 	"context"
+	"math"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -122,6 +123,16 @@ func (h *Hold) Send(bytes int) {
 		}
 		return true
 	})
+}
+
+// Most returns how many it can count on once no other connection holds any.
+func (h *Hold) Most() int {
+	most := math.MaxInt
+	h.change(func(r *room) bool {
+		most = int(r.size * greed / (greed + 1))
+		return true
+	})
+	return most
 }
 
 // Bytes returns how many it has. Only its owner may ask.

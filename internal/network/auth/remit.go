@@ -66,6 +66,9 @@ func (c Caller) IDSpace() []byte {
 	return c.Remit.idSpace
 }
 
+// OtherIDs says why a client may no longer use its own transaction IDs.
+const OtherIDs = "the certificate has gained or lost its prefixes, or changed its name, so own transaction IDs would name other transactions; make a new client"
+
 // NoKeys is what a call reaches if it concerns no keys, or if its handler asks about each.
 var NoKeys span.Span
 
@@ -77,6 +80,8 @@ func (c Caller) May(needed Role, reach span.Span) error {
 		return denied("this needs a certificate with the role %s, and the caller's role is %s", needed, c.Role)
 	case c.Remit == nil || len(reach.Start) == 0 || c.Remit.holds(needed, reach):
 		return nil
+	case len(reach.End) == 0 && keys.Txns.Contains(reach.Start):
+		return denied("%s", OtherIDs)
 	case !keys.Users.Contains(reach.Start):
 		return denied("this needs a certificate without prefixes, and that of %q has some", c.Name)
 	}

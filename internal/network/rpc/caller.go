@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
 
@@ -14,6 +15,7 @@ import (
 // CallerConn is a server's end of a gRPC connection.
 type CallerConn struct {
 	net.Conn
+	retired *atomic.Bool
 	account *account.Account
 	intake  *pace.Intake
 	// unread is its first bytes, which are read a second time.
@@ -38,6 +40,9 @@ func ConnOf(ctx context.Context) *CallerConn {
 	caller, _ := peer.FromContext(ctx)
 	return caller.LocalAddr.(connAddr).conn
 }
+
+// Retired reports whether the caller has been asked to make a new connection, because of a certificate.
+func (c *CallerConn) Retired() bool { return c.retired != nil && c.retired.Load() }
 
 // connAddr is all of a connection that gRPC passes on to its handlers.
 type connAddr struct {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -151,13 +152,15 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	own.Raise(StandingOf(auth.RoleOf(ctx)))
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {
+		var retired atomic.Bool
 		if watched, secure := raw.(*auth.Conn); secure {
 			parting := newPartingConn(conn)
 			watched.AfterRetired(parting.goAway)
+			watched.AfterRetired(func() { retired.Store(true) })
 			conn = parting
 		}
 		caller := newCallerConn(conn, own, preface)
-		caller.intake = &paced.intake
+		caller.intake, caller.retired = &paced.intake, &retired
 		return caller, info, nil
 	}
 	s.mu.Lock()

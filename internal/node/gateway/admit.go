@@ -93,8 +93,12 @@ func (h *holding) takePage(ctx context.Context) error {
 	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
 }
 
+func (s *service) checkRows(rows int) error {
+	return cmp.Or(api.CheckTxnRows(rows), s.budget.CheckRows(rows))
+}
+
 func (h *holding) takeRows(ctx context.Context, rows int) error {
-	if err := cmp.Or(api.CheckTxnRows(rows), h.budget.CheckRows(rows)); err != nil {
+	if err := h.checkRows(rows); err != nil {
 		return err
 	}
 	if cost := h.budget.RowsCost(rows); cost.Rows > 0 {
@@ -168,7 +172,14 @@ func (s admittingStream) RecvMsg(into any) error {
 // receive reads a gRPC request once there is room for its bytes, and decodes it once there is room for its rows.
 func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	h.budget.AwaitCollector(callCost)
-	data, err := h.read(ctx)
+	request, err := rpc.NextRequest(ctx)
+	if err == nil {
+		err = h.takeRequest(ctx, request)
+	}
+	if err != nil {
+		return err
+	}
+	data, err := h.read(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -182,16 +193,17 @@ func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	return h.inspect(ctx, auth.CallerOf(ctx), into)
 }
 
-func (h *holding) read(ctx context.Context) ([]byte, error) {
-	request, err := rpc.NextRequest(ctx)
-	if err != nil {
-		return nil, err
+func (h *holding) takeRequest(ctx context.Context, request rpc.Unread) error {
+	if request.Size <= smallBytes {
+		return nil
 	}
+	return h.takeBytes(ctx, copies*int64(request.Size))
+}
+
+// read needs the room from takeRequest.
+func (h *holding) read(ctx context.Context, request rpc.Unread) ([]byte, error) {
 	if request.Size <= smallBytes {
 		return request.ReadSmall()
-	}
-	if err := h.takeBytes(ctx, copies*int64(request.Size)); err != nil {
-		return nil, err
 	}
 	ctx, giveWay := context.WithCancelCause(ctx)
 	defer giveWay(nil)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -54,7 +54,9 @@ type batchStream struct {
 	intake  *pace.Intake
 	out     *outbox
 	workers *workers
-	lastID  uint64
+	lastID  atomic.Uint64
+	// receiving says that a large message is arriving, or waits for room.
+	receiving atomic.Bool
 
 	mu   sync.Mutex
 	open map[uint64]*transaction
@@ -70,11 +72,35 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	// The reader may be stuck in the stream until this returns, so it is not waited for.
 	go func() { end(b.read()) }()
 	defer b.workers.stop()
-	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster()}, b.peek, rpc.Writing[*api.Answers](stream)))
+	send := rpc.Writing[*api.Answers](stream)
+	if len(metadata.ValueFromIncomingContext(ctx, piecesHeader)) > 0 {
+		send = inPieces(send)
+	}
+	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster(), IdSpace: idSpaceOf(b.caller), Beat: b.beat()}, b.beat, b.peek, send))
 	if err := context.Cause(ctx); !rpc.NoMoreRequests(err) {
 		return err
 	}
 	return nil
+}
+
+func (b *batchStream) beat() *api.Beat {
+	// The count comes last, so that it has every transaction up to the last call.
+	beat := &api.Beat{Receiving: b.receiving.Load(), LastCall: b.lastID.Load(), CutOff: b.cutOff(), Retired: rpc.ConnOf(b.ctx).Retired()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	beat.Transactions = uint32(len(b.open))
+	return beat
+}
+
+func (b *batchStream) next(m *message) ([]*api.Call, error) {
+	b.budget.AwaitCollector(admission.Cost{Calls: 1})
+	request, err := rpc.NextRequest(b.ctx)
+	if err != nil {
+		return nil, err
+	}
+	b.receiving.Store(request.Size > smallBytes) // Nothing ends the wait for the rest of a small one.
+	defer b.receiving.Store(false)
+	return m.receive(b.ctx, request)
 }
 
 func (b *batchStream) read() error {
@@ -84,7 +110,7 @@ func (b *batchStream) read() error {
 		}
 		m := &message{holding: holding{service: b.service}}
 		m.users.Store(1)
-		calls, err := m.receive(b.ctx)
+		calls, err := b.next(m)
 		if err == nil {
 			b.intake.Count(len(calls))
 			err = b.serve(calls, m)
@@ -97,14 +123,18 @@ func (b *batchStream) read() error {
 }
 
 func (b *batchStream) serve(calls []*api.Call, m *message) error {
-	plain := calls[:0]
+	plain, lastID := calls[:0], b.lastID.Load()
 	for _, call := range calls {
 		// A step that came twice could otherwise be taken for one of the next run.
-		if call.Id <= b.lastID {
+		if call.Id <= lastID {
 			return errCallOrder
 		}
-		b.lastID = call.Id
-		switch err := b.permit(call); {
+		lastID = call.Id
+		err := m.refused[call]
+		if err == nil || call.Step.GetAbandon() {
+			err = b.permit(call)
+		}
+		switch {
 		case err != nil:
 			if id := call.Step.GetTransaction(); id != 0 { // Any error ends it.
 				b.step(&api.Call{Id: call.Id, Step: &api.Step{Transaction: id, Abandon: true}}, m)
@@ -118,6 +148,7 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 			b.start(call, m)
 		}
 	}
+	b.lastID.Store(lastID)
 	b.out.addGets(plain)
 	return nil
 }
@@ -207,59 +238,4 @@ func (b *batchStream) hint(key []byte) *api.Hint {
 		held.Start, held.End = remit.Veil(held.Start), remit.Veil(held.End)
 	}
 	return &api.Hint{Span: publicSpan(held), Node: node}
-}
-
-// message is what the calls that came together hold of the budget. The last of them to end gives that back.
-type message struct {
-	holding
-	users atomic.Int32
-}
-
-func (m *message) done() {
-	if m.users.Add(-1) == 0 {
-		m.release()
-	}
-}
-
-// receive reads the next calls once there is room for their bytes, and decodes them once there is room for their rows.
-func (m *message) receive(ctx context.Context) ([]*api.Call, error) {
-	m.budget.AwaitCollector(admission.Cost{Calls: 1})
-	data, err := m.read(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if wire.Fields(data) > maxBatchCalls {
-		return nil, errManyCalls
-	}
-	if len(data) > smallBytes {
-		const otherFields = 3 // as for a KV call
-		if err := m.takeRows(ctx, rowsIn(data, 2)-otherFields); err != nil {
-			return nil, err
-		}
-	}
-	var calls api.Calls
-	if err := calls.UnmarshalVT(data); err != nil {
-		return nil, api.Errorf(api.Code_INVALID, "the calls are not valid: %v", err)
-	}
-	return calls.Calls, nil
-}
-
-// rowsIn counts the fields of the messages that lie some levels down in an encoded one.
-func rowsIn(encoded []byte, depth int) (rows int) {
-	if depth == 0 {
-		return wire.Fields(encoded)
-	}
-	for len(encoded) > 0 {
-		_, kind, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			break
-		}
-		if kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(encoded)
-			inner, _ := protowire.ConsumeBytes(encoded[tag:])
-			rows += rowsIn(inner, depth-1)
-		}
-		encoded = encoded[size:]
-	}
-	return rows
 }

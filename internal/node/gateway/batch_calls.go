@@ -92,6 +92,8 @@ func publicSpan(s span.Span) *api.KeySpan {
 func firstKey(call *api.Call) []byte {
 	step := call.Step
 	switch {
+	case len(call.Get.GetKeys()) > 0:
+		return call.Get.Keys[0]
 	case call.Get != nil:
 		return call.Get.Key
 	case call.Scan != nil:

@@ -17,8 +17,8 @@ const (
 	unsentBytes = 256 << 10
 	// getBytes is what a decoded get takes beyond its encoding.
 	getBytes = 256
-	// beatEvery is how often a stream with nothing to say shows that its node is there.
-	beatEvery = 400 * time.Millisecond
+	// piecesHeader asks for large messages in pieces.
+	piecesHeader = "waybill-pieces"
 )
 
 // outbox gathers a stream's answers while its last message is being written, so that the busier it is, the more share one.
@@ -34,6 +34,7 @@ type outbox struct {
 // parcel is the answers of one message.
 type parcel struct {
 	answers []*api.Answer
+	beat    *api.Beat
 	// gets are answered only when it is their turn to be written. However many messages brought them, they then wait for
 	// memory together, and the reader has got further, so that fewer packets leave.
 	gets    []*api.Call
@@ -47,9 +48,9 @@ type peekFunc func(gets []*api.Call, found *rpc.Frame) (rest []*api.Call)
 // send has the parcel written, with all that is unsent on the account meanwhile.
 func (p *parcel) send(peek peekFunc, hold *account.Hold, unsent int, send func(*api.Answers) error) (err error) {
 	for more := true; more && err == nil; more = len(p.gets) > 0 {
-		message, found := &api.Answers{Answers: p.answers}, rpc.NewFrame()
+		message, found := &api.Answers{Answers: p.answers, Beat: p.beat}, rpc.NewFrame()
 		p.answers, p.gets = nil, peek(p.gets, found)
-		if isBeat := p.bytes == 0; isBeat || len(message.Answers)+found.Size() > 0 {
+		if p.beat != nil || len(message.Answers)+found.Size() > 0 {
 			message.ProtoReflect().SetUnknown(found.Payload()) // Protobuf copies unknown fields as they are.
 			hold.Send(unsent + found.Size())
 			err = send(message)
@@ -128,11 +129,11 @@ func (o *outbox) next(sent int) (p *parcel, unsent int) {
 }
 
 // write sends a greeting, and then the answers until the stream ends. Those that wait are on the connection's account.
-func (o *outbox) write(greeting *api.Answers, peek peekFunc, send func(*api.Answers) error) error {
+func (o *outbox) write(greeting *api.Answers, beat func() *api.Beat, peek peekFunc, send func(*api.Answers) error) error {
 	hold := account.Of(o.ctx).Hold(account.Answer)
 	defer hold.Release()
-	beat := time.NewTicker(beatEvery)
-	defer beat.Stop()
+	due := time.NewTicker(beatEvery)
+	defer due.Stop()
 	if err := send(greeting); err != nil {
 		return err
 	}
@@ -144,8 +145,8 @@ func (o *outbox) write(greeting *api.Answers, peek peekFunc, send func(*api.Answ
 			case <-o.filled:
 				runtime.Gosched() // Calls that end together then share the message.
 				p, unsent = o.next(0)
-			case <-beat.C:
-				p = &parcel{written: make(chan struct{})}
+			case <-due.C:
+				p = &parcel{beat: beat(), written: make(chan struct{})}
 			case <-o.ctx.Done():
 				return o.ctx.Err()
 			}
@@ -155,5 +156,21 @@ func (o *outbox) write(greeting *api.Answers, peek peekFunc, send func(*api.Answ
 		}
 		close(p.written)
 		sent = p.bytes
+	}
+}
+
+// inPieces cuts up the messages that a slow network would take long to deliver.
+func inPieces(send func(*api.Answers) error) func(*api.Answers) error {
+	return func(message *api.Answers) error {
+		if message.SizeVT() <= 2*unsentBytes {
+			return send(message)
+		}
+		rest, err := message.MarshalVT()
+		for len(rest) > 0 && err == nil {
+			size := min(len(rest), unsentBytes)
+			err = send(&api.Answers{Piece: rest[:size], LastPiece: size == len(rest)})
+			rest = rest[size:]
+		}
+		return err
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
@@ -21,7 +23,11 @@ const (
 	keysAtOnce = 16
 	// A page of its scan takes no more rows once it has stepBytes.
 	stepBytes = 256 << 10
+	// A transaction looks for room so often. Then it gives back its own and is run again, since those that have the rest may be waiting too.
+	roomTries = 20
 )
+
+var forRoom = retry.Policy{First: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 
 var (
 	errStepShape = api.Errorf(api.Code_INVALID, "a step has at most one of keys, scan, name and commit")
@@ -44,7 +50,8 @@ type transaction struct {
 	current step
 	// held is what the run keeps in memory, on the connection's account. It may wait long for its caller, and so holds no budget.
 	held *account.Hold
-	kept int
+	// readBytes is how much of that is for the run's reads.
+	readBytes int
 }
 
 type step struct {
@@ -134,7 +141,7 @@ func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
 
 // run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.
 func (t *transaction) run(tx *kv.Tx) error {
-	t.kept = 0
+	t.readBytes = 0
 	if t.current.call != nil {
 		t.reply(&holding{service: t.service}, &api.Answer{Again: true}, nil)
 	}
@@ -171,17 +178,14 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 	if given(len(s.Keys) > 0, s.Scan != nil, len(s.Name) > 0, s.Commit) > 1 {
 		return nil, errStepShape
 	}
-	// What a commit brings is covered by its message to the end.
-	if !s.Commit {
-		t.kept += s.SizeVT() + rowBytes*(1+len(s.Writes)+len(s.Keys))
-		if t.kept > account.CallBytes {
-			if reserved := t.held.Try(openBytes + t.kept); !reserved {
-				return nil, errNoAccount
-			}
-		}
-	}
 	for _, w := range s.Writes {
 		if err := write(tx, w); err != nil {
+			return nil, err
+		}
+	}
+	// What a commit brings is covered by its message to the end.
+	if !s.Commit {
+		if err := t.keep(tx, s); err != nil {
 			return nil, err
 		}
 	}
@@ -201,6 +205,26 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 		err = h.answerRoom(t.ctx).Wait(t.ctx, heldCopies*size)
 	}
 	return answer, err
+}
+
+// keep takes room for what the run holds after a step, whose message covers that until then. A write that was replaced takes none.
+func (t *transaction) keep(tx *kv.Tx, s *api.Step) error {
+	t.readBytes += s.Scan.SizeVT() + rowBytes*given(s.Scan != nil)
+	for _, key := range s.Keys {
+		t.readBytes += len(key) + rowBytes
+	}
+	rows, bytes := tx.Written()
+	kept := t.readBytes + bytes + rows*rowBytes
+	for tries := 1; kept > account.CallBytes && !t.held.Try(openBytes+kept); tries++ {
+		if most := t.held.Most() - openBytes; kept > most {
+			return api.Errorf(api.Code_INVALID, "the transaction is over the limit of %d bytes that this node's memory allows it to keep before "+
+				"its commit; split it, or give the node more", most)
+		}
+		if tries > roomTries || !forRoom.Wait(t.ctx, tries) {
+			return errNoAccount
+		}
+	}
+	return nil
 }
 
 func write(tx *kv.Tx, w *api.TxnRequest_Write) error {

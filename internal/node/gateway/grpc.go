@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
@@ -32,12 +33,16 @@ type service struct {
 	feeds  atomic.Int64
 	// sampler may be nil.
 	sampler Sampler
+
+	// These are for cutOff.
+	counting   rate.Sometimes
+	inMinority atomic.Bool
 }
 
 func newService(db *kv.DB, budget *admission.Controller, sampler Sampler) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: sampler}
+	return &service{db: own, budget: budget, sampler: sampler, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.

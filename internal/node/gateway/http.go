@@ -22,14 +22,14 @@ const maxBodyBytes = apijson.MaxRequestBytes
 func Handler(db *kv.DB, budget *admission.Controller, sampler Sampler) http.Handler {
 	s := newService(db, budget, sampler)
 	mux := http.NewServeMux()
-	mux.Handle("/v1/get", s.post((*holding).httpGet, maxBodyBytes))
-	mux.Handle("/v1/count", s.post((*holding).httpCount, briefBytes))
+	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
+	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
 	mux.Handle("/v1/scan", s.post((*holding).httpScan, briefBytes))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
-	mux.Handle("/v1/txn", s.post((*holding).httpTxn, maxBodyBytes))
-	mux.Handle("/v1/lock", s.post((*holding).httpLock, maxBodyBytes))
-	mux.Handle("/v1/txn/status", s.post((*holding).httpTxnStatus, briefBytes))
-	mux.Handle("/v1/now", s.post((*holding).httpNow, briefBytes))
+	mux.Handle("/v1/txn", s.beating(s.post((*holding).httpTxn, maxBodyBytes)))
+	mux.Handle("/v1/lock", s.beating(s.post((*holding).httpLock, maxBodyBytes)))
+	mux.Handle("/v1/txn/status", s.beating(s.post((*holding).httpTxnStatus, briefBytes)))
+	mux.Handle("/v1/now", s.beating(s.post((*holding).httpNow, briefBytes)))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
@@ -71,6 +71,9 @@ func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle h
 	defer h.release()
 	defer h.releaseRoom()
 	s.budget.AwaitCollector(callCost)
+	if err := checkIDSpace(r); err != nil {
+		return err
+	}
 	if err := h.admitBody(w, r, most); err != nil {
 		return err
 	}
@@ -81,9 +84,13 @@ func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle h
 	return err
 }
 
+func setJSON(header http.Header) {
+	header.Set("Content-Type", "application/json")
+	header.Set("X-Content-Type-Options", "nosniff")
+}
+
 func reply(w http.ResponseWriter, status int, body apijson.Object) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
+	setJSON(w.Header())
 	w.WriteHeader(status)
 	_ = apijson.Write(w, body) // It fails only if the client has gone.
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/gateway"
 )
 
 // accessTo goes by what is called, and not by who calls: without TLS all have every role, and many programs are given an administrator's.
@@ -73,6 +74,7 @@ func (n *Node) checkCluster(next http.Handler) http.Handler {
 		if own != 0 {
 			w.Header().Set(clusterid.Header, clusterid.Name(own))
 		}
+		gateway.NameIDSpace(w, r)
 		switch err := clusterid.Check(r.Header.Get(clusterid.Header), own); {
 		case api.HasCode(err, api.Code_INVALID):
 			refuse(w, http.StatusBadRequest, err)

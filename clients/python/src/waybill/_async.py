@@ -7,6 +7,7 @@ from typing import Self, TypeVar
 
 from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
+from waybill._calls import to_keys
 from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
 from waybill._transaction import Run, transact
 from waybill._waiting import OnLoop
@@ -26,19 +27,22 @@ class AsyncTransaction(BaseTransaction):
         return (await self.get_many([key], for_update=for_update))[0]
 
     async def get_many(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[Row | None]:
-        async with self._turn:
-            return await self._run.get_many(keys, for_update)
+        with self._run.call():
+            wanted = to_keys(keys)
+            async with self._turn:
+                return await self._run.get_many(wanted, for_update)
 
     async def scan(self, span: Span, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
         """A scan that reaches its limit has read only as far as its last row."""
-        async with self._turn:
-            return await self._run.scan(span, limit, reverse)
+        with self._run.call():
+            async with self._turn:
+                return await self._run.scan(span, limit, reverse)
 
 
 class AsyncClient(BaseClient):
     """A client for one cluster, which any number of tasks may share. Calls fail over between its nodes until their time is up."""
 
-    _waiter = OnLoop()
+    _waiter = OnLoop
 
     async def __aenter__(self) -> Self:
         return self
@@ -126,10 +130,9 @@ class AsyncClient(BaseClient):
 
     async def _transact(self, function: Callable[[AsyncTransaction], Awaitable[T]], read_only: bool, timeout: float | None) -> Committed[T]:
         async def run_once(run: Run) -> T:
-            tx = AsyncTransaction(run)
-            value = await function(tx)
-            async with tx._turn:  # A read that was not awaited ends first.
-                return value
+            value = await function(AsyncTransaction(run))
+            await asyncio.sleep(0)  # A task that was not awaited gets to its first call, and so is noticed.
+            return value
 
         return await transact(self._calls, run_once, read_only, timeout)
 

@@ -1,15 +1,14 @@
 """The blocking client."""
 
 import contextlib
-import inspect
 import threading
 from collections.abc import Callable, Generator, Iterable
 from typing import Self, TypeVar
 
 from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
+from waybill._calls import to_keys
 from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
-from waybill._errors import invalid
 from waybill._transaction import Run, transact
 from waybill._waiting import Blocking, finish, finish_each
 
@@ -28,19 +27,21 @@ class Transaction(BaseTransaction):
         return self.get_many([key], for_update=for_update)[0]
 
     def get_many(self, keys: Iterable[Bytes], *, for_update: bool = False) -> list[Row | None]:
-        with self._turn:
-            return finish(self._run.get_many(keys, for_update))
+        with self._run.call():
+            wanted = to_keys(keys)  # They may come from code that reads too.
+            with self._turn:
+                return finish(self._run.get_many(wanted, for_update))
 
     def scan(self, span: Span, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
         """A scan that reaches its limit has read only as far as its last row."""
-        with self._turn:
+        with self._run.call(), self._turn:
             return finish(self._run.scan(span, limit, reverse))
 
 
 class Client(BaseClient):
     """A client for one cluster, which any number of threads may share. Calls fail over between its nodes until their time is up."""
 
-    _waiter = Blocking()
+    _waiter = Blocking
 
     def __enter__(self) -> Self:
         return self
@@ -126,9 +127,6 @@ class Client(BaseClient):
 
     def _transact(self, function: Callable[[Transaction], T], read_only: bool, timeout: float | None) -> Committed[T]:
         async def run_once(run: Run) -> T:
-            value = function(Transaction(run))
-            if inspect.isawaitable(value) or inspect.isgenerator(value):
-                raise invalid("the transaction's function has yet to run; for an async one, use AsyncClient")
-            return value
+            return function(Transaction(run))
 
         return finish(transact(self._calls, run_once, read_only, timeout))

@@ -18,10 +18,25 @@ from waybill._waiting import Deadline, Waiter
 
 # Every other copy of a request under the same ID gets these answers too, so they end any doubt.
 _OUTCOMES = (Code.CONFLICT, Code.CONDITION_FAILED, Code.ID_REUSED, Code.ABORTED)
+# Starts each ID that a node has made, which means the same under any certificate.
+_GENERATED = "wbtx"
 
 
 def to_milliseconds(seconds: float) -> int:
     return math.ceil(min(max(seconds, 0.001), 4e6) * 1000)
+
+
+def _checked(timeout: float, above: float = 0) -> float:
+    """A call's own may be what is left of the program's time, and so be up already."""
+    if isinstance(timeout, bool) or not isinstance(timeout, int | float) or not timeout > above:
+        raise invalid(f"a timeout is a number of seconds above zero, and not {timeout!r}")
+    return timeout
+
+
+def _checked_id(txn_id: str) -> str:
+    if not (isinstance(txn_id, str) and data.to_bytes(txn_id)):
+        raise invalid("a transaction ID is a string, and cannot be empty; leave it out for a random one")
+    return txn_id
 
 
 def to_keys(keys: Iterable[data.Bytes]) -> list[bytes]:
@@ -53,28 +68,30 @@ class Calls:
         addresses = list(dict.fromkeys(e.strip() for e in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)))
         if not addresses or not all(a.rpartition(":")[2].isdigit() and "/" not in a for a in addresses):
             raise invalid("name the listen address of at least one node, as HOST:PORT")
-        if not (timeout > 0 and 0 < node_timeout < math.inf):
-            raise invalid("a timeout must be above zero, and a node's must be finite")
-        self.waiter, self._timeout, self.node_timeout = waiter, timeout, node_timeout
-        self.nodes = Nodes(addresses, cluster or None, None if certs_dir is None else Path(certs_dir), node_timeout)
+        if _checked(node_timeout) == math.inf:
+            raise invalid("a node's timeout must be finite")
+        if cluster is not None and not (isinstance(cluster, str) and cluster):
+            raise invalid("a cluster's ID is a string, and cannot be empty; leave it out for the one that the endpoints agree on")
+        self.waiter, self._timeout, self.node_timeout = waiter, _checked(timeout), node_timeout
+        self.nodes = Nodes(addresses, cluster, None if certs_dir is None else Path(certs_dir), node_timeout)
 
     def deadline(self, timeout: float | None) -> Deadline:
-        return Deadline(self.waiter, self._timeout if timeout is None else timeout, self.node_timeout)
+        return Deadline(self.waiter, self._timeout if timeout is None else _checked(timeout, -math.inf), self.node_timeout)
 
-    async def send(self, stream: Stream, call: batch_pb2.Call, patience: float) -> batch_pb2.Answer:
+    async def send(self, stream: Stream, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
         call.hint = self.nodes.several
-        answer = await stream.call(self.waiter, call, patience)
+        answer = await stream.call(call, deadline)
         if answer.HasField("hint"):
             self.nodes.hints.learn(answer.hint)
         return answer
 
-    async def ask(self, deadline: Deadline, key: bytes | None = None, **request: Any) -> batch_pb2.Answer:
+    async def ask(self, deadline: Deadline, key: bytes | None = None, *, own_id: bool = False, **request: Any) -> batch_pb2.Answer:
         """Makes a call that changes nothing, as often as it takes."""
         stream = None
         while True:
             try:
-                stream, patience = self.nodes.pick(key, stream), deadline.patience()
-                return await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(patience), **request), patience)
+                stream = self.nodes.pick(key, stream, self.nodes.id_space(own=True) if own_id else "")
+                return await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(deadline.left()), **request), deadline)
             except WaybillError as error:
                 if not passes(error) or not await deadline.back_off():
                     raise
@@ -114,7 +131,8 @@ class Calls:
         return (await self.ask(deadline, now=kv_pb2.NowRequest())).timestamp
 
     async def status(self, txn_id: str, deadline: Deadline) -> data.Outcome:
-        status = (await self.ask(deadline, status=kv_pb2.TxnStatusRequest(id=txn_id))).status
+        own_id = not _checked_id(txn_id).startswith(_GENERATED)
+        status = (await self.ask(deadline, own_id=own_id, status=kv_pb2.TxnStatusRequest(id=txn_id))).status
         return data.Outcome(cast(Any, kv_pb2.TxnStatusResponse.State.Name(status.state).lower()), status.timestamp, status.known_since)
 
     async def txn(
@@ -126,19 +144,18 @@ class Calls:
         timeout: float | None,
     ) -> data.Result:
         """Sends the same request until it is answered. Its ID makes the cluster apply it once."""
-        if txn_id == "":
-            raise invalid("a transaction ID cannot be empty; leave it out for a random one")
         request = kv_pb2.TxnRequest(
-            id=txn_id or str(uuid.uuid4()),
+            id=str(uuid.uuid4()) if txn_id is None else _checked_id(txn_id),
             writes=map(data.to_write, writes),
             conditions=map(data.to_condition, conditions),
             gets=to_keys(gets),
         )
-        deadline, began, stream, doubt = self.deadline(timeout), time.time_ns(), None, False
+        deadline, began, stream, doubt, id_space = self.deadline(timeout), time.time_ns(), None, False, ""
         while True:
             try:
-                stream, patience = self.nodes.pick(None, stream), deadline.patience()
-                done = (await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(patience), txn=request), patience)).txn
+                id_space = id_space if doubt else self.nodes.id_space(own=txn_id is not None)
+                stream = self.nodes.pick(None, stream, id_space)
+                done = (await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(deadline.left()), txn=request), deadline)).txn
                 return data.Result(
                     done.id, done.timestamp, [data.row_of(row) for row in done.gets], [int(row.value) for row in done.counters]
                 )

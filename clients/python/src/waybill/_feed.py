@@ -3,8 +3,9 @@
 import contextlib
 import hashlib
 import math
-from collections.abc import AsyncGenerator
-from concurrent.futures import ThreadPoolExecutor
+import queue
+import threading
+from collections.abc import AsyncGenerator, Callable, Iterator
 
 import grpc
 
@@ -13,6 +14,10 @@ from waybill._api import kv_pb2
 from waybill._calls import Calls
 from waybill._errors import Code, WaybillError, from_grpc, invalid, no_answer, passes
 from waybill._stream import Stream
+from waybill._waiting import Deadline, Slot, Waiter
+
+# A response, a failure, or False at the end.
+_Next = kv_pb2.ChangesResponse | WaybillError | bool
 
 
 class _Tally:
@@ -76,23 +81,40 @@ class _Position:
             raise WaybillError(Code.NOT_COVERED, "the cluster has lost changes that it gave; build the consumer again from a scan")
 
 
-async def _responses(calls: Calls, stream: Stream, request: kv_pb2.ChangesRequest) -> AsyncGenerator[kv_pb2.ChangesResponse, None]:
-    """A node that is at work sends something each second."""
-    responses, reader = stream.changes(request), ThreadPoolExecutor(1, "waybill feed")
+def _read(responses: Iterator[kv_pb2.ChangesResponse], address: str, wanted: queue.SimpleQueue[Slot[_Next] | None]) -> None:
+    """Runs on a daemon thread. An executor would refuse work once the main thread has returned."""
+    while slot := wanted.get():
+        try:
+            slot.fill(next(responses, False))
+        except grpc.RpcError as failure:
+            slot.fill(from_grpc(failure, address))
+
+
+def _patience(deadline: Deadline) -> float:
+    """How long each response may take. A node that is at work sends something each second."""
+    return min(max(deadline.patience(), 2), deadline.left())
+
+
+async def _responses(
+    stream: Stream, request: kv_pb2.ChangesRequest, waiter: Waiter, patience: Callable[[], float]
+) -> AsyncGenerator[kv_pb2.ChangesResponse, None]:
+    responses, wanted = stream.changes(request), queue.SimpleQueue[Slot[_Next] | None]()
     try:
+        threading.Thread(target=_read, args=(responses, stream.address, wanted), name="waybill feed", daemon=True).start()
         while True:
-            response = reader.submit(next, responses, None)
-            await calls.waiter.wait(response, max(calls.node_timeout, 2))
-            if not response.done():
-                raise no_answer(f"{stream.address} has gone silent")
-            if (got := response.result()) is None:
+            wanted.put(slot := Slot[_Next](waiter))
+            got = await slot.take(patience())
+            if got is None:
+                stream.let_down()
+                raise no_answer(f"no changes from {stream.address} in time")
+            if isinstance(got, WaybillError):
+                raise got
+            if isinstance(got, bool):
                 return
             yield got
-    except grpc.RpcError as failure:
-        raise from_grpc(failure, stream.address) from None
     finally:
         responses.cancel()
-        reader.shutdown(wait=False)
+        wanted.put(None)
 
 
 async def changes(
@@ -116,15 +138,21 @@ async def changes(
     if follow and since is None and cursor is None:
         request.since = await calls.now(deadline)
     position = _Position(request)
+
+    def present_patience() -> float:
+        return patience
+
     while True:
+        patience = _patience(deadline)
         try:
             stream = calls.nodes.pick(None, stream)
-            async with contextlib.aclosing(_responses(calls, stream, position.resume())) as responses:
+            async with contextlib.aclosing(_responses(stream, position.resume(), calls.waiter, present_patience)) as responses:
                 async for response in responses:
                     if news := position.take(response):
                         yield news
                         # Once it has begun, a follower waits out any outage.
                         deadline = calls.deadline(math.inf if follow else timeout)
+                        patience = _patience(deadline)
             if not follow:
                 return
         except WaybillError as error:

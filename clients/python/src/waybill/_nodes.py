@@ -9,14 +9,20 @@ from pathlib import Path
 
 from waybill._api import batch_pb2
 from waybill._data import start_of
+from waybill._endpoint import Endpoint
 from waybill._errors import Code, WaybillError, invalid, no_answer
 from waybill._stream import Stream
 from waybill._tls import read_certs
 
 # How long silent nodes have to disagree, once half of the endpoints have named one cluster.
 _DISSENT = 0.1
+_TICK = 0.1
 _MAX_HINTS = 100_000
 _ADVICE = "correct the list, or name the cluster that you mean with the option `cluster`"
+_OTHER_IDS = (
+    "the certificate has gained or lost its prefixes, or changed its name, so own transaction IDs would name other transactions; "
+    "make a new client"
+)
 
 
 class Hints:
@@ -43,76 +49,72 @@ class Hints:
 
 
 class Nodes:
-    """Keeps a stream to each endpoint, on a thread of its own."""
+    """Keeps a stream to each endpoint, and has a thread that tends them."""
 
     def __init__(self, endpoints: Sequence[str], cluster: str | None, certs_dir: Path | None, node_timeout: float) -> None:
         if certs_dir is not None:
             read_certs(certs_dir)
         self.hints, self.several = Hints(), len(endpoints) > 1
-        self._cluster, self._certs_dir, self._node_timeout = cluster and cluster.lower(), certs_dir, node_timeout
-        self._endpoints = list(endpoints)
-        self._streams: dict[str, Stream] = {}
-        self._failures: dict[str, WaybillError] = {}
+        self._cluster, self._node_timeout = cluster and cluster.lower(), node_timeout
+        self._endpoints = [Endpoint(address, certs_dir) for address in endpoints]
         self._by_node: dict[int, Stream] = {}
+        self._usual: Stream | None = None
+        self._id_space = ""
         self._choosing = threading.Lock()
         self._half_since: float | None = None
         self._closed = threading.Event()
-        self._next = random.randrange(len(endpoints))
-        for address in self._endpoints:
-            threading.Thread(target=self._keep, args=(address,), name=f"waybill {address}", daemon=True).start()
+        self._keeper = threading.Thread(target=self._keep, name="waybill", daemon=True)
+        self._keeper.start()
 
     def close(self) -> None:
         self._closed.set()
-        for stream in list(self._streams.values()):
+        self._keeper.join()
+
+    def _keep(self) -> None:
+        while True:
+            for endpoint in self._endpoints:
+                endpoint.tend(self._cluster)
+            streams = [stream for endpoint in self._endpoints for stream in endpoint.streams]
+            if self._closed.wait(_TICK):
+                break
+            one_is_fit = any(s.fit and s.cluster == self._cluster for s in streams)
+            for stream in streams:
+                stream.judge(_TICK, self._node_timeout, one_is_fit)
+        for stream in streams:
             stream.close(no_answer("the client was closed"))
+            stream.join()
 
-    def _keep(self, address: str) -> None:
-        pause = 0.0
-        while not self._closed.wait(pause * (0.5 + random.random())):
-            try:
-                pause = 0.05 if self._connect(address) else min(2 * pause + 0.05, 0.6)
-            except WaybillError as failure:  # The certificates are being replaced.
-                self._failures[address], pause = failure, 0.6
+    def pick(self, key: bytes | None, failed: Stream | None, id_space: str = "") -> Stream:
+        """Returns the stream to the key's holder, unless another is in better standing. It avoids one that has just failed."""
+        holder = self.hints.node_of(key) if key is not None and failed is None and self.several else 0
+        if (held := self._by_node.get(holder)) and held.trusted and not held.beat.retired:
+            return held
+        usable = [s for s in self._usable() if not id_space or s.id_space in (id_space, "")]
+        if not usable:
+            raise WaybillError(Code.REFUSED, _OTHER_IDS)
+        ranks = {s: (s.fit, s is not failed, s.trusted, s.node == holder, failed is None and s is self._usual) for s in usable}
+        best = max(ranks.values())
+        chosen = random.choice([s for s in usable if ranks[s] == best])
+        if chosen.node != holder and (failed is None or failed is self._usual):
+            self._usual = chosen
+        return chosen
 
-    def _connect(self, address: str) -> bool:
-        """Serves one stream to its end, and reports whether a node had answered."""
-        stream = self._streams[address] = Stream(address, self._cluster, self._certs_dir)
-        unanswered = threading.Timer(0 if self._closed.is_set() else self._node_timeout, stream.close, [no_answer(f"{address} is silent")])
-        unanswered.daemon = True
-        unanswered.start()
+    def id_space(self, own: bool) -> str:
+        """Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again."""
+        spaces = [s.id_space for s in self._usable() if s.id_space]
+        return self._id_space if own or not spaces or self._id_space in spaces else spaces[0]
 
-        def greeted() -> None:
-            self._failures.pop(address, None)
-            if not self._closed.is_set():
-                unanswered.cancel()
-
-        stream.serve(greeted)
-        unanswered.cancel()
-        self._failures[address] = stream.failure or no_answer(f"{address} ended the stream")
-        return stream.node != 0
-
-    def pick(self, key: bytes | None, failed: Stream | None) -> Stream:
-        """Returns the stream to the key's holder, if that is known, and avoids one that has just failed."""
-        if key is not None and failed is None and self.several:
-            held = self._by_node.get(self.hints.node_of(key))
-            if held and not held.failure:
-                return held
+    def _usable(self) -> list[Stream]:
         if self._closed.is_set():
             raise invalid("the client is closed")
-        greeted = [s for address in self._endpoints if (s := self._streams.get(address)) and s.node and not s.failure]
+        greeted = [stream for endpoint in self._endpoints if (stream := endpoint.current())]
         cluster = self._cluster or self._choose(greeted)
         usable = [s for s in greeted if s.cluster == cluster]
         if not usable:
             raise self._unreachable(greeted)
         self._by_node = {s.node: s for s in usable}
-        if failed is None and key is not None and (held := self._by_node.get(self.hints.node_of(key))):
-            return held
-        # Calls that fail together move on by one node, not by one each.
-        if usable[self._next % len(usable)] is failed:
-            self._next += 1
-        if failed and (others := [s for s in usable if s is not failed]):
-            return random.choice(others)
-        return usable[self._next % len(usable)]
+        self._id_space = self._id_space or max(s.id_space for s in usable)
+        return usable
 
     def _choose(self, greeted: list[Stream]) -> str:
         """All that answer must agree, and be half of the list, since the one stray address may be the only one that answers."""
@@ -133,7 +135,7 @@ class Nodes:
         )
 
     def _unreachable(self, strays: list[Stream]) -> WaybillError:
-        failures = list(self._failures.values())
+        failures = [failure for endpoint in self._endpoints if (failure := endpoint.failure)]
         failures += [WaybillError(Code.REFUSED, f"{s.address} belongs to cluster {s.cluster}, not {self._cluster}") for s in strays]
         final = len(failures) >= len(self._endpoints) and all(
             f.code in (Code.REFUSED, Code.PERMISSION_DENIED, Code.INVALID) for f in failures

@@ -1,10 +1,10 @@
 """One connection to one node, and its batched stream."""
 
+import math
+import queue
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from collections.abc import Iterator
 from pathlib import Path
 from typing import cast
 
@@ -13,117 +13,162 @@ import grpc
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, from_grpc, from_node, invalid, no_answer
 from waybill._tls import Tunnel
-from waybill._waiting import Waiter
+from waybill._waiting import Deadline, Slot
 
 # A larger message may have to wait for room at the node.
 _BATCH_BYTES, _BATCH_CALLS = 16_000, 1024
 # A node ends the whole stream at a call that is far past a transaction's limits.
 _CALL_BYTES, _CALL_ROWS = 48 << 20, 1 << 20
 _OPTIONS = [("grpc.max_receive_message_length", 128 << 20), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
+# A node speaks twice a second, so after this long it has missed two beats.
+_QUIET = 1.0
+# How long a node that has failed a call comes after those that have not.
+_GRUDGE = 10.0
 
 
 class Stream:
-    """Calls that are made while a message is being sent share the next."""
+    """Calls that are made while a message is being sent share the next. It is also the one place where its node is judged."""
 
     def __init__(self, address: str, cluster: str | None, certs_dir: Path | None) -> None:
-        self.address, self.node, self.cluster = address, 0, ""
-        self._metadata = (("waybill-cluster", cluster),) if cluster else ()
+        self.address, self.node, self.cluster, self.id_space = address, 0, "", ""
+        self.beat = batch_pb2.Beat()
+        self.failure: WaybillError | None = None
+        self._lock = threading.RLock()
+        self._unsent: queue.SimpleQueue[batch_pb2.Call | None] = queue.SimpleQueue()
+        # Each with how long its call lets the node be silent.
+        self._pending: dict[int, tuple[Slot[batch_pb2.Answer], float]] = {}
+        self._last_id = 0
+        self._quiet, self._let_down = 0.0, -math.inf
         self._tunnel = None if certs_dir is None else Tunnel(address, certs_dir, self.close)
         self._channel = grpc.insecure_channel(self._tunnel.target if self._tunnel else address, _OPTIONS)
-        self._lock = threading.Condition(threading.Lock())
-        self._unsent: deque[batch_pb2.Call] = deque()
-        self._pending: dict[int, Future[batch_pb2.Answer]] = {}
-        self._last_id = 0
-        self._heard = time.monotonic()
-        self.failure: WaybillError | None = None
+        metadata = (("waybill-pieces", "1"), *([("waybill-cluster", cluster)] if cluster else []))
+        self._reader = threading.Thread(target=self._serve, args=(metadata,), name=f"waybill {address}", daemon=True)
+        self._reader.start()
 
-    def serve(self, greeted: Callable[[], None]) -> None:
+    @property
+    def fit(self) -> bool:
+        return self._quiet < _QUIET and not self.beat.cut_off and not self.failure
+
+    @property
+    def trusted(self) -> bool:
+        return self.fit and time.monotonic() - self._let_down > _GRUDGE
+
+    @property
+    def idle(self) -> bool:
+        beat = self.beat
+        return not self._pending and beat.last_call == self._last_id and not beat.transactions
+
+    def let_down(self) -> None:
+        """Notes that a call has found no service here."""
+        self._let_down = time.monotonic()
+
+    def judge(self, passed: float, node_timeout: float, another_is_fit: bool) -> None:
+        """Time is counted and not read off a clock, so that a program which was itself paused does not blame its nodes."""
+        self._quiet += passed
+        if self._quiet > max(node_timeout, _QUIET) and all(self._quiet > patience for _, patience in self._pending.copy().values()):
+            self.close(no_answer(f"{self.address} is silent"))
+        elif self.beat.cut_off and another_is_fit and self._pending:
+            self.close(no_answer(f"{self.address} is cut off from its cluster"))
+
+    def _serve(self, metadata: tuple[tuple[str, str], ...]) -> None:
         """Delivers answers until the stream ends."""
         try:
             method: grpc.StreamStreamMultiCallable[batch_pb2.Calls, batch_pb2.Answers] = self._channel.stream_stream(
                 "/waybill.v1.Batch/Stream", batch_pb2.Calls.SerializeToString, batch_pb2.Answers.FromString
             )
-            for message in method(self._messages(), metadata=self._metadata):
-                self._heard = time.monotonic()
-                if not self.node:
-                    self.cluster, self.node = message.cluster, message.node
-                    greeted()
-                for answer in message.answers:
-                    if future := self._pending.pop(answer.id, None):
-                        future.set_result(answer)
+            pieces: list[bytes] = []
+            for message in method(self._messages(), metadata=metadata):
+                self._hear(message)
+                if message.piece:
+                    pieces.append(message.piece)
+                if message.last_piece:
+                    self._hear(batch_pb2.Answers.FromString(b"".join(pieces)))
+                    pieces.clear()
         except grpc.RpcError as failure:
             self.close(from_grpc(failure, self.address))
         except ValueError:
             pass  # The channel was closed first.
         finally:
             self.close(no_answer(f"{self.address} ended the stream"))
-            while self._pending:
-                try:
-                    self._pending.popitem()[1].set_result(batch_pb2.Answer())
-                except KeyError:
-                    break  # The last caller has just given up.
+
+    def _hear(self, message: batch_pb2.Answers) -> None:
+        beat, deaf = message.beat, False
+        if message.HasField("beat"):
+            deaf = self.beat.last_call == beat.last_call < self._last_id and not beat.receiving
+            self.beat = beat
+        if not deaf:
+            self._quiet = 0
+        if not self.node:
+            self.cluster, self.id_space, self.node = message.cluster, message.id_space, message.node
+        for answer in message.answers:
+            if waiting := self._pending.pop(answer.id, None):
+                waiting[0].fill(answer)
 
     def _messages(self) -> Iterator[batch_pb2.Calls]:
-        while True:
-            calls: list[batch_pb2.Call] = []
-            size = 0
-            with self._lock:
-                self._lock.wait_for(lambda: self._unsent or self.failure)
-                if self.failure:
-                    return
-                while self._unsent and len(calls) < _BATCH_CALLS:
-                    size += self._unsent[0].ByteSize() + 4
-                    if calls and size > _BATCH_BYTES:
-                        break
-                    calls.append(self._unsent.popleft())
-            yield batch_pb2.Calls(calls=calls)
+        calls: list[batch_pb2.Call] = []
+        size = 0
+        while (call := self._unsent.get()) is not None and not self.failure:
+            more = call.ByteSize() + 4
+            if calls and (size + more > _BATCH_BYTES or len(calls) == _BATCH_CALLS):
+                yield batch_pb2.Calls(calls=calls)
+                calls, size = [], 0
+            calls.append(call)
+            size += more
+            if self._unsent.empty():
+                yield batch_pb2.Calls(calls=calls)
+                calls, size = [], 0
 
     def close(self, failure: WaybillError) -> None:
         with self._lock:
             if self.failure:
                 return
             self.failure = failure
-            self._lock.notify()
+        self._unsent.put(None)
+        for call_id in self._pending.copy():
+            if waiting := self._pending.pop(call_id, None):
+                waiting[0].fill(batch_pb2.Answer())
         self._channel.close()
         if self._tunnel:
             self._tunnel.close()
 
-    def send(self, call: batch_pb2.Call, future: Future[batch_pb2.Answer] | None = None) -> bool:
+    def join(self) -> None:
+        """Waits until a closed stream has left gRPC."""
+        self._reader.join()
+
+    def send(self, call: batch_pb2.Call, waiting: tuple[Slot[batch_pb2.Answer], float] | None = None) -> bool:
         """Gives the call its id, and queues it unless the stream has ended."""
         with self._lock:
             if self.failure:
                 return False
             call.id = self._last_id = self._last_id + 1
-            if future:
-                self._pending[call.id] = future
-            self._unsent.append(call)
-            self._lock.notify()
+            if waiting:
+                self._pending[call.id] = waiting
+            self._unsent.put(call)
         return True
 
-    async def call(self, waiter: Waiter, call: batch_pb2.Call, patience: float) -> batch_pb2.Answer:
-        """Makes a call once. The stream keeps it, so it must not change afterwards."""
+    async def call(self, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
+        """Makes a call once, and waits for as long as the stream lasts. That keeps the call, so it must not change afterwards."""
         if (size := call.ByteSize()) > _CALL_ROWS and (size > _CALL_BYTES or _rows(call) > _CALL_ROWS):
             raise invalid(f"the call is over the limit of 16 MiB, or of {_CALL_ROWS} rows; split it, or use an import")
-        future: Future[batch_pb2.Answer] = Future()
-        call.id = 0
-        if patience <= 0:
+        if not deadline.left():
             raise WaybillError(Code.UNAVAILABLE, "the call's time is up")
-        if not self.send(call, future):
-            raise WaybillError(Code.UNAVAILABLE, f"the connection to {self.address} has ended")
+        slot: Slot[batch_pb2.Answer] = Slot(deadline.waiter)
         try:
-            await waiter.wait(future, patience)
+            if not self.send(call, (slot, deadline.patience())):
+                raise WaybillError(Code.UNAVAILABLE, f"the connection to {self.address} has ended")
+            answer = await slot.take(deadline.left())
         finally:
             self._pending.pop(call.id, None)
-        if not future.done():
-            # A node speaks twice a second, so this one is gone, and no other call should wait for it.
-            if time.monotonic() - self._heard > max(patience / 2, 1):
-                self.close(no_answer(f"{self.address} has gone silent"))
-            raise no_answer(f"no answer from {self.address} in time")
-        answer = future.result()
+        if answer is None:
+            self.let_down()
+            raise no_answer(f"no answer from {self.address} in time" + (": it is cut off from its cluster" if self.beat.cut_off else ""))
         if not answer.id:
             raise no_answer(f"the connection has ended: {self.failure and self.failure.message}")
         if answer.HasField("error"):
-            raise from_node(answer.error)
+            error = from_node(answer.error)
+            if error.code in (Code.UNAVAILABLE, Code.OUTCOME_UNKNOWN):
+                self.let_down()
+            raise error
         return answer
 
     def changes(self, request: kv_pb2.ChangesRequest) -> "grpc._CallIterator[kv_pb2.ChangesResponse]":

@@ -7,13 +7,14 @@ import socket
 import ssl
 import tempfile
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from waybill._errors import WaybillError, invalid, no_answer
 
-_RECHECK_SECONDS = 1
+_RECHECK_SECONDS, _PROBE_SECONDS = 1, 4
 _CHUNK_BYTES = 1 << 18
 
 
@@ -31,10 +32,18 @@ def read_certs(certs_dir: Path) -> ssl.SSLContext:
     return context
 
 
+def _authorities(certs_dir: Path) -> bytes:
+    with contextlib.suppress(OSError):
+        return (certs_dir / "ca.crt").read_bytes()
+    return b""
+
+
 def _check_server(certificate: dict[str, Any], certs_dir: Path) -> None:
     roles = [value for part in certificate["subject"] for name, value in part if name == "organizationalUnitName"]
     if roles != ["node"]:
         raise ConnectionError(f"the server's certificate has the role {roles}, and is not a node's")
+    if time.time() > ssl.cert_time_to_seconds(certificate["notAfter"]):
+        raise ConnectionError("the server's certificate has expired")
     with contextlib.suppress(FileNotFoundError):
         for word in (certs_dir / "revoked").read_bytes().replace(b":", b"").split():
             if re.fullmatch(b"[0-9a-fA-F]+", word) and int(word, 16) == int(certificate["serialNumber"], 16):
@@ -77,13 +86,27 @@ class Tunnel:
             try:
                 await self._carry(from_grpc, to_grpc)
             except WaybillError as error:
-                self._failed(error)
+                self._failed(no_answer(error.message))  # The files are being replaced.
             except (OSError, ValueError) as error:
                 self._failed(no_answer(f"{self._address}: {error}"))
 
-    async def _carry(self, from_grpc: asyncio.StreamReader, to_grpc: asyncio.StreamWriter) -> None:
+    async def _connect(self, context: ssl.SSLContext) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         host, _, port = self._address.rpartition(":")
-        from_node, to_node = await asyncio.open_connection(host.strip("[]"), int(port), ssl=read_certs(self._certs_dir))
+        return await asyncio.open_connection(host.strip("[]"), int(port), ssl=context)
+
+    async def _still_trusted(self) -> bool:
+        """Raises if the server is not, and gives False while the files cannot be used. Only a handshake makes `ssl` verify a chain."""
+        try:
+            context = read_certs(self._certs_dir)
+        except WaybillError:
+            return False
+        _, probe = await asyncio.wait_for(self._connect(context), _PROBE_SECONDS)
+        probe.transport.abort()
+        return True
+
+    async def _carry(self, from_grpc: asyncio.StreamReader, to_grpc: asyncio.StreamWriter) -> None:
+        authorities = _authorities(self._certs_dir)
+        from_node, to_node = await self._connect(read_certs(self._certs_dir))
         copies: list[asyncio.Task[None]] = []
         try:
             _check_server(certificate := to_node.get_extra_info("peercert"), self._certs_dir)
@@ -91,6 +114,8 @@ class Tunnel:
             while not any(copy.done() for copy in copies):
                 await asyncio.wait(copies, timeout=_RECHECK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
                 _check_server(certificate, self._certs_dir)
+                if (listed := _authorities(self._certs_dir)) != authorities and await self._still_trusted():
+                    authorities = listed
         finally:
             for copy in copies:
                 copy.cancel()

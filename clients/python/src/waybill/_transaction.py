@@ -1,16 +1,23 @@
 """Interactive transactions. The node keeps their snapshots and locks, and says when to run again."""
 
-from collections.abc import Awaitable, Callable, Iterable
+import asyncio
+import contextlib
+import inspect
+import threading
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
 from typing import TypeVar
 
 from waybill import _data as data
 from waybill._api import batch_pb2, kv_pb2
-from waybill._calls import Calls, go_on, to_keys, to_milliseconds
-from waybill._errors import Code, WaybillError, invalid, leaves_doubt, no_answer, passes, unknown_outcome
+from waybill._calls import Calls, go_on, to_milliseconds
+from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
 from waybill._stream import Stream
 from waybill._waiting import Deadline
 
 T = TypeVar("T")
+
+_ENDED = "the transaction has ended: use it only inside its function"
 
 
 class _Session:
@@ -18,111 +25,162 @@ class _Session:
 
     def __init__(self, calls: Calls, deadline: Deadline, read_only: bool, failed: Stream | None) -> None:
         self.calls, self.deadline, self.read_only, self.stream = calls, deadline, read_only, failed
-        self.first: batch_pb2.Call | None = None
+        self._first: batch_pb2.Call | None = None
+        self.over = False
 
     async def step(self, step: batch_pb2.Step, key: bytes | None) -> batch_pb2.Answer:
         call = batch_pb2.Call(step=step)
-        if self.first and self.stream:
-            call.step.transaction = self.first.id
+        if self.over:
+            raise invalid(_ENDED)
+        if self._first and self.stream:
+            call.step.transaction = self._first.id
         else:
-            self.stream, self.first = self.calls.nodes.pick(key, self.stream), call
+            self.stream, self._first = self.calls.nodes.pick(key, self.stream), call
             call.step.read_only, call.timeout_ms = self.read_only, to_milliseconds(self.deadline.left())
-        return await self.calls.send(self.stream, call, self.deadline.patience())
+        return await self.calls.send(self.stream, call, self.deadline)
 
     def abandon(self) -> None:
-        if self.stream and self.first and self.first.id:
-            self.stream.send(batch_pb2.Call(step=batch_pb2.Step(transaction=self.first.id, abandon=True)))
-        self.first = None
+        if not self.over and self.stream and self._first and self._first.id:
+            self.stream.send(batch_pb2.Call(step=batch_pb2.Step(transaction=self._first.id, abandon=True)))
+        self.over = True
+
+
+class _Again(WaybillError):
+    """The node has forgotten the run, and keeps the transaction open for the next."""
 
 
 class Run:
-    """One run of a transaction's function. Its reads must be made one at a time."""
+    """One run of a transaction's function. Any thread may write, but its reads must be made one at a time."""
 
     def __init__(self, session: _Session) -> None:
         self._session = session
+        self._txn_id = ""
+        self._lock = threading.RLock()  # for all below
         self._unsent: list[kv_pb2.TxnRequest.Write] = []
         self._first_written: bytes | None = None
-        self._txn_id = ""
-        self.ended = False
-        # Whatever the function makes of a failure, the run cannot commit after it.
+        self._under_way, self._ended = 0, False
+        # Whatever the function makes of a failure, the run cannot commit after it. Only a failure that is noted here can
+        # lead to another run, and a commit notes one only on proof that it has not applied.
         self.failure: WaybillError | None = None
-        self.again = False
+
+    @contextlib.contextmanager
+    def call(self) -> Iterator[None]:
+        """Goes around all of each call that the function makes, from the checks of its arguments on."""
+        with self._lock:
+            if self._ended:
+                raise invalid(_ENDED)
+            self._under_way += 1
+        try:
+            self._check()
+            yield
+        except WaybillError as error:
+            self._fail(error)
+            raise
+        except BaseException as error:
+            # A task may have been cancelled because of the run's failure. Anything else is the program's own, and must come out.
+            if isinstance(error, Exception) or not self.failure:
+                self.failure = invalid(f"the transaction cannot commit, since one of its calls was ended by {error!r}")
+            raise
+        finally:
+            with self._lock:
+                self._under_way -= 1
 
     def _check(self) -> None:
-        if self.ended:
-            raise invalid("the transaction has ended: use it only inside its function")
         if self.failure:
             raise self.failure
 
+    def _fail(self, error: WaybillError) -> WaybillError:
+        with self._lock:
+            self.failure = self.failure or error
+        return error
+
+    def end(self) -> bool:
+        """Refuses further calls, and reports whether none is under way."""
+        with self._lock:
+            self._ended = True
+            return not self._under_way
+
     def write(self, write: data.Put | data.Delete | data.Add) -> None:
-        self._check()
-        try:
+        with self.call():
             if self._session.read_only:
                 raise invalid("the transaction is read-only; use update to write")
-            self._unsent.append(data.to_write(write))
-            if not self._unsent[-1].key:
+            message = data.to_write(write)
+            if not message.key:
                 raise invalid("a key cannot be empty")
-        except WaybillError as error:
-            self.failure = error
-            raise
-        self._first_written = self._first_written or self._unsent[-1].key
+            with self._lock:
+                self._first_written = self._first_written or message.key
+                self._unsent.append(message)
 
     async def _step(self, step: batch_pb2.Step, key: bytes | None) -> batch_pb2.Answer:
+        self._check()
         if not step.name:
-            step.writes.extend(self._unsent)
-            self._unsent.clear()
-        try:
-            answer = await self._session.step(step, key)
-        except BaseException as error:
-            self.failure = error if isinstance(error, WaybillError) else no_answer("a read of the transaction was cancelled")
-            raise
+            with self._lock:
+                step.writes.extend(self._unsent)
+                self._unsent.clear()
+        answer = await self._session.step(step, key)
         if answer.again:
-            self.again, self.failure = True, WaybillError(Code.CONFLICT, "what the transaction read has changed, so it will run again")
-            raise self.failure
+            raise _Again(Code.CONFLICT, "what the transaction read has changed, so it will run again")
         self._txn_id = answer.txn_id or self._txn_id
         return answer
 
-    async def get_many(self, keys: Iterable[data.Bytes], for_update: bool) -> list[data.Row | None]:
-        self._check()
-        step = batch_pb2.Step(keys=to_keys(keys), for_update=for_update)
-        return [data.row_of(row) for row in (await self._step(step, step.keys[0])).rows] if step.keys else []
+    async def _read(self, step: batch_pb2.Step, key: bytes) -> batch_pb2.Answer:
+        with self.call():  # A failure must be noted before the next read has its turn.
+            return await self._step(step, key)
+
+    async def get_many(self, keys: list[bytes], for_update: bool) -> list[data.Row | None]:
+        step = batch_pb2.Step(keys=keys, for_update=for_update)
+        return [data.row_of(row) for row in (await self._read(step, keys[0])).rows] if keys else []
 
     async def scan(self, span: data.Span, limit: int | None, reverse: bool) -> list[data.Row]:
         request, more = data.to_scan(span, limit, reverse), True
         rows: list[data.Row] = []
         while more:
-            self._check()
-            answer = await self._step(batch_pb2.Step(scan=request), data.start_of(request.span))
+            answer = await self._read(batch_pb2.Step(scan=request), data.start_of(request.span))
             rows += (data.Row(row.key, row.value, row.timestamp) for row in answer.rows)
             more = go_on(request, answer)
         return rows
 
-    async def commit(self) -> int:
+    async def commit(self, value: T) -> data.Committed[T]:
+        if not self.end():
+            raise invalid("the transaction's function returned while one of its calls was under way; wait for its threads and tasks")
+        if _has_yet_to_run(value):
+            raise invalid(f"the transaction's function returned a {type(value).__name__} that has yet to run; only AsyncClient awaits it")
         self._check()
-        self.ended, session = True, self._session
-        if self._first_written and not self._txn_id:
-            await self._step(batch_pb2.Step(name=self._first_written), self._first_written)
+        session, sent = self._session, False
         try:
+            if self._first_written and not self._txn_id:
+                await self._step(batch_pb2.Step(name=self._first_written), self._first_written)
+            sent = self._first_written is not None
             timestamp = (await self._step(batch_pb2.Step(commit=True), None)).timestamp
         except WaybillError as error:
-            if not self._first_written or not leaves_doubt(error):
+            if not (sent and leaves_doubt(error)):
+                self._fail(error)
                 raise
             session.abandon()
-            return await self._settle(error)
-        session.first = None
-        return timestamp or await session.calls.now(session.deadline)
+            timestamp = await self._settle(error)
+        except BaseException as error:
+            if sent:
+                error.add_note(f"Waybill's transaction {self._txn_id} may or may not have committed.")
+            raise
+        session.over = True
+        return data.Committed(value, timestamp or await session.calls.now(session.deadline))
 
     async def _settle(self, lost: WaybillError) -> int:
         """Asking aborts the run unless it has committed, so the answer is final."""
-        self.failure = None  # Nothing runs again while the outcome is unknown.
         try:
             outcome = await self._session.calls.status(self._txn_id, self._session.deadline)
         except WaybillError as error:
             raise unknown_outcome(self._txn_id, error) from error
         if outcome.state == "committed":
             return outcome.timestamp
-        self.failure = WaybillError(Code.UNAVAILABLE, f"the transaction did not commit: {lost.message}")
-        raise self.failure
+        if outcome.state != "aborted":
+            raise unknown_outcome(self._txn_id, lost)
+        raise self._fail(WaybillError(Code.UNAVAILABLE, f"the transaction did not commit: {lost.message}"))
+
+
+def _has_yet_to_run(value: object) -> bool:
+    lazy = inspect.iscoroutine(value) or inspect.isgenerator(value) or inspect.isasyncgen(value)
+    return lazy or (isinstance(value, Future | asyncio.Future) and not value.done())
 
 
 async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_only: bool, timeout: float | None) -> data.Committed[T]:
@@ -132,17 +190,18 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
         while True:
             run = Run(session)
             try:
-                return data.Committed(await function(run), await run.commit())
+                return await run.commit(await function(run))
             except Exception:
-                if run.again:
+                failure = run.failure
+                if isinstance(failure, _Again):
                     continue
-                if not run.failure or not (passes(run.failure) or run.failure.code is Code.ABORTED):
+                if not failure or not (passes(failure) or failure.code is Code.ABORTED):
                     raise
             finally:
-                run.ended = True
+                run.end()
             session.abandon()
             if not await deadline.back_off():
-                raise WaybillError(Code.UNAVAILABLE if leaves_doubt(run.failure) else run.failure.code, run.failure.message)
+                raise WaybillError(Code.UNAVAILABLE if leaves_doubt(failure) else failure.code, failure.message)
             session = _Session(calls, deadline, read_only, session.stream)
     finally:
         session.abandon()

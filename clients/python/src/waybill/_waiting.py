@@ -2,45 +2,80 @@
 
 import asyncio
 import contextlib
+import queue
 import random
 import time
 from collections.abc import AsyncGenerator, Coroutine, Generator
-from concurrent.futures import Future
-from typing import Any, Protocol, TypeVar, cast
+from typing import Any, Generic, Protocol, TypeAlias, TypeVar, cast
 
 T = TypeVar("T")
 
 
-class Waiter(Protocol):
-    async def wait(self, future: Future[Any], seconds: float) -> None:
-        """Returns once the future is done or the time is up."""
+# The longest wait that every platform's timers take.
+_LONGEST = 4e6
+# A try with less time than this would only hide why the earlier ones failed.
+_SHORTEST_TRY = 0.05
+# A follower that has waited out a long outage must still leave a node that is silent.
+_MOST_GRACE = 30.0
+
+
+class Bell(Protocol):
+    """Wakes one caller, once."""
+
+    def ring(self) -> None:
+        """Any thread may call this."""
+
+    async def wait(self, seconds: float) -> None:
+        """Returns once it has rung or the time is up."""
+
+
+Waiter: TypeAlias = type[Bell]
 
 
 class Blocking:
-    async def wait(self, future: Future[Any], seconds: float) -> None:
-        with contextlib.suppress(TimeoutError):
-            future.exception(seconds)
+    """A signal's handler may raise anything, anywhere. That can leave a Future or a Condition locked, but not this queue."""
+
+    def __init__(self) -> None:
+        self._rung: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def ring(self) -> None:
+        self._rung.put(None)
+
+    async def wait(self, seconds: float) -> None:
+        with contextlib.suppress(queue.Empty):
+            self._rung.get(timeout=min(seconds, _LONGEST))
 
 
 class OnLoop:
-    async def wait(self, future: Future[Any], seconds: float) -> None:
-        loop = asyncio.get_running_loop()
-        woken: asyncio.Future[None] = loop.create_future()
+    def __init__(self) -> None:
+        self._loop, self._rung = asyncio.get_running_loop(), asyncio.Event()
 
-        def wake() -> None:
-            if not woken.done():
-                woken.set_result(None)
+    def ring(self) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has closed.
+            self._loop.call_soon_threadsafe(self._rung.set)
 
-        def wake_from_thread(_: object) -> None:
-            with contextlib.suppress(RuntimeError):  # The loop has closed.
-                loop.call_soon_threadsafe(wake)
-
-        future.add_done_callback(wake_from_thread)
-        timer = loop.call_later(seconds, wake)
+    async def wait(self, seconds: float) -> None:
+        timer = self._loop.call_later(min(seconds, _LONGEST), self._rung.set)
         try:
-            await woken
+            await self._rung.wait()
         finally:
             timer.cancel()
+
+
+class Slot(Generic[T]):
+    """Takes a value from one of the client's threads to a caller."""
+
+    def __init__(self, waiter: Waiter) -> None:
+        self._bell = waiter()
+        self._value: T | None = None
+
+    def fill(self, value: T) -> None:
+        self._value = value
+        self._bell.ring()
+
+    async def take(self, seconds: float) -> T | None:
+        await self._bell.wait(seconds)
+        return self._value
 
 
 def finish(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -66,20 +101,23 @@ class Deadline:
     """One call's time, over all its tries."""
 
     def __init__(self, waiter: Waiter, seconds: float, node_timeout: float) -> None:
-        self._waiter, self._node_timeout = waiter, node_timeout
+        self.waiter, self._node_timeout = waiter, node_timeout
         self._began = time.monotonic()
         self._end = self._began + seconds
+        self._shortest = min(_SHORTEST_TRY, seconds / 10)
         self.failures = 0
 
     def left(self) -> float:
         return max(self._end - time.monotonic(), 0)
 
     def patience(self) -> float:
-        """How long the next try may take. It grows, so that a call that needs long gets through in the end."""
-        return min(self._node_timeout + time.monotonic() - self._began, self.left())
+        """How long the next try's node may be silent. It grows, so that a call gets through a network that stalls."""
+        return self._node_timeout + (min(time.monotonic() - self._began, _MOST_GRACE) if self.failures else 0)
 
     async def back_off(self) -> bool:
         """Waits longer after each failure, and reports whether there is time left."""
         self.failures += 1
-        await self._waiter.wait(Future(), min(random.random() * min(2 ** min(self.failures, 8), 250) / 1000, self.left()))
-        return self.left() > 0
+        pause = random.random() * min(2 ** min(self.failures, 8), 250) / 1000
+        last = self.left() < pause + self._shortest
+        await self.waiter().wait(self.left() if last else pause)
+        return not last and self.left() > 0

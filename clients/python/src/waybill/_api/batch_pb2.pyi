@@ -36,14 +36,36 @@ class Answer(_message.Message):
     def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ["answers", "cluster", "node"]
+    __slots__ = ["answers", "beat", "cluster", "id_space", "last_piece", "node", "piece"]
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    BEAT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    ID_SPACE_FIELD_NUMBER: _ClassVar[int]
+    LAST_PIECE_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
+    PIECE_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    beat: Beat
     cluster: str
+    id_space: str
+    last_piece: bool
     node: int
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+    piece: bytes
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ..., id_space: _Optional[str] = ..., beat: _Optional[_Union[Beat, _Mapping]] = ..., piece: _Optional[bytes] = ..., last_piece: bool = ...) -> None: ...
+
+class Beat(_message.Message):
+    __slots__ = ["cut_off", "last_call", "receiving", "retired", "transactions"]
+    CUT_OFF_FIELD_NUMBER: _ClassVar[int]
+    LAST_CALL_FIELD_NUMBER: _ClassVar[int]
+    RECEIVING_FIELD_NUMBER: _ClassVar[int]
+    RETIRED_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    cut_off: bool
+    last_call: int
+    receiving: bool
+    retired: bool
+    transactions: int
+    def __init__(self, last_call: _Optional[int] = ..., receiving: bool = ..., cut_off: bool = ..., retired: bool = ..., transactions: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ["count", "cursor", "get", "hint", "id", "now", "scan", "status", "step", "timeout_ms", "txn"]

@@ -52,7 +52,10 @@ public final class Client extends Reader implements AutoCloseable {
 
     /** Names the only cluster to use. By default it is the one that the endpoints agree on. */
     public Builder cluster(String id) {
-      cluster = id.isEmpty() ? null : id.toLowerCase(Locale.ROOT);
+      if (id.isEmpty()) {
+        throw WaybillException.invalid("a cluster's ID cannot be empty; leave it out for the one that the endpoints agree on");
+      }
+      cluster = id.toLowerCase(Locale.ROOT);
       return this;
     }
 
@@ -68,7 +71,7 @@ public final class Client extends Reader implements AutoCloseable {
       return this;
     }
 
-    /** Sets how long the first node has to answer. Each later one gets longer. */
+    /** Sets how long a node may be silent before its calls go to another. Each later one gets longer. */
     public Builder nodeTimeout(Duration limit) {
       nodeTimeout = Deadline.checked(limit);
       return this;
@@ -120,28 +123,30 @@ public final class Client extends Reader implements AutoCloseable {
 
   /** Runs a serializable transaction. The function runs again after a conflict or a lost node, so it should have no other effects. */
   public <T> Committed<T> update(Function<? super Transaction, ? extends T> function) {
-    return new Session(nodes, deadline(), false).run(function);
+    return Session.run(nodes, deadline(), false, function);
   }
 
   /** Is {@link #update} for a function that only reads. */
   public <T> Committed<T> view(Function<? super Transaction, ? extends T> function) {
-    return new Session(nodes, deadline(), true).run(function);
+    return Session.run(nodes, deadline(), true, function);
   }
 
   /** Commits a one-shot transaction. It sends the same request until that is answered, and its ID makes the cluster apply it once. */
   public Txn.Result exec(Txn txn) {
-    var request = txn.request.build().toBuilder();
-    if (request.getId().isEmpty()) {
+    var request = txn.request().toBuilder();
+    boolean ownId = !request.getId().isEmpty();
+    if (!ownId) {
       request.setId(UUID.randomUUID().toString());
     }
     Deadline deadline = deadline();
     long began = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     boolean doubt = false;
+    String idSpace = "";
     for (Connection connection = null; ; ) {
       try {
-        connection = nodes.pick(null, connection);
-        long patience = deadline.patience();
-        var done = nodes.send(connection, Call.newBuilder().setTxn(request).setTimeoutMs(Deadline.millis(patience)), patience).getTxn();
+        idSpace = doubt ? idSpace : nodes.idSpace(ownId);
+        connection = nodes.pick(null, connection, idSpace);
+        var done = nodes.await(nodes.send(connection, Call.newBuilder().setTxn(request), deadline), deadline).getTxn();
         var counters = done.getCountersList().stream().map(row -> Long.valueOf(row.getValue().toStringUtf8())).toList();
         return new Txn.Result(done.getId(), done.getTimestamp(), Row.found(done.getGetsList()), counters);
       } catch (WaybillException failure) {

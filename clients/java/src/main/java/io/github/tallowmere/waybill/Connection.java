@@ -1,5 +1,7 @@
 package io.github.tallowmere.waybill;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -24,10 +26,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Answers;
+import waybill.v1.BatchOuterClass.Beat;
 import waybill.v1.BatchOuterClass.Call;
 import waybill.v1.BatchOuterClass.Calls;
 
-/** One connection to one node, and its batched stream. Calls that are made while a message is being sent share the next. */
+/**
+ * One connection to one node, and its batched stream. Calls that are made while a message is being sent share the next.
+ * It is also the one place where its node is judged.
+ */
 final class Connection extends ClientCall.Listener<Answers> {
   /** A larger message may have to wait for room at the node. */
   private static final int BATCH_BYTES = 16_000;
@@ -35,9 +41,17 @@ final class Connection extends ClientCall.Listener<Answers> {
   /** A node ends the whole stream at a call that is far past a transaction's limits. */
   private static final int CALL_BYTES = 48 << 20;
   private static final int CALL_ROWS = 1 << 20;
+  /** A node speaks twice a second, so after this long it has missed two beats. */
+  private static final long QUIET = TimeUnit.SECONDS.toNanos(1);
+  /** How long a node that has failed a call comes after those that have not. */
+  private static final long GRUDGE = TimeUnit.SECONDS.toNanos(10);
+  private static final Metadata.Key<String> PIECES = Metadata.Key.of("waybill-pieces", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> CLUSTER = Metadata.Key.of("waybill-cluster", Metadata.ASCII_STRING_MARSHALLER);
   private static final MethodDescriptor<Calls, Answers> STREAM =
       method(MethodDescriptor.MethodType.BIDI_STREAMING, "waybill.v1.Batch/Stream", Calls.getDefaultInstance(), Answers.getDefaultInstance());
+
+  /** A call on its way, with how long it lets the node be silent. */
+  record Sent(Connection connection, long id, long patience, CompletableFuture<Answer> answer) {}
 
   final String address;
   /** Completes with why the stream has ended. */
@@ -45,6 +59,8 @@ final class Connection extends ClientCall.Listener<Answers> {
   /** Zero until the node has answered. */
   volatile int node;
   volatile String cluster = "";
+  volatile String idSpace = "";
+  volatile Beat beat = Beat.getDefaultInstance();
 
   private final ManagedChannel channel;
   /** Only the sender's thread uses the stream. */
@@ -52,9 +68,11 @@ final class Connection extends ClientCall.Listener<Answers> {
   private final ClientCall<Calls, Answers> stream;
   private final Queue<Call> unsent = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
-  private final Map<Long, CompletableFuture<Answer>> pending = new ConcurrentHashMap<>();
-  private long lastId;
-  private volatile long heard = System.nanoTime();
+  private final Map<Long, Sent> pending = new ConcurrentHashMap<>();
+  private ByteString pieces = ByteString.EMPTY;
+  private volatile long lastId;
+  private volatile long quiet;
+  private volatile long letDown = System.nanoTime() - GRUDGE;
 
   /** It must be made on the sender's thread, which also does its I/O. Without TLS, tls is null. */
   Connection(String address, String expected, Tls tls, EventLoop sender) {
@@ -63,7 +81,9 @@ final class Connection extends ClientCall.Listener<Answers> {
     channel = NettyChannelBuilder.forTarget("dns:///" + address).usePlaintext().eventLoopGroup(sender).channelFactory(() -> socket(tls))
         .proxyDetector(target -> null).directExecutor().maxInboundMessageSize(128 << 20).build();
     stream = channel.newCall(STREAM, CallOptions.DEFAULT);
-    stream.start(this, naming(expected));
+    Metadata headers = naming(expected);
+    headers.put(PIECES, "1");
+    stream.start(this, headers);
     stream.request(Integer.MAX_VALUE);
   }
 
@@ -96,18 +116,68 @@ final class Connection extends ClientCall.Listener<Answers> {
     return call;
   }
 
+  boolean fit() {
+    return quiet < QUIET && !beat.getCutOff() && !ended.isDone();
+  }
+
+  boolean trusted() {
+    return fit() && System.nanoTime() - letDown >= GRUDGE;
+  }
+
+  boolean idle() {
+    return pending.isEmpty() && beat.getLastCall() == lastId && beat.getTransactions() == 0;
+  }
+
+  /** Notes that a call has found no service here. */
+  void letDown() {
+    letDown = System.nanoTime();
+  }
+
+  /** Runs on the sender's thread. Time is counted and not read off a clock, so that a program which was itself paused does not blame its nodes. */
+  void judge(long passed, long nodeTimeout, boolean anotherIsFit) {
+    quiet += passed;
+    if (quiet > Math.max(nodeTimeout, QUIET) && pending.values().stream().allMatch(sent -> quiet > sent.patience())) {
+      close(WaybillException.noAnswer(address + " is silent"));
+    } else if (beat.getCutOff() && anotherIsFit && !pending.isEmpty()) {
+      close(WaybillException.noAnswer(address + " is cut off from its cluster"));
+    }
+  }
+
   @Override
   public void onMessage(Answers message) {
-    heard = System.nanoTime();
+    boolean deaf = false;
+    if (message.hasBeat()) {
+      long read = message.getBeat().getLastCall();
+      deaf = read == beat.getLastCall() && read < lastId && !message.getBeat().getReceiving();
+      beat = message.getBeat();
+    }
+    if (!deaf) {
+      quiet = 0;
+    }
     if (node == 0) {
       cluster = message.getCluster();
+      idSpace = message.getIdSpace();
       node = message.getNode();
     }
     for (Answer answer : message.getAnswersList()) {
-      var waiting = pending.remove(answer.getId());
-      if (waiting != null) {
-        waiting.complete(answer);
+      Sent sent = pending.remove(answer.getId());
+      if (sent != null) {
+        sent.answer().complete(answer);
       }
+    }
+    pieces = pieces.concat(message.getPiece());
+    if (message.getLastPiece()) {
+      join();
+    }
+  }
+
+  private void join() {
+    ByteString whole = pieces;
+    pieces = ByteString.EMPTY;
+    try {
+      onMessage(Answers.parseFrom(whole));
+    } catch (InvalidProtocolBufferException damaged) {
+      close(WaybillException.noAnswer("no answer from " + address + ": " + damaged.getMessage()));
     }
   }
 
@@ -124,7 +194,7 @@ final class Connection extends ClientCall.Listener<Answers> {
   void close(WaybillException why) {
     if (ended.complete(why)) {
       channel.shutdownNow();
-      pending.values().forEach(waiting -> waiting.completeExceptionally(why));
+      pending.values().forEach(sent -> sent.answer().completeExceptionally(why));
     }
   }
 
@@ -154,19 +224,26 @@ final class Connection extends ClientCall.Listener<Answers> {
     }
   }
 
-  /** Gives a call its id, and queues it. One that gets no answer has nothing waiting. */
-  void send(Call.Builder call, CompletableFuture<Answer> waiting) {
+  /** Gives a call its id, and queues it. One that gets no answer has no patience. */
+  Sent send(Call.Builder call, long patience) {
+    Sent sent;
     synchronized (this) {
-      Call built = call.setId(++lastId).build();
+      Call built = call.setId(lastId + 1).build();
       if (built.getSerializedSize() > CALL_BYTES || rows(built) > CALL_ROWS) {
         throw WaybillException.invalid("the call is over the limit of 16 MiB, or of " + CALL_ROWS + " rows; split it, or use an import");
       }
-      if (waiting != null) {
-        pending.put(lastId, waiting);
+      lastId = built.getId();
+      sent = new Sent(this, lastId, patience, new CompletableFuture<>());
+      if (patience > 0) {
+        pending.put(lastId, sent);
       }
       unsent.add(built);
     }
     flushSoon();
+    if (ended.isDone()) {
+      sent.answer().completeExceptionally(ended.join());
+    }
+    return sent;
   }
 
   private static int rows(Call call) {
@@ -174,35 +251,28 @@ final class Connection extends ClientCall.Listener<Answers> {
         + call.getStep().getWritesCount() + call.getStep().getKeysCount() + call.getGet().getKeysCount();
   }
 
-  /** Makes a call once. */
-  Answer call(Call.Builder call, long patience) {
-    if (patience <= 0 || ended.isDone()) {
-      throw WaybillException.unavailable(patience <= 0 ? "the call's time is up" : "the connection to " + address + " has ended");
-    }
-    var waiting = new CompletableFuture<Answer>();
-    send(call, waiting);
-    if (ended.isDone()) {
-      waiting.completeExceptionally(ended.join());
-    }
+  /** Waits for as long as the stream lasts. */
+  Answer await(Sent sent, Deadline deadline) {
     try {
-      Answer answer = waiting.get(patience, TimeUnit.NANOSECONDS);
-      if (answer.hasError()) {
-        throw WaybillException.of(answer.getError());
+      Answer answer = sent.answer().get(deadline.left(), TimeUnit.NANOSECONDS);
+      if (!answer.hasError()) {
+        return answer;
       }
-      return answer;
+      var refusal = WaybillException.of(answer.getError());
+      if (refusal.code() == Code.UNAVAILABLE || refusal.code() == Code.OUTCOME_UNKNOWN) {
+        letDown();
+      }
+      throw refusal;
     } catch (ExecutionException lost) {
       throw WaybillException.noAnswer("the connection has ended: " + lost.getCause().getMessage());
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw WaybillException.noAnswer("the call was interrupted");
     } catch (TimeoutException late) {
-      // A node speaks twice a second, so this one is gone, and no other call should wait for it.
-      if (System.nanoTime() - heard > Math.max(patience / 2, TimeUnit.SECONDS.toNanos(1))) {
-        close(WaybillException.noAnswer(address + " has gone silent"));
-      }
-      throw WaybillException.noAnswer("no answer from " + address + " in time");
+      letDown();
+      throw WaybillException.noAnswer("no answer from " + address + " in time" + (beat.getCutOff() ? ": it is cut off from its cluster" : ""));
     } finally {
-      pending.remove(call.getId());
+      pending.remove(sent.id());
     }
   }
 }

@@ -42,9 +42,10 @@ final class Feed extends Batches<Change> {
   List<Change> nextBatch() {
     // Once it has begun, a follower waits out any outage.
     Deadline deadline = follow && begun ? new Deadline(Deadline.LONGEST, db.nodes.nodeTimeout) : db.deadline();
+    long patience = patience(deadline);
     while (!done) {
       try {
-        List<Change> news = read();
+        List<Change> news = read(patience);
         if (!news.isEmpty()) {
           begun = true;
           return news;
@@ -54,20 +55,26 @@ final class Feed extends Batches<Change> {
         if (!done && (!failure.passes() || !deadline.backOff())) {
           throw failure;
         }
+        patience = patience(deadline);
       }
     }
     cancel();
     return null;
   }
 
-  private List<Change> read() {
+  /** How long each response may take. A node that is at work sends something each second. */
+  private static long patience(Deadline deadline) {
+    return Math.min(Math.max(deadline.patience(), TimeUnit.SECONDS.toNanos(2)), deadline.left());
+  }
+
+  private List<Change> read(long patience) {
     Attempt current = attempt;
     if (current == null) {
-      connection = db.nodes.pick(null, connection);
+      connection = db.nodes.pick(null, connection, "");
       current = new Attempt();
       attempt = current;
     }
-    Kv.ChangesResponse response = current.next();
+    Kv.ChangesResponse response = current.next(patience);
     if (response != null) {
       return position.take(response);
     }
@@ -114,13 +121,13 @@ final class Feed extends Batches<Change> {
       });
     }
 
-    /** A node that is at work sends something each second. */
-    Kv.ChangesResponse next() {
+    Kv.ChangesResponse next(long patience) {
       call.request(1);
       try {
-        var event = events.poll(Math.max(db.nodes.nodeTimeout.toMillis(), 2000), TimeUnit.MILLISECONDS);
+        var event = events.poll(patience, TimeUnit.NANOSECONDS);
         if (event == null) {
-          throw WaybillException.noAnswer(address + " has gone silent");
+          connection.letDown();
+          throw WaybillException.noAnswer("no changes from " + address + " in time");
         }
         return event.get();
       } catch (InterruptedException interrupted) {

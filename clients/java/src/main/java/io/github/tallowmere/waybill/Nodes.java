@@ -6,6 +6,9 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,100 +24,101 @@ final class Nodes {
   /** How long silent nodes have to disagree, once half of the endpoints have named one cluster. */
   private static final long DISSENT_NANOS = 100_000_000;
   private static final String ADVICE = "correct the list, or name the cluster that you mean with Builder.cluster";
+  private static final String OTHER_IDS = "the certificate has gained or lost its prefixes, or changed its name, "
+      + "so own transaction IDs would name other transactions; make a new client";
+  /** Starts each ID that a node has made, which means the same under any certificate. */
+  private static final String GENERATED = "wbtx";
+  private static final long TICK_NANOS = 100_000_000;
 
   final Duration nodeTimeout;
-  private final List<String> endpoints;
-  private final Path certsDir;
+  private final List<Endpoint> endpoints;
   private final Hints hints = new Hints();
-  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
-  private final Map<String, WaybillException> failures = new ConcurrentHashMap<>();
   private final Map<Integer, Connection> byNode = new ConcurrentHashMap<>();
   private final EventLoop sender;
   private volatile String cluster;
+  private volatile String firstIdSpace = "";
   private volatile Connection usual;
   private volatile boolean closed;
   private Long halfSince;
 
-  Nodes(List<String> endpoints, String cluster, Path certsDir, Duration nodeTimeout) {
-    this.endpoints = endpoints;
+  Nodes(List<String> addresses, String cluster, Path certsDir, Duration nodeTimeout) {
+    endpoints = addresses.stream().map(address -> new Endpoint(address, certsDir)).toList();
     this.cluster = cluster;
-    this.certsDir = certsDir;
     this.nodeTimeout = nodeTimeout;
-    tls();
+    if (certsDir != null) {
+      new Tls(certsDir); // Wrong files fail the client at once.
+    }
     sender = new NioEventLoopGroup(1, new DefaultThreadFactory("waybill", true)).next();
-    endpoints.forEach(address -> sender.execute(() -> connect(address, 0)));
+    sender.scheduleWithFixedDelay(this::tend, 0, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
-  /** Reads the files anew, so that they can be replaced while the program runs. */
-  private Tls tls() {
-    return certsDir == null ? null : new Tls(certsDir);
+  private List<Connection> connections() {
+    return endpoints.stream().flatMap(endpoint -> endpoint.connections.stream()).toList();
   }
 
-  private void connect(String address, long pausedMillis) {
-    if (closed) {
-      return;
+  private void tend() {
+    if (!closed) {
+      boolean oneIsFit = connections().stream().anyMatch(c -> c.fit() && c.cluster.equals(cluster));
+      connections().forEach(c -> c.judge(TICK_NANOS, nodeTimeout.toNanos(), oneIsFit));
+      endpoints.forEach(endpoint -> endpoint.tend(cluster, sender));
     }
-    Connection connection;
-    try {
-      connection = new Connection(address, cluster, tls(), sender);
-    } catch (RuntimeException unusable) { // The certificates may be being replaced.
-      connectLater(address, WaybillException.invalid("cannot connect to " + address + ": " + unusable.getMessage()), pausedMillis);
-      return;
-    }
-    connections.put(address, connection);
-    connection.ended.thenAccept(why -> connectLater(address, why, connection.node == 0 ? pausedMillis : 0));
     if (closed) {
       close();
     }
-    sender.schedule(() -> {
-      if (connection.node == 0) {
-        connection.close(WaybillException.noAnswer(address + " is silent"));
-      }
-    }, nodeTimeout.toNanos(), TimeUnit.NANOSECONDS);
-  }
-
-  private void connectLater(String address, WaybillException why, long pausedMillis) {
-    if (closed) {
-      return;
-    }
-    failures.put(address, why);
-    long pause = Math.min(2 * pausedMillis + 50, 600);
-    sender.schedule(() -> connect(address, pause), pause / 2 + ThreadLocalRandom.current().nextLong(pause), TimeUnit.MILLISECONDS);
   }
 
   void close() {
     closed = true;
-    connections.values().forEach(connection -> connection.close(WaybillException.noAnswer("the client was closed")));
+    connections().forEach(connection -> connection.close(WaybillException.noAnswer("the client was closed")));
     sender.shutdownGracefully();
   }
 
-  /** Returns the connection to the key's holder, if that is known, and avoids one that has just failed. Either may be null. */
-  Connection pick(ByteString key, Connection failed) {
+  /**
+   * Returns the connection to the key's holder, unless another is in better standing, and avoids one that has just failed.
+   * Either may be null. An empty idSpace allows any.
+   */
+  Connection pick(ByteString key, Connection failed, String idSpace) {
     int holder = key == null || failed != null ? 0 : hints.nodeOf(key);
     Connection known = holder == 0 ? usual : byNode.get(holder);
-    if (failed == null && known != null && !known.ended.isDone()) {
+    if (failed == null && known != null && known.trusted() && !known.beat.getRetired() && serves(known, idSpace)) {
       return known;
     }
-    List<Connection> usable = usable();
-    List<Connection> others = usable.size() == 1 ? usable : usable.stream().filter(c -> c != failed).toList();
-    Connection any = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-    if (usual == null || !others.contains(usual)) {
-      usual = any;
+    var usable = new ArrayList<>(usable().stream().filter(c -> serves(c, idSpace)).toList());
+    if (usable.isEmpty()) {
+      throw new WaybillException(Code.REFUSED, OTHER_IDS);
     }
-    return failed != null ? any : usable.stream().filter(c -> c.node == holder).findAny().orElse(usual);
+    Collections.shuffle(usable, ThreadLocalRandom.current());
+    Connection chosen = Collections.max(usable, Comparator.comparing(Connection::fit).thenComparing(c -> c != failed)
+        .thenComparing(Connection::trusted).thenComparing(c -> c.node == holder).thenComparing(c -> failed == null && c == usual));
+    if (chosen.node != holder && (failed == null || failed == usual)) {
+      usual = chosen;
+    }
+    return chosen;
+  }
+
+  private static boolean serves(Connection connection, String idSpace) {
+    return idSpace.isEmpty() || connection.idSpace.isEmpty() || connection.idSpace.equals(idSpace);
+  }
+
+  /** Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again. */
+  String idSpace(boolean own) {
+    List<String> spaces = usable().stream().map(c -> c.idSpace).filter(space -> !space.isEmpty()).toList();
+    return own || spaces.isEmpty() || spaces.contains(firstIdSpace) ? firstIdSpace : spaces.get(0);
   }
 
   private List<Connection> usable() {
     if (closed) {
       throw WaybillException.invalid("the client is closed");
     }
-    List<Connection> greeted = connections.values().stream().filter(c -> c.node != 0 && !c.ended.isDone()).toList();
+    List<Connection> greeted = endpoints.stream().map(Endpoint::current).filter(Objects::nonNull).toList();
     if (cluster == null && !greeted.isEmpty()) {
       choose(greeted);
     }
     for (Connection c : greeted) {
       if (c.cluster.equals(cluster)) {
-        failures.remove(c.address);
+        if (firstIdSpace.isEmpty() && !c.idSpace.isEmpty()) {
+          firstIdSpace = c.idSpace;
+        }
         byNode.put(c.node, c);
       } else {
         c.close(new WaybillException(Code.REFUSED, c.address + " belongs to cluster " + c.cluster + ", not " + cluster));
@@ -122,7 +126,7 @@ final class Nodes {
     }
     List<Connection> usable = greeted.stream().filter(c -> c.cluster.equals(cluster)).toList();
     if (usable.isEmpty()) {
-      var all = List.copyOf(failures.values());
+      var all = endpoints.stream().map(endpoint -> endpoint.failure).filter(Objects::nonNull).toList();
       boolean lasts = all.size() == endpoints.size() && all.stream().allMatch(f -> !f.passes());
       String reasons = all.isEmpty() ? "none has answered yet" : String.join("; ", all.stream().limit(3).map(Exception::getMessage).toList());
       throw new WaybillException(lasts ? all.get(0).code() : Code.UNAVAILABLE, "no node can be used: " + reasons);
@@ -152,9 +156,20 @@ final class Nodes {
     throw WaybillException.unavailable("most of the listed nodes do not answer, and may be another cluster: start them, or " + ADVICE);
   }
 
-  /** Makes a call once, and keeps its hint. */
-  Answer send(Connection connection, Call.Builder call, long patience) {
-    Answer answer = connection.call(call.setHint(endpoints.size() > 1), patience);
+  /** Sends a call once. If this throws, it was not sent. */
+  Connection.Sent send(Connection connection, Call.Builder call, Deadline deadline) {
+    if (deadline.left() == 0) {
+      throw deadline.ended();
+    }
+    if (connection.ended.isDone()) {
+      throw WaybillException.unavailable("the connection to " + connection.address + " has ended");
+    }
+    return connection.send(call.setHint(endpoints.size() > 1).setTimeoutMs(Deadline.millis(deadline.left())), deadline.patience());
+  }
+
+  /** Waits for a call's answer, and keeps its hint. */
+  Answer await(Connection.Sent sent, Deadline deadline) {
+    Answer answer = sent.connection().await(sent, deadline);
     if (answer.hasHint()) {
       hints.learn(answer.getHint());
     }
@@ -165,9 +180,8 @@ final class Nodes {
   Answer ask(Deadline deadline, ByteString key, Call.Builder call) {
     for (Connection connection = null; ; ) {
       try {
-        connection = pick(key, connection);
-        long patience = deadline.patience();
-        return send(connection, call.setTimeoutMs(Deadline.millis(patience)), patience);
+        connection = pick(key, connection, call.hasStatus() && !call.getStatus().getId().startsWith(GENERATED) ? idSpace(true) : "");
+        return await(send(connection, call, deadline), deadline);
       } catch (WaybillException failure) {
         if (!failure.passes() || !deadline.backOff()) {
           throw failure;
@@ -181,7 +195,7 @@ final class Nodes {
   }
 
   Outcome status(String id, Deadline deadline) {
-    var status = ask(deadline, null, Call.newBuilder().setStatus(Kv.TxnStatusRequest.newBuilder().setId(id))).getStatus();
+    var status = ask(deadline, null, Call.newBuilder().setStatus(Kv.TxnStatusRequest.newBuilder().setIdBytes(Bytes.of(id).data))).getStatus();
     return new Outcome(Outcome.State.valueOf(status.getState().name()), status.getTimestamp(), status.getKnownSince());
   }
 }

@@ -8,41 +8,46 @@ import waybill.v1.BatchOuterClass.Step;
 
 /** An interactive transaction as one node has it. The node keeps its snapshot and locks, and says when to run again. */
 final class Session {
+  static final String ENDED = "the transaction has ended: use it only inside its function";
+
   final Nodes nodes;
   final Deadline deadline;
   final boolean readOnly;
+  /** Until the first step, the one that the last session has left, or null. */
   private Connection connection;
   /** That of the first step, or zero if nothing is open at the node. */
   private long id;
+  private boolean over;
 
-  Session(Nodes nodes, Deadline deadline, boolean readOnly) {
+  private Session(Nodes nodes, Deadline deadline, boolean readOnly, Connection failed) {
     this.nodes = nodes;
     this.deadline = deadline;
     this.readOnly = readOnly;
+    connection = failed;
   }
 
-  <T> Committed<T> run(Function<? super Transaction, ? extends T> function) {
+  static <T> Committed<T> run(Nodes nodes, Deadline deadline, boolean readOnly, Function<? super Transaction, ? extends T> function) {
+    var session = new Session(nodes, deadline, readOnly, null);
     try {
       while (true) {
-        var tx = new Transaction(this);
+        var tx = new Transaction(session);
         try {
-          T value = function.apply(tx);
-          return new Committed<>(value, tx.commit());
+          return tx.commit(function.apply(tx));
         } catch (RuntimeException thrown) {
           if (!tx.again) {
-            moveOn(tx.failure, thrown);
+            session = session.moveOn(tx.failure, thrown);
           }
         } finally {
           tx.end();
         }
       }
     } finally {
-      abandon();
+      session.abandon();
     }
   }
 
-  /** Makes ready to begin anew at another node, unless that would be in vain. */
-  private void moveOn(WaybillException failure, RuntimeException thrown) {
+  /** Begins anew at another node, unless that would be in vain. */
+  private Session moveOn(WaybillException failure, RuntimeException thrown) {
     if (failure == null || !failure.passes() && failure.code() != Code.ABORTED) {
       throw thrown;
     }
@@ -50,29 +55,34 @@ final class Session {
     if (!deadline.backOff()) {
       throw failure.leavesDoubt() ? WaybillException.unavailable(failure.getMessage()) : failure;
     }
+    return new Session(nodes, deadline, readOnly, connection);
   }
 
   Answer step(Step.Builder step, ByteString key) {
-    var call = Call.newBuilder();
-    if (id != 0) {
-      return nodes.send(connection, call.setStep(step.setTransaction(id)), deadline.patience());
-    }
-    connection = nodes.pick(key, connection);
-    try {
-      return nodes.send(connection, call.setStep(step.setReadOnly(readOnly)).setTimeoutMs(Deadline.millis(deadline.left())), deadline.patience());
-    } finally {
-      id = call.getId();
-    }
+    return nodes.await(send(step, key), deadline);
   }
 
-  void abandon() {
-    if (id != 0) {
-      connection.send(Call.newBuilder().setStep(Step.newBuilder().setTransaction(id).setAbandon(true)), null);
+  private synchronized Connection.Sent send(Step.Builder step, ByteString key) {
+    if (over) {
+      throw WaybillException.invalid(ENDED);
     }
-    id = 0;
+    if (id != 0) {
+      return nodes.send(connection, Call.newBuilder().setStep(step.setTransaction(id)), deadline);
+    }
+    connection = nodes.pick(key, connection, "");
+    var first = nodes.send(connection, Call.newBuilder().setStep(step.setReadOnly(readOnly)), deadline);
+    id = first.id();
+    return first;
   }
 
-  void committed() {
-    id = 0;
+  synchronized void abandon() {
+    if (id != 0 && !over) {
+      connection.send(Call.newBuilder().setStep(Step.newBuilder().setTransaction(id).setAbandon(true)), 0);
+    }
+    over = true;
+  }
+
+  synchronized void committed() {
+    over = true;
   }
 }

@@ -16,6 +16,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,8 @@ final class Tls {
   private static final Pattern SERIAL = Pattern.compile("\\p{XDigit}+");
 
   private final Path dir;
+  /** The authorities as they were when this was made. */
+  private final X509TrustManager first;
   private final SSLContext context;
 
   /** Reads a directory from {@code waybill cert create}. */
@@ -49,19 +52,26 @@ final class Tls {
       var keyManagers = KeyManagerFactory.getInstance("SunX509");
       keyManagers.init(keys, name.toCharArray());
 
-      KeyStore authorities = emptyStore();
-      for (Certificate authority : certificates(dir.resolve("ca.crt"))) {
-        authorities.setCertificateEntry("authority " + authorities.size(), authority);
-      }
-      var trustManagers = TrustManagerFactory.getInstance("PKIX");
-      trustManagers.init(authorities);
-
-      var onlyNodes = new OnlyNodes((X509TrustManager) trustManagers.getTrustManagers()[0], dir);
+      first = authorities(dir);
+      var onlyNodes = new OnlyNodes(first, dir);
       context = SSLContext.getInstance("TLSv1.3");
       context.init(keyManagers.getKeyManagers(), new TrustManager[] {onlyNodes}, null);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException | IndexOutOfBoundsException unusable) {
       throw WaybillException.invalid(dir + " needs ca.crt, client.crt and client.key: " + unusable);
     }
+  }
+
+  private static X509TrustManager authorities(Path dir) throws IOException, GeneralSecurityException {
+    KeyStore authorities = emptyStore();
+    for (Certificate authority : certificates(dir.resolve("ca.crt"))) {
+      authorities.setCertificateEntry("authority " + authorities.size(), authority);
+    }
+    if (authorities.size() == 0) {
+      throw new IOException("ca.crt is empty");
+    }
+    var trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(authorities);
+    return (X509TrustManager) trustManagers.getTrustManagers()[0];
   }
 
   private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
@@ -76,7 +86,7 @@ final class Tls {
     }
   }
 
-  /** Gives a new socket TLS, and closes it within a second once its server's certificate is revoked. */
+  /** Gives a new socket TLS, and closes it within a second once its server's certificate is revoked, has expired or has lost its authority. */
   void secure(Channel socket) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(true);
@@ -87,17 +97,23 @@ final class Tls {
     socket.pipeline().addFirst(handler);
     handler.handshakeFuture().addListener(handshake -> {
       if (handshake.isSuccess()) {
-        var server = (X509Certificate) engine.getSession().getPeerCertificates()[0];
-        var checks = socket.eventLoop().scheduleWithFixedDelay(() -> closeIfRevoked(socket, server), 1, 1, TimeUnit.SECONDS);
+        var chain = Arrays.stream(engine.getSession().getPeerCertificates()).toArray(X509Certificate[]::new);
+        var checks = socket.eventLoop().scheduleWithFixedDelay(() -> closeUnlessTrusted(socket, chain), 1, 1, TimeUnit.SECONDS);
         socket.closeFuture().addListener(closed -> checks.cancel(false));
       }
     });
   }
 
-  private void closeIfRevoked(Channel socket, X509Certificate server) {
+  private void closeUnlessTrusted(Channel socket, X509Certificate[] chain) {
+    X509TrustManager present;
     try {
-      checkNotRevoked(server, dir);
-    } catch (CertificateException revoked) {
+      present = authorities(dir);
+    } catch (IOException | GeneralSecurityException beingReplaced) {
+      present = first;
+    }
+    try {
+      new OnlyNodes(present, dir).checkServerTrusted(chain, "UNKNOWN"); // TLS 1.3 names no key exchange.
+    } catch (CertificateException untrusted) {
       socket.pipeline().firstContext().close(); // gRPC's handler would wait for its streams to end.
     }
   }

@@ -5,49 +5,56 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Step;
 import waybill.v1.Kv;
 
-/** One run of a transaction's function. It reads one snapshot, and sees its own writes. */
+/** One run of a transaction's function. It reads one snapshot, and sees its own writes. Threads that share it take turns. */
 public final class Transaction extends Writer<Transaction> {
-  /** Whatever the function makes of a failure, the run cannot commit after it. */
-  WaybillException failure;
-  boolean again;
+  /**
+   * Whatever the function makes of a failure, the run cannot commit after it. Only a failure that is noted here can lead to
+   * another run, and a commit notes one only on proof that it has not applied.
+   */
+  volatile WaybillException failure;
+  volatile boolean again;
 
   private final Session session;
   private final List<Kv.TxnRequest.Write> unsent = new ArrayList<>();
+  private final AtomicInteger underWay = new AtomicInteger();
   private ByteString firstWritten;
   private String id = "";
-  private boolean ended;
+  private volatile boolean ended;
 
   Transaction(Session session) {
     this.session = session;
   }
 
   public Optional<Row> get(Bytes key) {
-    return getMany(List.of(key)).get(0);
+    return call(() -> read(List.of(key), false).get(0));
   }
 
   public Optional<Row> get(String key) {
-    return get(Bytes.of(key));
+    return call(() -> read(List.of(Bytes.of(key)), false).get(0));
   }
 
   /** Queues for the key, so that transactions that write it take turns instead of running again. */
   public Optional<Row> getForUpdate(Bytes key) {
-    return getManyForUpdate(List.of(key)).get(0);
+    return call(() -> read(List.of(key), true).get(0));
   }
 
   public Optional<Row> getForUpdate(String key) {
-    return getForUpdate(Bytes.of(key));
+    return call(() -> read(List.of(Bytes.of(key)), true).get(0));
   }
 
   public List<Optional<Row>> getMany(List<Bytes> keys) {
-    return read(keys, false);
+    return call(() -> read(keys, false));
   }
 
   public List<Optional<Row>> getManyForUpdate(List<Bytes> keys) {
-    return read(keys, true);
+    return call(() -> read(keys, true));
   }
 
   private List<Optional<Row>> read(List<Bytes> keys, boolean forUpdate) {
@@ -56,11 +63,15 @@ public final class Transaction extends Writer<Transaction> {
   }
 
   public List<Row> scan(Span span) {
-    return scan(Scan.of(span));
+    return call(() -> rows(Scan.of(span)));
   }
 
   /** A scan that reaches its limit has read only as far as its last row. */
-  public synchronized List<Row> scan(Scan scan) {
+  public List<Row> scan(Scan scan) {
+    return call(() -> rows(scan));
+  }
+
+  private List<Row> rows(Scan scan) {
     var rows = new ArrayList<Row>();
     for (Kv.ScanRequest next = scan.request; next != null; ) {
       Answer page = step(Step.newBuilder().setScan(next), next.getSpan().getFrom());
@@ -71,70 +82,83 @@ public final class Transaction extends Writer<Transaction> {
   }
 
   @Override
-  synchronized Transaction write(Kv.TxnRequest.Write.Builder write) {
-    check();
-    if (session.readOnly || write.getKey().isEmpty()) {
-      failure = WaybillException.invalid(session.readOnly ? "the transaction is read-only; use update to write" : "a key cannot be empty");
-      throw failure;
-    }
-    unsent.add(write.build());
-    firstWritten = Objects.requireNonNullElse(firstWritten, write.getKey());
-    return this;
+  Transaction write(Supplier<Kv.TxnRequest.Write.Builder> make) {
+    return call(() -> {
+      Kv.TxnRequest.Write write = make.get().build();
+      if (session.readOnly || write.getKey().isEmpty()) {
+        throw WaybillException.invalid(session.readOnly ? "the transaction is read-only; use update to write" : "a key cannot be empty");
+      }
+      unsent.add(write);
+      firstWritten = Objects.requireNonNullElse(firstWritten, write.getKey());
+      return this;
+    });
   }
 
-  private void check() {
-    if (ended) {
-      throw WaybillException.invalid("the transaction has ended: use it only inside its function");
+  /** Goes around all of each call that the function makes, from the checks of its arguments on. */
+  private <T> T call(Supplier<T> body) {
+    underWay.incrementAndGet();
+    try {
+      if (ended) {
+        throw WaybillException.invalid(Session.ENDED);
+      }
+      return inTurn(body);
+    } finally {
+      underWay.decrementAndGet();
     }
+  }
+
+  private synchronized <T> T inTurn(Supplier<T> body) {
     if (failure != null) {
       throw failure;
     }
+    try {
+      return body.get();
+    } catch (WaybillException failed) {
+      failure = failed;
+      throw failed;
+    } catch (RuntimeException | Error own) {
+      failure = WaybillException.invalid("the transaction cannot commit, since one of its calls was ended by " + own);
+      throw own;
+    }
   }
 
-  private synchronized Answer step(Step.Builder step, ByteString key) {
-    check();
+  private Answer step(Step.Builder step, ByteString key) {
     if (step.getName().isEmpty()) {
       step.addAllWrites(unsent);
       unsent.clear();
     }
-    try {
-      Answer answer = session.step(step, key);
-      again = answer.getAgain();
-      if (again) {
-        throw new WaybillException(Code.CONFLICT, "what the transaction read has changed, so it will run again");
-      }
-      id = answer.getTxnId().isEmpty() ? id : answer.getTxnId();
-      return answer;
-    } catch (WaybillException failed) {
-      failure = failed;
-      throw failed;
+    Answer answer = session.step(step, key);
+    again = answer.getAgain();
+    if (again) {
+      throw new WaybillException(Code.CONFLICT, "what the transaction read has changed, so it will run again");
     }
+    id = answer.getTxnId().isEmpty() ? id : answer.getTxnId();
+    return answer;
   }
 
-  synchronized long commit() {
-    check();
-    if (firstWritten != null && id.isEmpty()) {
-      step(Step.newBuilder().setName(firstWritten), firstWritten);
+  <T> Committed<T> commit(T value) {
+    end();
+    if (underWay.get() > 0 || value instanceof Future<?> work && !work.isDone()) {
+      throw WaybillException.invalid("the transaction's function returned while some of its work was under way; wait for its threads");
     }
+    inTurn(() -> firstWritten != null && id.isEmpty() ? step(Step.newBuilder().setName(firstWritten), firstWritten) : null);
     long timestamp;
     try {
       timestamp = step(Step.newBuilder().setCommit(true), null).getTimestamp();
-    } catch (WaybillException lost) {
-      if (firstWritten == null || !lost.leavesDoubt()) {
-        throw lost;
+      session.committed();
+    } catch (WaybillException failed) {
+      if (firstWritten == null || !failed.leavesDoubt()) {
+        failure = failed;
+        throw failed;
       }
       session.abandon();
-      return settle(lost);
-    } finally {
-      ended = true;
+      timestamp = settle(failed);
     }
-    session.committed();
-    return timestamp != 0 ? timestamp : session.nodes.now(session.deadline);
+    return new Committed<>(value, timestamp != 0 ? timestamp : session.nodes.now(session.deadline));
   }
 
   /** Asking aborts the run unless it has committed, so the answer is final. */
   private long settle(WaybillException lost) {
-    failure = null; // Nothing runs again while the outcome is unknown.
     Outcome outcome;
     try {
       outcome = session.nodes.status(id, session.deadline);
@@ -144,11 +168,14 @@ public final class Transaction extends Writer<Transaction> {
     if (outcome.state() == Outcome.State.COMMITTED) {
       return outcome.timestamp();
     }
+    if (outcome.state() != Outcome.State.ABORTED) {
+      throw WaybillException.unknownOutcome(id, lost);
+    }
     failure = WaybillException.unavailable("the transaction did not commit: " + lost.getMessage());
     throw failure;
   }
 
-  synchronized void end() {
+  void end() {
     ended = true;
   }
 }

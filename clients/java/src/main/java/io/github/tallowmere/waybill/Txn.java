@@ -2,6 +2,7 @@ package io.github.tallowmere.waybill;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import waybill.v1.Kv;
 
 /** A one-shot transaction, for {@link Client#exec}. Its writes apply only if every condition holds. */
@@ -9,10 +10,14 @@ public final class Txn extends Writer<Txn> {
   /** What it did: its gets as they were just before, and the new value of each add. */
   public record Result(String id, long timestamp, List<Optional<Row>> gets, List<Long> counters) {}
 
-  final Kv.TxnRequest.Builder request = Kv.TxnRequest.newBuilder();
+  private final Kv.TxnRequest.Builder request = Kv.TxnRequest.newBuilder();
+
+  synchronized Kv.TxnRequest request() {
+    return request.build();
+  }
 
   /** Gives it an ID of your own. A repeat under the same ID returns the first outcome. */
-  public Txn id(String id) {
+  public synchronized Txn id(String id) {
     if (id.isEmpty()) {
       throw WaybillException.invalid("a transaction ID cannot be empty; leave it out for a random one");
     }
@@ -20,7 +25,7 @@ public final class Txn extends Writer<Txn> {
     return this;
   }
 
-  public Txn ifEquals(Bytes key, Bytes value) {
+  public synchronized Txn ifEquals(Bytes key, Bytes value) {
     request.addConditionsBuilder().setKey(key.data).setValue(value.data);
     return this;
   }
@@ -29,7 +34,7 @@ public final class Txn extends Writer<Txn> {
     return ifEquals(Bytes.of(key), Bytes.of(value));
   }
 
-  public Txn ifAbsent(Bytes key) {
+  public synchronized Txn ifAbsent(Bytes key) {
     request.addConditionsBuilder().setKey(key.data).setAbsent(true);
     return this;
   }
@@ -38,7 +43,7 @@ public final class Txn extends Writer<Txn> {
     return ifAbsent(Bytes.of(key));
   }
 
-  public Txn get(Bytes key) {
+  public synchronized Txn get(Bytes key) {
     request.addGets(key.data);
     return this;
   }
@@ -48,8 +53,8 @@ public final class Txn extends Writer<Txn> {
   }
 
   @Override
-  Txn write(Kv.TxnRequest.Write.Builder write) {
-    request.addWrites(write);
+  synchronized Txn write(Supplier<Kv.TxnRequest.Write.Builder> write) {
+    request.addWrites(write.get());
     return this;
   }
 }

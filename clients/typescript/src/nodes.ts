@@ -1,0 +1,77 @@
+/** A node that has a request speaks every 400 ms, so after this long it has missed two beats. */
+const quietMs = 900;
+const probeMs = 1000;
+/** A node that answers, but is not ready, is passed over for this long. It may yet be the only one that can serve. */
+const grudgeMs = 10_000;
+
+/** One listed node, and what is known of it. */
+export class Node {
+  /** It last answered for another cluster. */
+  stray = false;
+  /** Since when it is passed over. */
+  lostAt?: number;
+  /** Since when it has owed a sign of life. */
+  askedAt?: number;
+  probing = false;
+
+  constructor(readonly url: URL) {}
+}
+
+/** Judges the nodes by their beats and answers. All calls go to one for as long as that serves. */
+export class Nodes {
+  readonly all: Node[];
+  current: Node;
+
+  constructor(
+    urls: URL[],
+    private readonly send: typeof fetch,
+  ) {
+    this.all = urls.map((url) => new Node(url));
+    this.current = this.all[0]!;
+  }
+
+  /** Returns the node for a request that is sent now. */
+  pick(): Node {
+    this.current.askedAt ??= performance.now();
+    return this.current;
+  }
+
+  heard(node: Node): void {
+    node.askedAt = node.lostAt = undefined;
+  }
+
+  /** A request has ended for its caller's reasons. That counts against the node only if it is silent, however short the calls were. */
+  givenUp(node: Node): void {
+    if (node.askedAt !== undefined && performance.now() - node.askedAt > quietMs) this.lost(node);
+  }
+
+  lost(node: Node): void {
+    [node.askedAt, node.lostAt] = [undefined, performance.now()];
+    this.leave(node);
+  }
+
+  /** Calls that fail together move on by one node, not by one each. */
+  leave(node: Node): void {
+    if (node !== this.current) return;
+    const after = this.all.indexOf(node) + 1;
+    const inTurn = [...this.all.slice(after), ...this.all.slice(0, after)];
+    this.current = inTurn.find((next) => next.lostAt === undefined) ?? inTurn[0]!;
+    for (const passed of inTurn.slice(0, inTurn.indexOf(this.current))) void this.probe(passed);
+  }
+
+  /** Finds out whether a node is back, at no call's expense. */
+  private async probe(node: Node): Promise<void> {
+    if (node.probing) return;
+    node.probing = true;
+    try {
+      const response = await this.send(new URL("/ready", node.url), { redirect: "manual", signal: AbortSignal.timeout(probeMs) });
+      const forgiven = response.ok || performance.now() - (node.lostAt ?? 0) > grudgeMs;
+      if (forgiven) node.lostAt = undefined;
+      await response.text();
+    } catch {
+      // It is still lost.
+    } finally {
+      node.probing = false;
+    }
+  }
+}

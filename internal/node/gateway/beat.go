@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// beatEvery is how often a node with nothing to say shows that it is there.
+	beatEvery = 400 * time.Millisecond
+	// beatsHeader asks for beats over HTTP. They take the answer's status, so the caller must go by its body alone.
+	beatsHeader = "Waybill-Beats"
+)
+
+// cutOff reports whether half of the cluster or more is silent, so that another node is likely to serve a caller better.
+func (s *service) cutOff() bool {
+	s.counting.Do(func() {
+		node := s.db.Router().Node()
+		if node == nil {
+			return
+		}
+		stores, heard := node.Members.Stores(), 0
+		for _, store := range stores {
+			if store == node.Self || node.Members.Live(store) {
+				heard++
+			}
+		}
+		s.inMinority.Store(2*heard <= len(stores))
+	})
+	return s.inMinority.Load()
+}
+
+// beatingWriter sends spaces until its answer begins, so that its caller can tell a request that is slow to arrive, or
+// waits its turn, from a node that is lost.
+type beatingWriter struct {
+	http.ResponseWriter
+	// header is the handler's, since a beat may be sending the real one.
+	header http.Header
+
+	mu             sync.Mutex
+	timer          *time.Timer
+	beaten, halted bool
+}
+
+func (s *service) beating(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(beatsHeader) == "" {
+			next(w, r)
+			return
+		}
+		b := &beatingWriter{ResponseWriter: w, header: http.Header{}}
+		b.mu.Lock()
+		b.timer = time.AfterFunc(beatEvery, func() { b.beat(s.cutOff()) })
+		b.mu.Unlock()
+		defer r.Body.Close() // In full duplex, the server leaves the rest of the body to the handler.
+		defer b.halt()
+		next(b, r)
+	}
+}
+
+func (b *beatingWriter) beat(skip bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.halted {
+		return
+	}
+	defer b.timer.Reset(beatEvery)
+	if skip {
+		return
+	}
+	conn := http.NewResponseController(b.ResponseWriter)
+	if !b.beaten {
+		b.beaten = true
+		_ = conn.EnableFullDuplex() // It fails only without a connection.
+		setJSON(b.ResponseWriter.Header())
+	}
+	writePulse(b.ResponseWriter)
+	_ = conn.Flush() // It fails only if the caller has gone.
+}
+
+// halt ends the beats, and reports whether there was one.
+func (b *beatingWriter) halt() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.halted = true
+	b.timer.Stop()
+	return b.beaten
+}
+
+func (b *beatingWriter) Header() http.Header { return b.header }
+
+// WriteHeader must come before any Write.
+func (b *beatingWriter) WriteHeader(status int) {
+	if beaten := b.halt(); !beaten {
+		maps.Copy(b.ResponseWriter.Header(), b.header)
+		b.ResponseWriter.WriteHeader(status)
+	}
+}
+
+// Unwrap is for http.ResponseController.
+func (b *beatingWriter) Unwrap() http.ResponseWriter { return b.ResponseWriter }

@@ -1,0 +1,133 @@
+//go:build clients
+
+package clients
+
+import (
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// This file has the scenes in which a program's own doings meet a run of its transaction.
+
+// once is an update whose function must not run again.
+func (s *stage) once(body func(*run) error) error {
+	runs := 0
+	_, err := s.transact("update", func(r *run) error {
+		runs++
+		require.Equal(s, 1, runs, "the function ran again")
+		return body(r)
+	})
+	return err
+}
+
+func (s *stage) requireNoRows() {
+	s.Helper()
+	for row, err := range s.cluster.db.Scan(s.Context(), s.span()) {
+		require.NoError(s, err)
+		require.Fail(s, "a write was applied", "%s", row.Key)
+	}
+}
+
+func (s *stage) requireCancelled(err error) {
+	s.Helper()
+	f, ok := errors.AsType[*failure](err)
+	require.True(s, ok && f.message == cancellation, "the cancellation did not come out: %v", err)
+}
+
+// holdMarked keeps marked requests in the proxy until the scene ends. seen is closed at the first.
+func (s *stage) holdMarked() (seen <-chan struct{}) {
+	arrived := make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(arrived) })
+	s.net.setFilter(func(_ *link, request bool, data []byte) bool {
+		if request && isMarked(data) {
+			arrive()
+			<-s.Context().Done()
+		}
+		return true
+	})
+	return arrived
+}
+
+// markedKey is a key by which a proxy knows a read. In base64, the mark must begin at a multiple of three bytes.
+func (s *stage) markedKey() []byte { return s.key("xxx"[len(s.prefix)%3:] + string(marked)) }
+
+// Bug 1312.
+func caughtFailure(s *stage) {
+	for _, call := range [][]any{{"bad", "put"}, {"bad", "get"}, {"bad", "scan"}, {"get", make([]byte, 5000)}} {
+		err := s.once(func(r *run) error {
+			_ = r.Put(s.key("a"), marked)
+			got, err := r.ask(append([]any{"try"}, call...)...)
+			require.Equal(s, []string{"caught"}, got)
+			return err
+		})
+		require.Equal(s, "invalid", codeOf(err), call[:1])
+	}
+	s.requireNoRows()
+}
+
+// Bug 1306.
+func manyThreads(s *stage) {
+	const workers, rows = 16, 1000
+	_, err := s.transact("update", func(r *run) error {
+		r.say("fan", s.key("a"), workers, rows)
+		_, err := r.read("get", s.key("b"))
+		return err
+	})
+	require.NoError(s, err)
+	require.Equal(s, []string{strconv.Itoa(workers * rows)}, s.ok("count", s.key("")))
+}
+
+// The function returns while another thread or task is in a read, after which that would write.
+func strayCall(s *stage) {
+	s.hurry() // The Go client waits for the read to end.
+	seen := s.holdMarked()
+	err := s.once(func(r *run) error {
+		_ = r.Put(s.key("a"), nil)
+		r.say("stray", s.markedKey())
+		<-seen
+		return nil
+	})
+	require.Equal(s, "invalid", codeOf(err), err)
+	s.requireNoRows()
+}
+
+// Bug 1305.
+func cancelledRead(s *stage) {
+	seen := s.holdMarked()
+	s.requireCancelled(s.once(func(r *run) error {
+		go func() {
+			<-seen
+			r.say("cancel")
+		}()
+		_ = r.Put(s.key("a"), nil)
+		_, err := r.read("get", s.markedKey())
+		return err
+	}))
+	s.requireNoRows()
+}
+
+// Bug 1305.
+func cancelledCommit(s *stage) {
+	var sent atomic.Bool
+	s.net.setFilter(func(_ *link, request bool, data []byte) bool {
+		if request && isMarked(data) {
+			sent.Store(true)
+		}
+		return request || !sent.Load()
+	})
+	s.requireCancelled(s.once(func(r *run) error {
+		go func() {
+			for s.Context().Err() == nil && s.stored("a") == nil {
+				time.Sleep(time.Millisecond)
+			}
+			r.say("cancel")
+		}()
+		return r.Put(s.key("a"), marked)
+	}))
+	require.Len(s, s.versions("a"), 1)
+}
