@@ -1217,7 +1217,9 @@ type Flaw struct {
 	Span    *Span  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// The newest chain at that time.
-	NewestChain   uint32 `protobuf:"varint,4,opt,name=newest_chain,json=newestChain,proto3" json:"newest_chain,omitempty"`
+	NewestChain uint32 `protobuf:"varint,4,opt,name=newest_chain,json=newestChain,proto3" json:"newest_chain,omitempty"`
+	// The objects may be sound, but the link lacks rows that the cluster had. Neither it nor any later link of its chain counts.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1280,13 @@ func (x *Flaw) GetNewestChain() uint32 {
 		return x.NewestChain
 	}
 	return 0
+}
+
+func (x *Flaw) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // Pin keeps a chain that a job is using from expiring.
@@ -2027,12 +2036,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\bfull_end\x18\x04 \x01(\x06R\afullEnd\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"~\n" +
+	"incomplete\"\x9e\x01\n" +
 	"\x04Flaw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12'\n" +
 	"\x04span\x18\x02 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12!\n" +
-	"\fnewest_chain\x18\x04 \x01(\rR\vnewestChain\"]\n" +
+	"\fnewest_chain\x18\x04 \x01(\rR\vnewestChain\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"]\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +

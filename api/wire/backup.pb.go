@@ -581,7 +581,9 @@ type CompactCheckpoint struct {
 	// The names that the job has found taken after it sent a manifest there.
 	Published []string `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
 	// An expiry may have given up a time, or deleted a file.
-	TookEffect    bool `protobuf:"varint,4,opt,name=took_effect,json=tookEffect,proto3" json:"took_effect,omitempty"`
+	TookEffect bool `protobuf:"varint,4,opt,name=took_effect,json=tookEffect,proto3" json:"took_effect,omitempty"`
+	// By chain, the job that wrote the first link of each that the expiry has given up. That manifest may go before its objects do.
+	GivenUp       map[uint32]uint64 `protobuf:"bytes,5,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +644,13 @@ func (x *CompactCheckpoint) GetTookEffect() bool {
 		return x.TookEffect
 	}
 	return false
+}
+
+func (x *CompactCheckpoint) GetGivenUp() map[uint32]uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
 }
 
 // ScheduleRow is a row of the system table of schedules.
@@ -1460,16 +1469,20 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
 	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
 	"\x06bottom\x18\x05 \x01(\bR\x06bottom\x12\x12\n" +
-	"\x04join\x18\x06 \x01(\bR\x04join\"\xe8\x01\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\"\xed\x02\n" +
 	"\x11CompactCheckpoint\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12C\n" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x12\x1c\n" +
 	"\tpublished\x18\x03 \x03(\tR\tpublished\x12\x1f\n" +
 	"\vtook_effect\x18\x04 \x01(\bR\n" +
-	"tookEffect\x1a9\n" +
+	"tookEffect\x12G\n" +
+	"\bgiven_up\x18\x05 \x03(\v2,.waybill.wire.CompactCheckpoint.GivenUpEntryR\agivenUp\x1a9\n" +
 	"\vStagedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fGivenUpEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd7\x02\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
@@ -1565,7 +1578,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*TryStorageRequest)(nil),   // 0: waybill.wire.TryStorageRequest
 	(*TryStorageResponse)(nil),  // 1: waybill.wire.TryStorageResponse
@@ -1587,65 +1600,67 @@ var file_api_wire_backup_proto_goTypes = []any{
 	nil,                         // 17: waybill.wire.ExportSpansResponse.ImportsEntry
 	nil,                         // 18: waybill.wire.BackupCheckpoint.WithoutEntry
 	nil,                         // 19: waybill.wire.CompactCheckpoint.StagedEntry
-	(*chainpb.Span)(nil),        // 20: waybill.chain.Span
-	(*chainpb.Fingerprint)(nil), // 21: waybill.chain.Fingerprint
-	(*chainpb.Manifest)(nil),    // 22: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 23: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 24: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 25: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 26: waybill.chain.Ref
-	(*Mirror)(nil),              // 27: waybill.wire.Mirror
-	(*chainpb.Pin)(nil),         // 28: waybill.chain.Pin
-	(*chainpb.Setup)(nil),       // 29: waybill.chain.Setup
-	(*StandbyCheckpoint)(nil),   // 30: waybill.wire.StandbyCheckpoint
-	(*chainpb.Tip)(nil),         // 31: waybill.chain.Tip
+	nil,                         // 20: waybill.wire.CompactCheckpoint.GivenUpEntry
+	(*chainpb.Span)(nil),        // 21: waybill.chain.Span
+	(*chainpb.Fingerprint)(nil), // 22: waybill.chain.Fingerprint
+	(*chainpb.Manifest)(nil),    // 23: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 24: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 25: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 26: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 27: waybill.chain.Ref
+	(*Mirror)(nil),              // 28: waybill.wire.Mirror
+	(*chainpb.Pin)(nil),         // 29: waybill.chain.Pin
+	(*chainpb.Setup)(nil),       // 30: waybill.chain.Setup
+	(*StandbyCheckpoint)(nil),   // 31: waybill.wire.StandbyCheckpoint
+	(*chainpb.Tip)(nil),         // 32: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	20, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	21, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
 	10, // 2: waybill.wire.ExportSpansResponse.tiles:type_name -> waybill.wire.ExportTile
 	17, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
-	21, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
+	22, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
 	4,  // 5: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	22, // 6: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	23, // 6: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
 	18, // 7: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
-	20, // 8: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	23, // 9: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	21, // 8: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	24, // 9: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
 	19, // 10: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	24, // 11: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	25, // 12: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	25, // 13: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	20, // 14: waybill.wire.ExportTile.span:type_name -> waybill.chain.Span
-	20, // 15: waybill.wire.ExportTile.introduced:type_name -> waybill.chain.Span
-	26, // 16: waybill.wire.ExportTile.refs:type_name -> waybill.chain.Ref
-	23, // 17: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	27, // 18: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
-	21, // 19: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
-	20, // 20: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	20, // 21: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	12, // 22: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	28, // 23: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	21, // 24: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
-	29, // 25: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
-	30, // 26: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
-	20, // 27: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	16, // 28: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	31, // 29: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	2,  // 30: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	7,  // 31: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	7,  // 32: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	0,  // 33: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
-	11, // 34: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	4,  // 35: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 36: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 37: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	1,  // 38: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
-	12, // 39: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	35, // [35:40] is the sub-list for method output_type
-	30, // [30:35] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 11: waybill.wire.CompactCheckpoint.given_up:type_name -> waybill.wire.CompactCheckpoint.GivenUpEntry
+	25, // 12: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	26, // 13: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	26, // 14: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	21, // 15: waybill.wire.ExportTile.span:type_name -> waybill.chain.Span
+	21, // 16: waybill.wire.ExportTile.introduced:type_name -> waybill.chain.Span
+	27, // 17: waybill.wire.ExportTile.refs:type_name -> waybill.chain.Ref
+	24, // 18: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	28, // 19: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
+	22, // 20: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
+	21, // 21: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	21, // 22: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	12, // 23: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	29, // 24: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	22, // 25: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
+	30, // 26: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
+	31, // 27: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
+	21, // 28: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	16, // 29: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	32, // 30: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 31: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 32: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 33: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 34: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	11, // 35: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 36: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 37: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 38: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 39: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	12, // 40: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	36, // [36:41] is the sub-list for method output_type
+	31, // [31:36] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1661,7 +1676,7 @@ func file_api_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

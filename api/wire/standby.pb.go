@@ -34,8 +34,10 @@ type StandbyPolicy struct {
 	// Unless the job was undone, the time at which it was promoted.
 	Promoted uint64 `protobuf:"fixed64,5,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	// The latest order, and why it was refused.
-	Order         *api.PromoteStandbyRequest `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
-	Refusal       *api.Error                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Order   *api.PromoteStandbyRequest `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
+	Refusal *api.Error                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Set with promoted, from protocol 6 on: the order whose terms were met.
+	Obeyed        *api.PromoteStandbyRequest `protobuf:"bytes,8,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *StandbyPolicy) GetRefusal() *api.Error {
 	return nil
 }
 
+func (x *StandbyPolicy) GetObeyed() *api.PromoteStandbyRequest {
+	if x != nil {
+		return x.Obeyed
+	}
+	return nil
+}
+
 // StandbyCheckpoint is how far a standby has followed its chain.
 type StandbyCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +147,9 @@ type StandbyCheckpoint struct {
 	Promoting bool       `protobuf:"varint,9,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	Problem   *api.Error `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Set with promoting: where the cluster's own times begin.
-	OwnFrom       uint64 `protobuf:"fixed64,11,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	OwnFrom uint64 `protobuf:"fixed64,11,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	// Set with promoting: the order whose terms were met.
+	Obeyed        *api.PromoteStandbyRequest `protobuf:"bytes,20,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +261,13 @@ func (x *StandbyCheckpoint) GetOwnFrom() uint64 {
 	return 0
 }
 
+func (x *StandbyCheckpoint) GetObeyed() *api.PromoteStandbyRequest {
+	if x != nil {
+		return x.Obeyed
+	}
+	return nil
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +327,7 @@ var File_api_wire_standby_proto protoreflect.FileDescriptor
 
 const file_api_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xe5\x01\n" +
+	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xa0\x02\n" +
 	"\rStandbyPolicy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x12\x10\n" +
@@ -317,7 +335,8 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x1a\n" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
-	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\"\xde\x02\n" +
+	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
+	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\x99\x03\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -330,7 +349,8 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\tpromoting\x18\t \x01(\bR\tpromoting\x12+\n" +
 	"\aproblem\x18\n" +
 	" \x01(\v2\x11.waybill.v1.ErrorR\aproblem\x12\x19\n" +
-	"\bown_from\x18\v \x01(\x06R\aownFrom\"S\n" +
+	"\bown_from\x18\v \x01(\x06R\aownFrom\x129\n" +
+	"\x06obeyed\x18\x14 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +
@@ -363,15 +383,17 @@ var file_api_wire_standby_proto_goTypes = []any{
 var file_api_wire_standby_proto_depIdxs = []int32{
 	3, // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
 	4, // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
-	5, // 2: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
-	6, // 3: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
-	4, // 4: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
-	7, // 5: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	5, // 3: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
+	6, // 4: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
+	4, // 5: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
+	3, // 6: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	7, // 7: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_standby_proto_init() }

@@ -145,5 +145,5 @@ func (f folder) prune(ctx context.Context) (err error) {
 		return err
 	}
 	f.spareFrom = catalog[0].Last().Link - min(catalog[0].Last().Link, 900)
-	return archive.Prune(ctx, f, hlc.Max, hlc.Max, nil)
+	return archive.Prune(ctx, f, hlc.Max, hlc.Max, nil, archive.ReadBackHere(ctx, f))
 }

@@ -50,7 +50,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "an expiry reads back only the first of its bases",
-		[]edit{{"internal/backups/archive/expire.go", "string(chain.Hash(chain.Encode(c.Links[0].Manifest)))", "fmt.Sprint(c.Links[0].Job)"}},
+		[]edit{{"internal/backups/archive/proof.go", "string(chain.Hash(chain.Encode(l.Manifest)))", "l.Name()"}},
 		"./internal/backups/archive", "TestExpiryReadsBackEachBaseThatItWrites",
 	},
 	{
@@ -90,7 +90,7 @@ var chainBugs = []bug{
 	},
 	{
 		"B9", "an expiry gives up links without reading back what takes their place",
-		[]edit{{"internal/backups/archive/expire.go", "x.Check(c); err != nil", "x.Check(c); false"}},
+		[]edit{{"internal/backups/archive/proof.go", "p.readBack(c, links...); err != nil", "p.readBack(c, links...); false"}},
 		"./internal/jobs/restore", "TestExpiryGivesUpNothingUnlessWhatTakesItsPlaceReadsBack",
 	},
 	{

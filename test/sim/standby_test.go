@@ -160,13 +160,15 @@ func (w *standbyWatcher) feed(ctx context.Context) {
 	}
 }
 
-// N2, S1 to S6. The workload has aborted and held imports, purges and restores. Other seeds: -stage-seed.
+// N2, S1 to S6, B10. The workload has aborted and held imports, purges and restores. Other seeds: -stage-seed.
 func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 	d := newDice(*stageSeed + 1<<32)
 	onPreparedStage(t, 3, func(s stage) { s.limits, s.wildClocks, s.backsUpAll = tinyLimits(d), false, true }, func(primary stage) {
 		site := primary.secondSite(d)
 		defer site.close()
+		primary.fillRows("from before the standby")
 		first := primary.link(waybill.BackupOptions{}).End
+		site.ownLink() // An operator tries the new cluster's storage.
 		site.follow()
 		site.awaitApplied(first)
 		_, err := primary.db.SetBackupSchedule(primary.within(patience), waybill.BackupSchedule{URL: standbyURL, Every: time.Second, FullEvery: 5 * time.Second})
@@ -222,6 +224,9 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 		history := primary.versions(first, at)
 		require.Equal(t, history, site.versions(first, at))
 		site.requireTookOver(primary, at)
+		third := primary.secondSite(d)
+		defer third.close()
+		site.requireOwnBackupRestores(third)
 		site.compareReplicas()
 		counts := probe.Counts()
 		for name := range counts {

@@ -23,13 +23,16 @@ func TestExpiryDeletesNoManifestWithoutItsMarker(t *testing.T) {
 			kept = chain.LinksPrefix // The objects go, to make room.
 		}
 		before := names(t, store, kept)
+		if code == api.Code_DISK_FULL {
+			before = before[1:] // So does the first manifest, or the chain's times would still be listed.
+		}
 		server.SetFault(func(_ context.Context, call blobtest.Call) error {
 			if call.Op == blobtest.OpPutIfAbsent {
 				return api.Errorf(code, "no")
 			}
 			return nil
 		})
-		x := Expiry{Before: 40, Now: 100, Apply: true, Check: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil }}
+		x := Expiry{Before: 40, Now: 100, Apply: true, ReadBack: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil }}
 		_, err := x.Run(t.Context(), store)
 		require.True(t, api.HasCode(err, code), "%v: %v", code, err)
 		require.Equal(t, before, names(t, store, kept))

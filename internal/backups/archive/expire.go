@@ -27,32 +27,37 @@ type Expiry struct {
 	// Held may be nil.
 	Held Held
 	// GivingUp, unless nil, is called before a chain is marked.
-	GivingUp func() error
+	GivingUp func(chain.Chain) error
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
 	// gone is the numbers of the others.
 	Settled func(job uint64, kept chain.Catalog, gone []uint32) (bool, error)
 	// Keyless, unless nil, returns the chains that can get no base.
 	Keyless func(chain.Catalog) ([]uint32, error)
-	// Check reads back all that a chain's links hold. Nothing is given up unless what takes its place passes.
-	Check func(chain.Chain) error
+	// Nothing is given up unless what takes its place passes ReadBack.
+	ReadBack ReadBack
 	// Rebase stores a base at one of a chain's links, and publishes it if check passes. It fails with ALREADY_EXISTS
 	// if the place is no longer one for a base.
 	Rebase func(c *chain.Chain, link uint32, check func(base *chainpb.Manifest) error) error
 
-	// checked holds the hashes of the first manifests of the chains that have passed. One job may write several bases.
-	checked map[string]bool
+	proof prover
 }
 
-func (x Expiry) check(c chain.Chain) error {
-	first := string(chain.Hash(chain.Encode(c.Links[0].Manifest)))
-	if !x.Apply || x.checked[first] {
-		return nil
+// check fails unless a chain may take the place of others, or of its own early links. A preview reads no objects.
+func (x Expiry) check(ctx context.Context, chains ...chain.Chain) error {
+	for _, c := range chains {
+		err := c.Damage
+		if x.Apply {
+			err = x.proof.replaces(ctx, c, c.Links...)
+		}
+		if err != nil {
+			return errKept(c.Number, err)
+		}
 	}
-	if err := x.Check(c); err != nil {
-		return fmt.Errorf("older times are kept, because chain %d could not be read back: %w", c.Number, err)
-	}
-	x.checked[first] = true
 	return nil
+}
+
+func errKept(heir uint32, why error) error {
+	return fmt.Errorf("older times are kept, because chain %d could not be read back: %w", heir, why)
 }
 
 // Expired is what an Expiry did, or would do.
@@ -75,7 +80,7 @@ func (e *Expired) spare(number uint32) {
 // Run expires the backup in a store. A base takes space, so whatever can go without one goes first.
 func (x Expiry) Run(ctx context.Context, store blob.Store) (*Expired, error) {
 	result := &Expired{}
-	x.checked = map[string]bool{}
+	x.proof = newProver(store, x.ReadBack)
 	err := x.run(ctx, store, result)
 	for tries := 1; tries < attempts && api.HasCode(err, api.Code_ALREADY_EXISTS); tries++ {
 		err = x.run(ctx, store, result)
@@ -90,7 +95,14 @@ func (x Expiry) run(ctx context.Context, store blob.Store, result *Expired) erro
 	}
 	if x.Apply {
 		c := result.Kept.Find(place.Chain)
-		if err := x.Rebase(c, place.Link, func(base *chainpb.Manifest) error { return x.check(c.Rebased(base)) }); api.HasCode(err, api.Code_DISK_FULL) {
+		check := func(base *chainpb.Manifest) error {
+			rebased := c.Rebased(base)
+			if err := x.proof.readsBack(ctx, rebased, rebased.Links...); err != nil {
+				return errKept(c.Number, err)
+			}
+			return nil
+		}
+		if err := x.Rebase(c, place.Link, check); api.HasCode(err, api.Code_DISK_FULL) {
 			return fmt.Errorf("%d bytes were freed, but the early links of chain %d can only go once a copy of their last state is stored, "+
 				"which takes about as much as a full backup: %w", result.Bytes, c.Number, err)
 		} else if err != nil {
@@ -141,6 +153,9 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared, keyless)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
+		if err := x.checkOldestKept(s.catalog); err != nil {
+			return nil, err
+		}
 		place = &id
 	}
 	if place != nil && !x.Apply {
@@ -152,7 +167,15 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 	if x.BaseBefore != 0 && len(spared) > 0 && len(givenUp) == 0 {
 		return place, nil // A schedule tries again soon, and need not list every object each time.
 	}
-	return place, x.remove(ctx, store, s.catalog, slices.Concat(s.expired, givenUp), result)
+	return place, x.remove(ctx, store, s, slices.Concat(s.expired, givenUp), result)
+}
+
+// checkOldestKept fails if damage has cost the oldest time to keep. The times before it are then the nearest that are left.
+func (x Expiry) checkOldestKept(catalog chain.Catalog) error {
+	if cover, why := catalog.Cover(nil, x.Before, x.Before); cover == chain.Damaged {
+		return fmt.Errorf("older times are kept, because %s cannot be restored: %w", hlc.Format(min(x.Before, hlc.Max)), why)
+	}
+	return nil
 }
 
 // giveUp gives up the chains that are old enough and not in use. From then on no reader sees them.
@@ -162,10 +185,11 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 		grown := false
 		if !inUse.holdsAny(number) {
 			heirs, _ := catalog.Heirs(*catalog.Find(number), old)
-			for _, heir := range heirs {
-				if err := x.check(heir); err != nil {
-					return nil, nil, err
-				}
+			if err := x.checkOldestKept(catalog); err != nil {
+				return nil, nil, err
+			}
+			if err := x.check(ctx, heirs...); err != nil {
+				return nil, nil, err
 			}
 			// That may have taken hours.
 			if inUse, _, err = readPins(ctx, store, x.Now, x.Held); err != nil {
@@ -184,16 +208,34 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 			continue
 		}
 		if x.GivingUp != nil {
-			if err := x.GivingUp(); err != nil {
+			if err := x.GivingUp(*catalog.Find(number)); err != nil {
 				return nil, nil, err
 			}
 		}
-		// On storage that is full the chain's objects go first, and make room. Until it is marked, its readers meet damage.
-		if err := writeExpiredMarker(ctx, store, *catalog.Find(number)); err != nil && !api.HasCode(err, api.Code_DISK_FULL) {
+		if err := hide(ctx, store, *catalog.Find(number)); err != nil {
 			return nil, nil, err
 		}
 	}
 	return givenUp, spared, nil
+}
+
+// hide takes a chain's times out of the windows. On storage that is full, its marker can only follow its objects. Deleting the
+// manifests that it may start with needs no room, and until the marker is stored readers take it for damaged.
+func hide(ctx context.Context, store blob.Store, c chain.Chain) error {
+	if err := writeExpiredMarker(ctx, store, c); !api.HasCode(err, api.Code_DISK_FULL) {
+		return err
+	}
+	bases, err := listFiles(ctx, store, chain.BasesPrefix)
+	if err != nil {
+		return err
+	}
+	names := []string{chain.ID{Chain: c.Number}.ManifestName()}
+	for _, base := range bases {
+		if base.Chain == c.Number {
+			names = append(names, base.Name())
+		}
+	}
+	return store.Delete(ctx, names...)
 }
 
 // hasGrown reports whether a chain has got a link since it was read.
@@ -208,7 +250,8 @@ func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) er
 }
 
 // remove deletes the files of expired chains, and those that bases have replaced.
-func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Catalog, expired []uint32, result *Expired) error {
+func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expired []uint32, result *Expired) error {
+	catalog := s.catalog
 	// A job that pinned its chain while that was being marked or rebased keeps the files, for a later expiry.
 	inUse, lapsed, err := readPins(ctx, store, x.Now, x.Held)
 	if err != nil {
@@ -218,9 +261,12 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 	for _, number := range expired {
 		if inUse.holdsAny(number) {
 			result.spare(number)
-		} else {
-			gone = append(gone, number)
+			continue
 		}
+		if err := x.check(ctx, s.heirsOfMarked(number, expired)...); err != nil {
+			return err
+		}
+		gone = append(gone, number)
 	}
 	var rebased chain.Catalog
 	var replaced []string
@@ -230,7 +276,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		case len(c.Links) == 0 || !c.Links[0].IsBase():
 		case !inUse.holds(c.Number, c.Links[0].Link):
 			if len(c.Replaced) > 0 {
-				if err := x.check(c); err != nil {
+				if err := x.check(ctx, c); err != nil {
 					return err
 				}
 			}
@@ -244,7 +290,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		return err
 	}
 	// Objects go first, since only a replaced manifest says which of them were its own.
-	writers := kept.Writers()
+	writers, unseen := InUse(kept)
 	slices.Sort(replaced)
 	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Apply, func(name string) (_ bool, err error) {
 		job, ok := chain.JobOf(name)
@@ -253,7 +299,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		} else if madeBy(replaced, name) {
 			return true, nil
 		}
-		if _, known := settled[job]; !known {
+		if _, known := settled[job]; !known && unseen == nil {
 			settled[job], err = x.Settled(job, kept, gone)
 		}
 		return settled[job], err
@@ -279,6 +325,16 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, catalog chain.Cata
 		})
 	}
 	return err
+}
+
+// heirsOfMarked returns the chains that may stand in for one which an earlier expiry has marked, if that has left its files.
+// Its keys and its end are not read, and so may be any.
+func (s inventory) heirsOfMarked(number uint32, going []uint32) (heirs []chain.Chain) {
+	left := slices.ContainsFunc(s.listed, func(f chain.File) bool { return f.Chain == number && f.Prefix != chain.ExpiredPrefix })
+	if left && slices.Contains(s.expired, number) {
+		heirs, _ = s.catalog.Heirs(chain.Chain{Number: number, ReachEnd: 1}, going)
+	}
+	return heirs
 }
 
 // jobsOf returns the jobs that wrote chains which have expired, or are about to.

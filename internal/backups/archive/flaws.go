@@ -29,12 +29,17 @@ func readFlaws(ctx context.Context, store blob.Store) (map[string][]byte, error)
 }
 
 // NoteFlaw tells all later readers of damage to one of a catalog's links (B14).
-func NoteFlaw(ctx context.Context, store blob.Store, catalog chain.Catalog, damage *LinkDamage) error {
+func NoteFlaw(ctx context.Context, store blob.Store, catalog []chain.Chain, damage *LinkDamage) error {
 	flaw := &chainpb.Flaw{Job: damage.Link.Job, Message: strings.ToValidUTF8(damage.Err.Error(), "?"), NewestChain: catalog[len(catalog)-1].Number}
 	if blocks, ok := errors.AsType[*pack.Damage](damage); ok {
 		flaw.Span = &chainpb.Span{Start: blocks.Within.Start, End: blocks.Within.End}
 	}
 	return store.Put(ctx, damage.Link.FlawName(), chain.Encode(flaw))
+}
+
+// NoteIncomplete tells all later readers that a link lacks rows, so that they trust neither it nor its sequels (B10).
+func NoteIncomplete(ctx context.Context, store blob.Store, l chain.Link) error {
+	return store.Put(ctx, l.FlawName(), chain.Encode(&chainpb.Flaw{Job: l.Job, Message: "it lacks rows that the cluster got as a standby", Incomplete: true}))
 }
 
 // TraceFlaws follows a read of a chain. If that has failed with a [pack.Damage], it notes each link in which the damage

@@ -29,7 +29,7 @@ func Join(ctx context.Context, src pack.Source, plan *chainpb.Plan, w *pack.Writ
 
 // Prune deletes what the joined links that were made by some time have replaced, unless a job has pinned it (B12).
 // Readers that cannot pin have had since then to finish. It can be stopped and run again at any point.
-func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, held Held) error {
+func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, held Held, readBack ReadBack) error {
 	s, err := readInventory(ctx, store, true)
 	if err != nil {
 		return err
@@ -40,6 +40,8 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 	if err != nil {
 		return err
 	}
+	proof := newProver(store, readBack)
+	var damage error
 	for _, c := range s.catalog {
 		unneeded := map[uint32][]chain.File{}
 		for _, f := range s.listed {
@@ -55,22 +57,31 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 		} else if err != nil {
 			return err
 		}
-		for _, l := range c.Links {
-			if err := prune(ctx, store, l, unneeded[l.Link], c.Superseded); err != nil {
-				return fmt.Errorf("deleting what %s has replaced: %w", l.Name(), err)
-			}
+		// One chain's damage does not keep the others long.
+		if err := pruneChain(ctx, proof, c, unneeded); api.HasCode(err, api.Code_DAMAGED) {
+			damage = cmp.Or(damage, err)
+		} else if err != nil && !api.HasCode(err, api.Code_ALREADY_EXISTS) {
+			return err
+		}
+	}
+	return damage
+}
+
+// pruneChain deletes some files, which are given by the link that has joined them.
+func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File) error {
+	joined := slices.DeleteFunc(slices.Clone(c.Links), func(l chain.Link) bool { return len(unneeded[l.Link]) == 0 })
+	if err := proof.replaces(ctx, c, joined...); err != nil {
+		return fmt.Errorf("chain %d keeps the links that were joined: %w", c.Number, err)
+	}
+	for _, l := range joined {
+		if err := prune(ctx, proof.store, unneeded[l.Link], c.Superseded); err != nil {
+			return fmt.Errorf("deleting what %s has replaced: %w", l.Name(), err)
 		}
 	}
 	return nil
 }
 
-func prune(ctx context.Context, store blob.Store, joined chain.Link, files []chain.File, writersOf map[chain.File][]string) error {
-	if len(files) == 0 {
-		return nil
-	}
-	if err := listWhole(ctx, store, joined.Manifest); err != nil {
-		return err
-	}
+func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf map[chain.File][]string) error {
 	var writers, names []string
 	for _, f := range files {
 		writers, names = append(writers, writersOf[f]...), append(names, f.Name())

@@ -15,29 +15,37 @@ import (
 // Load reads the manifests under a URL that readers go by. Damage is recorded in the catalog, and is no
 // error here.
 func Load(ctx context.Context, store blob.Store) (chain.Catalog, error) {
-	return LoadFrom(ctx, store, 0)
+	s, err := readInventory(ctx, store, false)
+	return s.catalog, err
 }
 
-// LoadFrom is Load for the chains from a number on.
-func LoadFrom(ctx context.Context, store blob.Store, first uint32) (chain.Catalog, error) {
+// LoadFrom reads the chains from a number on.
+func LoadFrom(ctx context.Context, store blob.Store, first uint32) (chain.Part, error) {
+	part, _, err := LoadBeside(ctx, store, first)
+	return part, err
+}
+
+// LoadBeside is LoadFrom that also names the files of the earlier chains. No file is rewritten, so those chains are
+// unchanged for as long as the names are.
+func LoadBeside(ctx context.Context, store blob.Store, first uint32) (_ chain.Part, earlier []chain.File, _ error) {
 	s, err := readChains(ctx, store, first, false, func(chain.File) bool { return false })
-	return s.catalog, err
+	return chain.Part(s.catalog), s.earlier, err
 }
 
 // LoadPinned reads one chain as it was when a job pinned it, whatever an expiry has given up since.
-func LoadPinned(ctx context.Context, store blob.Store, from chain.ID) (chain.Catalog, error) {
+func LoadPinned(ctx context.Context, store blob.Store, from chain.ID) (chain.Part, error) {
 	s, err := readChains(ctx, store, from.Chain, false, func(f chain.File) bool {
 		return f.Chain != from.Chain || f.Prefix == chain.ExpiredPrefix || f.Prefix == chain.BasesPrefix && f.Last >= from.Link
 	})
-	return s.catalog, err
+	return chain.Part(s.catalog), err
 }
 
 // LoadOnward is LoadPinned for a pin that holds all later chains too.
-func LoadOnward(ctx context.Context, store blob.Store, from chain.ID) (chain.Catalog, error) {
+func LoadOnward(ctx context.Context, store blob.Store, from chain.ID) (chain.Part, error) {
 	s, err := readChains(ctx, store, from.Chain, false, func(f chain.File) bool {
 		return f.Prefix == chain.ExpiredPrefix || f.Prefix == chain.BasesPrefix && (f.Chain > from.Chain || f.Last >= from.Link)
 	})
-	return s.catalog, err
+	return chain.Part(s.catalog), err
 }
 
 // LoadAll is Load for one who will delete objects. It also reads the manifests that others have replaced.
@@ -49,7 +57,8 @@ func LoadAll(ctx context.Context, store blob.Store) (chain.Catalog, error) {
 // inventory is what a URL holds besides objects.
 type inventory struct {
 	catalog chain.Catalog
-	listed  []chain.File
+	// listed is the names of those chains' files, and earlier that of the chains before them.
+	listed, earlier []chain.File
 	// files is the contents of those that were read.
 	files   map[chain.File][]byte
 	expired []uint32
@@ -79,6 +88,7 @@ func readChains(ctx context.Context, store blob.Store, first uint32, all bool, i
 		if s.listed, err = listFiles(ctx, store, chain.ListPrefixes...); err != nil {
 			return inventory{}, err
 		}
+		s.earlier = slices.DeleteFunc(slices.Clone(s.listed), func(f chain.File) bool { return f.Chain >= first })
 		s.listed = slices.DeleteFunc(s.listed, func(f chain.File) bool { return f.Chain < first || ignore(f) })
 		if s.listed, s.strays, err = withoutStrays(ctx, store, s.listed); err != nil {
 			return inventory{}, err

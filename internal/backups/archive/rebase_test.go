@@ -42,8 +42,8 @@ func TestExpiryReadsBackEachBaseThatItWrites(t *testing.T) {
 	}
 	_, failure := Expiry{
 		Before: 20, Apply: true, Rebase: rebase,
-		Check:   func(c chain.Chain) error { return ReadAll(ctx, store, c.Versions(c.Links...)) },
-		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
+		ReadBack: ReadBackHere(ctx, store),
+		Settled:  func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
 	}.Run(ctx, store)
 
 	state, err := read(t, store, chain.Latest)

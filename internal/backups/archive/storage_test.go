@@ -211,7 +211,7 @@ func TestPinThatRacesAnExpiryKeepsTheFilesOrFails(t *testing.T) {
 		}
 		return nil
 	})
-	x := Expiry{Before: 40, Now: 100, Apply: true, Check: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil }}
+	x := Expiry{Before: 40, Now: 100, Apply: true, ReadBack: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil }}
 	result, err := x.Run(t.Context(), store)
 	require.NoError(t, err)
 	require.Zero(t, result.Objects)
@@ -235,7 +235,7 @@ func TestPinThatRacesABaseKeepsTheFilesOrFails(t *testing.T) {
 	want, err := read(t, store, chain.Latest)
 	require.NoError(t, err)
 	name := chain.ID{Chain: 1, Link: 2}.BaseName()
-	x := Expiry{Before: 99, Now: 100, Apply: true, Check: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return true, nil }}
+	x := Expiry{Before: 99, Now: 100, Apply: true, ReadBack: passes, Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return true, nil }}
 	x.Rebase = func(c *chain.Chain, link uint32, _ func(*chainpb.Manifest) error) error {
 		base, plan := c.DraftBase(link)
 		w := pack.NewWriter(store, "data/1/base-", pack.Limits{})
@@ -267,6 +267,6 @@ func TestPinThatRacesABaseKeepsTheFilesOrFails(t *testing.T) {
 	}
 }
 
-func passes(chain.Chain) error { return nil }
+func passes(chain.Chain, ...chain.Link) error { return nil }
 
 var everyKey = chainpb.Spans(span.Set{keys.Users})

@@ -47,7 +47,7 @@ func TestFolderMarkersAndStrayFilesChangeNothing(t *testing.T) {
 	}
 
 	x, err := Expiry{
-		Before: 15, Apply: true, Check: func(chain.Chain) error { return nil },
+		Before: 15, Apply: true, ReadBack: func(chain.Chain, ...chain.Link) error { return nil },
 		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return true, nil },
 	}.Run(ctx, store)
 	require.NoError(t, err)

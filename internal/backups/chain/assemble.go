@@ -30,6 +30,9 @@ func (l Layout) Assemble(files map[File][]byte) (catalog Catalog, unusable []err
 		}
 		catalog[len(catalog)-1].extend(f, files)
 	}
+	for i := range catalog {
+		catalog[i].endBeforePromotion()
+	}
 	for _, f := range listed {
 		switch c := catalog.Find(f.Chain); {
 		case c == nil || files[f] == nil || f.Prefix == HeadsPrefix:

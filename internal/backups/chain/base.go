@@ -40,6 +40,8 @@ func (c Chain) Rebased(base *chainpb.Manifest) Chain {
 	next, number := c, base.Link
 	next.Links = append([]Link{{base, base.Replaces}}, c.Links[c.index(number)+1:]...)
 	next.Merged, next.Replaced, next.Superseded = nil, slices.Clone(c.Replaced), maps.Clone(c.Superseded)
+	next.Flaws = maps.Clone(c.Flaws)
+	delete(next.Flaws, number)
 	for f, writers := range c.Superseded {
 		if next.Replaces(f.Name()) {
 			next.Replaced = append(next.Replaced, writers...)

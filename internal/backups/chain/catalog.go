@@ -44,6 +44,8 @@ type Chain struct {
 	Links []Link
 	// Damage says why the chain had more links than Links, or is nil.
 	Damage error
+	// Incomplete says that the damage is a link which never had all its rows, so that nothing can be put back.
+	Incomplete bool
 	// Flaws are the notes of damage to the objects of Links, by link.
 	Flaws map[uint32]*chainpb.Flaw
 	// Reach is the number of the last link that is known to have existed, even past the damage. ReachEnd is that
@@ -153,11 +155,6 @@ func (c Catalog) ByJob(job uint64) (Link, bool) {
 		}
 	}
 	return Link{}, false
-}
-
-// Uses reports whether a link's manifest is still one that readers go by.
-func (c Catalog) Uses(link Link) bool {
-	return slices.ContainsFunc(c.Links(), func(l Link) bool { return l.Name() == link.Name() })
 }
 
 // Find returns the chain of a number, or nil.

@@ -50,14 +50,6 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 // FullEnd returns when the chain's full backup ended.
 func (c Chain) FullEnd() hlc.Timestamp { return cmp.Or(c.Links[0].FullEnd, c.Links[0].End) }
 
-// Scope returns the keys of the newest trusted link, or nil if there is none.
-func (c Catalog) Scope() span.Set {
-	if links := c.Links(); len(links) > 0 {
-		return chainpb.Set(links[len(links)-1].Scope)
-	}
-	return nil
-}
-
 // CheckOwner refuses to let a cluster write among another's backups.
 func CheckOwner(owner, cluster string) error {
 	if owner != cluster {

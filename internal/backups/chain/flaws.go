@@ -14,10 +14,14 @@ func (l Link) FlawName() string { return FlawsPrefix + l.Name() }
 
 // AddFlaws gives the chains the notes that are about their links. files is by name.
 func (c Catalog) AddFlaws(files map[string][]byte) {
-	for _, l := range c.Links() {
+	for _, l := range slices.Backward(c.Links()) {
 		var flaw chainpb.Flaw
-		if file := files[l.FlawName()]; file != nil && Decode(file, &flaw) == nil && flaw.Job == l.Job {
-			c.Find(l.Chain).AddFlaw(l.Link, &flaw)
+		switch file, chain := files[l.FlawName()], c.Find(l.Chain); {
+		case file == nil || Decode(file, &flaw) != nil || flaw.Job != l.Job:
+		case flaw.Incomplete:
+			chain.refuseIncomplete(chain.index(l.Link))
+		default:
+			chain.AddFlaw(l.Link, &flaw)
 		}
 	}
 }

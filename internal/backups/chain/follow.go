@@ -37,15 +37,23 @@ type Stretch struct {
 	Link Link
 }
 
-// FirstStretch returns the state at a time, which may be [Latest], from a link that has some keys. Nil wants all chains' keys.
-func (c Catalog) FirstStretch(asOf hlc.Timestamp, want span.Set) (*Stretch, error) {
-	plan, err := c.Plan(asOf, want)
+// FirstStretch returns the latest state, of all chains' keys.
+func (c Catalog) FirstStretch() (*Stretch, error) {
+	plan, err := c.Plan(Latest, nil)
 	if err != nil {
 		return nil, err
 	}
-	chain, number, _ := c.covering(plan.AsOf, chainpb.Set(plan.Spans)) // It has a plan.
+	return Part(c).stateAt(plan.AsOf, chainpb.Set(plan.Spans))
+}
+
+// stateAt returns the state at a time, from a link that has some keys.
+func (p Part) stateAt(asOf hlc.Timestamp, want span.Set) (*Stretch, error) {
+	if _, err := p.PlanAt(asOf, want); err != nil {
+		return nil, err
+	}
+	chain, number, _ := Catalog(p).covering(asOf, want) // It has a plan.
 	link := chain.link(number)
-	return &Stretch{Plan: chain.plan(Run{0, number}, plan.AsOf, chainpb.Set(link.Scope)), Link: link}, checkFollowable(link)
+	return &Stretch{Plan: chain.plan(Run{0, number}, asOf, chainpb.Set(link.Scope)), Link: link}, checkFollowable(link)
 }
 
 func checkFollowable(l Link) error {
@@ -58,9 +66,31 @@ func checkFollowable(l Link) error {
 // NextStretch returns what a follower needs next, from at most so many links. It returns nil at the end of the backup, and
 // fails where that cannot be followed (S7).
 func (c Catalog) NextStretch(f Follower, maxLinks int) (*Stretch, error) {
+	if f.Reached == nil {
+		return c.FirstStretch()
+	}
+	if next, err := Part(c).Continue(f, maxLinks); next != nil || err != nil {
+		return next, err
+	}
+	return nil, c.whyNothingAfter(f)
+}
+
+// Exhausted reports whether a follower has all that these chains hold, and they still have what it has read.
+func (p Part) Exhausted(f Follower) bool { return Catalog(p).whyNothingAfter(f) == nil }
+
+// Continue returns what a follower that has begun can get next from these chains, or nil.
+func (p Part) Continue(f Follower, maxLinks int) (*Stretch, error) {
+	c := Catalog(p)
+	if f.At == 0 {
+		if !p.Holds(f.Reached.Hash) {
+			return nil, damaged("the backup no longer has the link that the standby was loading")
+		}
+		// The state of another time would lack the deletions in between.
+		return p.stateAt(f.Reached.End, chainpb.Set(f.Reached.Scope))
+	}
 	chain, links := c.after(f)
 	if len(links) == 0 {
-		return nil, c.whyNothingAfter(f)
+		return nil, nil
 	}
 	if err := c.checkNext(f, links[0]); err != nil {
 		return nil, err

@@ -35,6 +35,9 @@ func (l Link) hashes() []byte {
 	return l.Hash
 }
 
+// HasHead reports whether l is the link of a parsed head, or has joined it.
+func (l Link) HasHead(head []byte) bool { return l.has(head[:sha256.Size]) }
+
 func (l Link) has(hash []byte) bool {
 	for one := range slices.Chunk(l.hashes(), sha256.Size) {
 		if bytes.Equal(one, hash) {
@@ -72,10 +75,10 @@ func (c Chain) Joins(limit int) (runs []Run) {
 	return runs
 }
 
-// TooLong returns the newest chain that has links to join.
-func (c Catalog) TooLong(limit int) (number uint32, ok bool) {
-	for _, chain := range slices.Backward(c) {
-		if len(chain.Joins(limit)) > 0 {
+// TooLong returns the newest chain that has links to join, other than some.
+func (p Part) TooLong(limit int, except ...uint32) (number uint32, ok bool) {
+	for _, chain := range slices.Backward(p) {
+		if len(chain.Joins(limit)) > 0 && !slices.Contains(except, chain.Number) {
 			return chain.Number, true
 		}
 	}

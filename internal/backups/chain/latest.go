@@ -30,16 +30,6 @@ func (c Catalog) CutShort() error {
 	return nil
 }
 
-// Endless returns the chains that have lost a link whose end nobody knows.
-func (c Catalog) Endless() (chains []Chain) {
-	for _, chain := range c {
-		if c.endOf(chain) == hlc.Max {
-			chains = append(chains, chain)
-		}
-	}
-	return chains
-}
-
 // endOf returns a time after which none of a chain's links ends, even one that is lost and may be put back.
 // It is hlc.Max if nothing sets a bound.
 func (c Catalog) endOf(of Chain) hlc.Timestamp {

@@ -47,12 +47,12 @@ func (s Signer) Lacks(m *chainpb.Manifest) bool {
 }
 
 // Begin makes a full link the first of a signed chain.
-func (s Signer) Begin(m *chainpb.Manifest, before Catalog) {
+func (s Signer) Begin(m *chainpb.Manifest, before []Chain) {
 	if s == nil {
 		return
 	}
 	m.Key, m.SignedFrom = s.Key(), m.Chain
-	for _, l := range slices.Backward(before.Links()) {
+	for _, l := range slices.Backward(Part(before).Links()) {
 		if l.signedBy(m.Key) {
 			m.SignedFrom = l.SignedFrom
 			return

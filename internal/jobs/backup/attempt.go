@@ -39,7 +39,7 @@ type attempt struct {
 }
 
 // write stores what earlier owners left undone of the link's objects, and returns its manifest.
-func (r *run) write(ctx context.Context, catalog chain.Catalog) (*chainpb.Manifest, error) {
+func (r *run) write(ctx context.Context, catalog chain.Part) (*chainpb.Manifest, error) {
 	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery())}
 	if err := a.progress.recover(ctx); err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (r *run) check(ctx context.Context, c chain.Chain, now hlc.Timestamp) error
 
 // reachOverDamage has a full link start where the chain before is known to be damaged. The times that the damage has
 // cost thus come back, if the cluster has them.
-func (r *run) reachOverDamage(ctx context.Context, catalog chain.Catalog, full *chainpb.Manifest, now hlc.Timestamp) error {
+func (r *run) reachOverDamage(ctx context.Context, catalog chain.Part, full *chainpb.Manifest, now hlc.Timestamp) error {
 	c := catalog.Find(full.Chain - 1)
 	if c == nil || len(c.Links) == 0 || len(c.Flaws) == 0 && r.published.GetDamage() == "" {
 		return nil

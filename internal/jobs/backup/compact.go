@@ -89,7 +89,7 @@ func (m *merger) compact(ctx context.Context, joinOnly bool) (*chain.Chain, erro
 	number := m.saved.Chain
 	if number == 0 && len(catalog) > 0 {
 		number = catalog[len(catalog)-1].Number
-		if long, err := m.tooLong(ctx, catalog); err != nil {
+		if long, err := m.tooLong(ctx, chain.Part(catalog)); err != nil {
 			return nil, err
 		} else if long != 0 && joinOnly {
 			number = long

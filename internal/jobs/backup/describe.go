@@ -15,7 +15,7 @@ import (
 
 // describe adds what a link of format 4 says beside its versions: the cluster's setup and events, and the state's fingerprint where
 // that takes no further reads.
-func (a *attempt) describe(ctx context.Context, catalog chain.Catalog) (err error) {
+func (a *attempt) describe(ctx context.Context, catalog chain.Part) (err error) {
 	if a.link.Format == 0 {
 		return nil
 	}

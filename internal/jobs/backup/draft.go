@@ -23,6 +23,7 @@ const (
 	reasonUnproven = "the chain before comes from a release that left no proof of the cluster's history"
 	reasonUnknown  = "the chain before lacks a link that the cluster does not know of, and that may hold writes which it has lost"
 	reasonUnlinked = "the newest chain is damaged, and the cluster has no proof that it has the history of those before"
+	reasonPromoted = "the chain before was begun before the cluster got its rows as a standby"
 	reasonGap      = "the cluster no longer had the history since the chain before"
 )
 
@@ -38,7 +39,7 @@ func (r *run) renew(reason string) {
 }
 
 // draft saves what the next link will be, unless an earlier owner's draft is still that.
-func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) error {
+func (r *run) draft(ctx context.Context, catalog chain.Part, now hlc.Timestamp) error {
 	// No manifest is on its way to a place that another has taken, nor yet to the next.
 	if sent := r.saved.Draft; r.saved.Publishing && catalog.Has(chain.ID{Chain: sent.Chain, Link: sent.Link}) {
 		r.saved.Publishing = false
@@ -90,7 +91,7 @@ func (r *run) draft(ctx context.Context, catalog chain.Catalog, now hlc.Timestam
 }
 
 // afterCheck returns an incremental's draft if the chain passes its check, or else that of a new chain.
-func (r *run) afterCheck(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest, now hlc.Timestamp) (*chainpb.Manifest, error) {
+func (r *run) afterCheck(ctx context.Context, catalog chain.Part, draft *chainpb.Manifest, now hlc.Timestamp) (*chainpb.Manifest, error) {
 	err := r.check(ctx, *catalog.Find(draft.Chain), now)
 	damage, found := errors.AsType[*archive.LinkDamage](err)
 	switch {
@@ -108,7 +109,7 @@ func (r *run) afterCheck(ctx context.Context, catalog chain.Catalog, draft *chai
 
 // nextDraft keeps to a place for which a manifest may be on its way, until some manifest has taken it.
 // Publishing elsewhere would end with deleting the objects that the late one refers to (B9).
-func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Timestamp) (*chainpb.Manifest, error) {
+func (r *run) nextDraft(ctx context.Context, catalog chain.Part, now hlc.Timestamp) (*chainpb.Manifest, error) {
 	if sent := r.saved.Draft; r.saved.Publishing {
 		if c := catalog.Find(sent.Chain); c != nil && c.Damage != nil {
 			return nil, c.Damage
@@ -121,10 +122,10 @@ func (r *run) nextDraft(ctx context.Context, catalog chain.Catalog, now hlc.Time
 	}
 	if c := catalog.Find(r.req.Chain); c != nil {
 		// A chain that others have taken over from may expire at any time, and ranges forget those that are far behind.
-		if mayHaveHeirs(*c, catalog) || catalog[len(catalog)-1].Number > c.Number+1 {
+		if catalog.MayHaveHeirs(*c) || catalog[len(catalog)-1].Number > c.Number+1 {
 			return catalog.Draft(r.Cluster, want, false)
 		}
-		return chain.Catalog{*c}.Draft(r.Cluster, want, false)
+		return chain.Part{*c}.Draft(r.Cluster, want, false)
 	}
 	if len(catalog) > 0 && !r.req.Full {
 		r.renewIfDue(catalog, now)
@@ -155,8 +156,10 @@ func (r *run) wanted(ctx context.Context) (span.Set, error) {
 
 // renewIfDue leaves a damaged chain to the operator, who may be able to mend it, unless a schedule must go
 // on or the URL has been emptied.
-func (r *run) renewIfDue(catalog chain.Catalog, now hlc.Timestamp) {
+func (r *run) renewIfDue(catalog chain.Part, now hlc.Timestamp) {
 	switch newest := catalog[len(catalog)-1]; {
+	case newest.Incomplete || len(newest.Links) > 0 && newest.FullEnd() < r.ownFrom:
+		r.renew(reasonPromoted)
 	case newest.Damage != nil:
 		if r.scheduled() || !slices.ContainsFunc(catalog, func(c chain.Chain) bool { return len(c.Jobs) > 0 }) {
 			r.renew(newest.Damage.Error())
@@ -172,15 +175,9 @@ func resumes(saved, next *chainpb.Manifest) bool {
 	return saved.GetEnd() != 0 && saved.Chain == next.Chain && saved.Link == next.Link && bytes.Equal(saved.Parent, next.Parent)
 }
 
-// mayHaveHeirs counts a later chain that is damaged, since an expiry may have seen it whole.
-func mayHaveHeirs(c chain.Chain, catalog chain.Catalog) bool {
-	_, takenOver := catalog.Heirs(c, nil)
-	return takenOver || slices.ContainsFunc(catalog, func(later chain.Chain) bool { return later.Number > c.Number && later.Damage != nil })
-}
-
 // checkHeirs follows a pin, and fails with ALREADY_EXISTS if later chains have taken over from the draft's. An expiry
 // finds those heirs and then looks for pins, so one of the two sees the other (B9).
-func (r *run) checkHeirs(ctx context.Context, catalog chain.Catalog) error {
+func (r *run) checkHeirs(ctx context.Context, catalog chain.Part) error {
 	own := catalog.Find(r.saved.Draft.Chain)
 	if own == nil {
 		return nil
@@ -190,7 +187,7 @@ func (r *run) checkHeirs(ctx context.Context, catalog chain.Catalog) error {
 		return err
 	}
 	later, err := archive.LoadFrom(ctx, r.store, own.Number+1)
-	if err == nil && mayHaveHeirs(*own, expect(later, published)) {
+	if err == nil && expect(later, published).MayHaveHeirs(*own) {
 		return api.Errorf(api.Code_ALREADY_EXISTS, "another backup started a new chain first")
 	}
 	return err
@@ -198,7 +195,7 @@ func (r *run) checkHeirs(ctx context.Context, catalog chain.Catalog) error {
 
 // overtaken fails with ALREADY_EXISTS if a link has come since a catalog was read. The backup that made it
 // has then given up the history, or the proof, that a draft from that catalog needed.
-func (r *run) overtaken(ctx context.Context, seen chain.Catalog) error {
+func (r *run) overtaken(ctx context.Context, seen chain.Part) error {
 	var first uint32
 	if len(seen) > 0 {
 		first = seen[0].Number

@@ -11,7 +11,7 @@ import (
 
 // addEvents gives a link the events that were stored since the one before. A full backup gets all, so that it stands alone. A backup
 // of some keys gets none, since events name any key.
-func (a *attempt) addEvents(ctx context.Context, catalog chain.Catalog) error {
+func (a *attempt) addEvents(ctx context.Context, catalog chain.Part) error {
 	if len(chainpb.Set(a.link.Scope).Gaps(keys.Users)) > 0 {
 		return nil
 	}

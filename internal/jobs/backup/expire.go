@@ -76,9 +76,9 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 	x, err := archive.Expiry{
 		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
-		GivingUp: func() error { return m.save(ctx, func(saved *wire.CompactCheckpoint) { saved.TookEffect = true }) },
+		GivingUp: func(c chain.Chain) error { return m.noteGivenUp(ctx, c) },
 		Keyless:  func(c chain.Catalog) ([]uint32, error) { return e.keylessChains(ctx, c) },
-		Check:    func(c chain.Chain) error { return m.readBack(ctx, c) },
+		ReadBack: m.readBack(ctx, "deleting"),
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			return m.rebase(ctx, c, link, check)
 		},
@@ -122,11 +122,21 @@ func (s *Service) CheckUnit(ctx context.Context, req *wire.CompactUnitRequest) (
 	})
 }
 
-// readBack has the nodes read all of a chain's links.
-func (m *merger) readBack(ctx context.Context, c chain.Chain) error {
-	_, err := m.spread(ctx, &chainpb.Merged{}, c.Versions(c.Links...), wire.BackupWorkerClient.CheckUnit, m.reporter(fmt.Sprintf("reading chain %d back", c.Number)))
-	m.handle.Report("deleting", 0, 0, "")
-	return err
+// readBack has the nodes do the reading, and then reports a phase.
+func (m *merger) readBack(ctx context.Context, then string) archive.ReadBack {
+	return func(c chain.Chain, links ...chain.Link) error {
+		_, err := m.spread(ctx, &chainpb.Merged{}, c.Versions(links...), wire.BackupWorkerClient.CheckUnit, m.reporter(fmt.Sprintf("reading chain %d back", c.Number)))
+		m.handle.Report(then, 0, 0, "")
+		return err
+	}
+}
+
+func (m *merger) noteGivenUp(ctx context.Context, c chain.Chain) error {
+	return m.save(ctx, func(saved *wire.CompactCheckpoint) {
+		if saved.TookEffect = true; len(c.Links) > 0 {
+			saved.GivenUp[c.Number] = c.Links[0].Job
+		}
+	})
 }
 
 func (m *merger) reporter(phase string) func(of int) {

@@ -73,7 +73,7 @@ func placesOf(record *wire.JobRecord) (places []chain.ID) {
 // nothing about the other's jobs.
 func (m *merger) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, chain.Catalog, []uint32) (bool, error) {
 	return func(id uint64, kept chain.Catalog, gone []uint32) (bool, error) {
-		if _, published := kept.ByJob(id); published {
+		if _, published := kept.ByJob(id); published || slices.ContainsFunc(gone, func(number uint32) bool { return m.saved.GivenUp[number] == id }) {
 			return true, nil
 		}
 		record, err := job.Record(ctx, m.DB, id)
@@ -100,7 +100,7 @@ func abandoned(record *wire.JobRecord, kept chain.Catalog, gone []uint32) bool {
 		return j.Kind == compactionKind && compacted.UnmarshalVT(j.Result) == nil && slices.Contains(gone, compacted.Chain)
 	case j.Kind == compactionKind || j.Kind == expiryKind:
 		return merger.UnmarshalVT(record.Checkpoint) == nil &&
-			(slices.Contains(gone, merger.Chain) || kept.Find(merger.Chain) != nil && len(kept.Damage()) == 0 && allArrived(&merger, kept))
+			(slices.Contains(gone, merger.Chain) || kept.Find(merger.Chain) != nil && allArrived(&merger, kept))
 	case j.Kind != kind || backup.UnmarshalVT(record.Checkpoint) != nil:
 		return false
 	case !backup.Publishing || slices.Contains(gone, backup.Draft.GetChain()):

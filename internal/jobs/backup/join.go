@@ -81,6 +81,7 @@ func (m *merger) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.handle.Report("deleting joined links", 0, 0, "")
-	return archive.Prune(ctx, m.store, hlc.Add(now, -m.Limits.keepJoined()), now, m.held)
+	const phase = "deleting joined links"
+	m.handle.Report(phase, 0, 0, "")
+	return archive.Prune(ctx, m.store, hlc.Add(now, -m.Limits.keepJoined()), now, m.held, m.readBack(ctx, phase))
 }

@@ -108,7 +108,7 @@ func (c Config) openMerger(ctx context.Context, h *job.Handle, url string) (*mer
 		return nil, err
 	}
 	store, err := c.Blobs(ctx, url)
-	m := &merger{Config: c, handle: h, url: url, location: location, store: store, saving: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}}}
+	m := &merger{Config: c, handle: h, url: url, location: location, store: store, saving: make(chan struct{}, 1), saved: wire.CompactCheckpoint{Staged: map[string]string{}, GivenUp: map[uint32]uint64{}}}
 	return m, errors.Join(err, m.saved.UnmarshalVT(h.Checkpoint()))
 }
 
@@ -240,9 +240,12 @@ func (m *merger) tidyUp(ctx context.Context) {
 			return nil, err
 		}
 		catalog, err := archive.LoadAll(ctx, m.store)
-		if err = errors.Join(append(catalog.Damage(), err)...); err == nil && !allArrived(&m.saved, catalog) {
-			err = errors.New("the storage does not show all that the job has published")
+		if err != nil {
+			return nil, err
 		}
-		return catalog.Writers(), err
+		if !allArrived(&m.saved, catalog) {
+			return nil, errors.New("the storage does not show all that the job has published")
+		}
+		return archive.InUse(catalog)
 	})
 }

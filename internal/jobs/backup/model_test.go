@@ -287,7 +287,7 @@ func (w *world) join(t *rapid.T) {
 			require.NoError(t, w.store.Put(ctx, chain.Link{Manifest: joined}.Name(), chain.Encode(joined)))
 		}
 	}
-	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now, nil))
+	require.NoError(t, archive.Prune(ctx, w.store, rapid.Uint64Range(0, w.now).Draw(t, "made by"), w.now, nil, archive.ReadBackHere(ctx, w.store)))
 }
 
 func (w *world) merge(t *rapid.T, m *chainpb.Merged, plan *chainpb.Plan, join bool) {
@@ -312,9 +312,9 @@ func (w *world) expire(t *rapid.T) {
 	}
 	ctx := t.Context()
 	x := archive.Expiry{
-		Before:  rapid.Uint64Range(0, w.now).Draw(t, "before"),
-		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
-		Check:   func(c chain.Chain) error { return archive.ReadAll(ctx, w.store, c.Versions(c.Links...)) },
+		Before:   rapid.Uint64Range(0, w.now).Draw(t, "before"),
+		Settled:  func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
+		ReadBack: archive.ReadBackHere(ctx, w.store),
 		Rebase: func(c *chain.Chain, link uint32, check func(*chainpb.Manifest) error) error {
 			base, plan := c.DraftBase(link)
 			m := &chainpb.Merged{}
@@ -332,7 +332,7 @@ func (w *world) expire(t *rapid.T) {
 	require.Equal(t, preview.Swept, result.Swept)
 	require.Equal(t, fmt.Sprint(preview.Kept.Windows(nil)), fmt.Sprint(result.Kept.Windows(nil)))
 
-	require.NoError(t, archive.Prune(ctx, w.store, w.now, w.now, nil))
+	require.NoError(t, archive.Prune(ctx, w.store, w.now, w.now, nil, archive.ReadBackHere(ctx, w.store)))
 	report, err := archive.Verify(ctx, w.store)
 	require.NoError(t, err)
 	for object, err := range w.store.List(ctx, chain.ObjectsPrefix) {

@@ -143,10 +143,19 @@ func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.C
 	if err != nil {
 		return nil, err
 	}
-	return expect(catalog, p), nil
+	promoted, err := ownFrom(ctx, db)
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range catalog {
+		if len(c.Links) > 0 && c.Last().Cluster == db.Router().Node().Cluster {
+			catalog[i].EndBefore(promoted)
+		}
+	}
+	return chain.Catalog(expect(chain.Part(catalog), p)), nil
 }
 
-func expect(catalog chain.Catalog, p *wire.Protection) chain.Catalog {
+func expect(catalog chain.Part, p *wire.Protection) chain.Part {
 	if len(p.GetHead()) == 0 && p.GetUrl() == "" && p != nil {
 		return catalog.ExpectEnd(p.Chain, p.End, p.Scope) // The first release recorded no more.
 	}

@@ -17,7 +17,7 @@ const gossipTime = 3 * time.Second
 
 // runEnds returns where the runs of a draft's stores have ended since its parent was made. A cursor that goes
 // further in one of those runs is from history that the link lacks (F6).
-func (r *run) runEnds(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest) (ends []*chainpb.RunEnd) {
+func (r *run) runEnds(ctx context.Context, catalog chain.Part, draft *chainpb.Manifest) (ends []*chainpb.RunEnd) {
 	from := map[wire.StoreID]uint64{}
 	if draft.Link > 0 {
 		parent, _ := feedcursor.DecodeProof(catalog.Find(draft.Chain).Last().CursorProof) // The link of an earlier release has none.

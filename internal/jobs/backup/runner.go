@@ -52,6 +52,8 @@ type run struct {
 	racingSince hlc.Timestamp
 	// recovered is the latest recovery of any range that has witnessed the draft.
 	recovered hlc.Timestamp
+	// ownFrom is where the cluster's own times begin, if it is a promoted standby.
+	ownFrom hlc.Timestamp
 	// reached is how far the logs of those ranges had come (F3).
 	reached feedcursor.Proof
 }
@@ -117,14 +119,14 @@ func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 	if err := run.followSchedule(ctx); err != nil {
 		return nil, err
 	}
-	r.tidy(ctx, run.store, run.handle.ID(), mayShelve(link.Manifest), keep(link.Writers))
+	r.tidy(ctx, run.store, run.handle.ID(), mayShelve(link.Manifest), func() ([]string, error) { return run.inUse(ctx, link.Writers) })
 	result := link.Public(run.location.Key)
 	result.Without = run.without()
 	return result.MarshalVT()
 }
 
 // claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
-func (r *run) claimAndAddLink(ctx context.Context, catalog chain.Catalog) (link chain.Link, err error) {
+func (r *run) claimAndAddLink(ctx context.Context, catalog chain.Part) (link chain.Link, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	claimed := make(chan struct{})
 	group.Go(func() error {
@@ -170,12 +172,15 @@ func (r *run) startsOver(err error) bool {
 	return true
 }
 
-func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
+func (r *run) load(ctx context.Context) (catalog chain.Part, err error) {
 	r.handle.Report("reading the chain", 0, 0, "")
 	if err := r.noteRivals(ctx); err != nil {
 		return nil, err
 	}
 	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
+		return nil, err
+	}
+	if r.ownFrom, err = ownFrom(ctx, r.DB); err != nil {
 		return nil, err
 	}
 	// The chain before the newest may end later. Older ones have no say unless there is damage, and a URL may hold
@@ -188,6 +193,7 @@ func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 		if catalog, err = archive.LoadFrom(ctx, r.store, first); err != nil {
 			return nil, err
 		}
+		r.condemnIncomplete(ctx, catalog)
 		if catalog = expect(catalog, r.published); first == 0 || len(catalog) > 0 && len(catalog.Damage()) == 0 {
 			break
 		}
@@ -196,7 +202,7 @@ func (r *run) load(ctx context.Context) (catalog chain.Catalog, err error) {
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.
-func (r *run) addLink(ctx context.Context, catalog chain.Catalog, claimed <-chan struct{}) (chain.Link, error) {
+func (r *run) addLink(ctx context.Context, catalog chain.Part, claimed <-chan struct{}) (chain.Link, error) {
 	if link, ok := catalog.ByJob(r.handle.ID()); ok {
 		return link, archive.WriteHead(ctx, r.store, link)
 	}
@@ -270,7 +276,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 	}
 	// Disks that are put back may bring back a checkpoint from before the job published its link. Waiting for a
 	// server that is down would gain nothing: a link that appears after its job has failed is as good as any other.
-	catalog, err := archive.LoadAll(ctx, run.store)
+	catalog, err := archive.Load(ctx, run.store)
 	switch _, published := catalog.ByJob(h.ID()); {
 	case published:
 		return job.ErrTookEffect
@@ -287,7 +293,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 		}
 		return job.Partial(fmt.Sprintf("%s; `waybill backup list` shows whether %v exists", h.Failure().Message, place))
 	default:
-		r.tidy(ctx, run.store, h.ID(), mayShelve(run.saved.Draft), func() ([]string, error) { return catalog.Writers(), err })
+		r.tidy(ctx, run.store, h.ID(), mayShelve(run.saved.Draft), func() ([]string, error) { return run.inUse(ctx, nil) })
 		return nil
 	}
 }
@@ -304,6 +310,20 @@ func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, shelved b
 	}
 }
 
-func keep(writers []string) func() ([]string, error) {
-	return func() ([]string, error) { return writers, nil }
+// inUse adds to some writers all others of the job's that a manifest may refer to. A first owner knows all that the job has
+// published. Any other may have a checkpoint that came back with old disks, from before a link that is now joined or out of sight.
+func (r *run) inUse(ctx context.Context, known []string) ([]string, error) {
+	if !r.handle.Inherited() {
+		return known, nil
+	}
+	published, err := readProtection(ctx, r.DB, r.location)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := archive.LoadAll(ctx, r.store)
+	if err != nil {
+		return nil, err
+	}
+	writers, err := archive.InUse(catalog.Expect(tipsOf(published)...))
+	return append(writers, known...), err
 }

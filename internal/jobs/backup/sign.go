@@ -37,7 +37,7 @@ func decodeSigner(row *wire.Row, err error) (chain.Signer, error) {
 }
 
 // beginSigned gives a full link the cluster's key.
-func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog chain.Catalog) error {
+func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog chain.Part) error {
 	var signer chain.Signer
 	_, err := r.DB.Update(ctx, func(tx *kv.Tx) (err error) {
 		key := keys.System(signingTable, nil)
@@ -62,7 +62,7 @@ func (c Config) hasLostKey(signer chain.Signer, of chain.Chain) bool {
 }
 
 // keylessChains returns the chains whose key the cluster has lost. They stay as they are, until they expire whole.
-func (c Config) keylessChains(ctx context.Context, catalog chain.Catalog) (numbers []uint32, _ error) {
+func (c Config) keylessChains(ctx context.Context, catalog []chain.Chain) (numbers []uint32, _ error) {
 	signer, err := c.signer(ctx)
 	for _, each := range catalog {
 		if c.hasLostKey(signer, each) {
@@ -73,12 +73,12 @@ func (c Config) keylessChains(ctx context.Context, catalog chain.Catalog) (numbe
 }
 
 // tooLong returns the newest chain whose links should be joined, or zero.
-func (c Config) tooLong(ctx context.Context, catalog chain.Catalog) (uint32, error) {
+func (c Config) tooLong(ctx context.Context, catalog chain.Part) (uint32, error) {
 	if _, ok := catalog.TooLong(c.Limits.maxLinks()); !ok {
 		return 0, nil
 	}
 	keyless, err := c.keylessChains(ctx, catalog)
-	number, _ := catalog.Without(keyless).TooLong(c.Limits.maxLinks())
+	number, _ := catalog.TooLong(c.Limits.maxLinks(), keyless...)
 	return number, err
 }
 

@@ -21,7 +21,7 @@ const (
 
 // planUpkeep has the schedule start a compaction or an expiry beside its backups, if one is needed. A scheduled
 // backup does so because it has read the chain anyway.
-func (r *run) planUpkeep(ctx context.Context, catalog chain.Catalog) error {
+func (r *run) planUpkeep(ctx context.Context, catalog chain.Part) error {
 	if !r.scheduled() {
 		return nil
 	}

@@ -34,7 +34,7 @@ func errUnwitnessed() error {
 
 // chooseTimes gives a draft an end that all its ranges have witnessed, and raises a full link's start to the
 // oldest time that every range has.
-func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *chainpb.Manifest) error {
+func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainpb.Manifest) error {
 	// A link that ended during a recovery would lack the rest of its revert, and its refusals of repeats (R20, X7).
 	if err := r.AwaitRecovery(ctx); err != nil {
 		return err
@@ -47,7 +47,10 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Catalog, draft *cha
 			return err
 		}
 		draft.Start = max(draft.Start, oldest)
-		parentEnd, parentScope = r.lastWitnessed(catalog)
+		// A promoted standby has lost nothing of a link that it made while it was empty.
+		if parentEnd, parentScope = r.lastWitnessed(catalog); parentEnd < r.ownFrom {
+			parentEnd, parentScope = 0, nil
+		}
 	}
 	now, err := r.DB.Router().Now(ctx)
 	if err != nil {
@@ -98,7 +101,7 @@ type proof struct {
 
 // proofs adds to a draft's own proof one for each chain that the draft will meet or overlap, and with which it must
 // therefore share its history. Older chains come first, since a newer one's link makes the ranges drop their records.
-func proofs(catalog chain.Catalog, draft *chainpb.Manifest, own proof) []proof {
+func proofs(catalog chain.Part, draft *chainpb.Manifest, own proof) []proof {
 	all := []proof{own}
 	for _, c := range catalog {
 		last := max(c.Tip().End, c.ReachEnd)
@@ -147,7 +150,7 @@ func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp,
 
 // lastWitnessed returns the end and scope of the URL's newest link, even a lost one, or zero if no range
 // has been asked to witness it.
-func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope span.Set) {
+func (r *run) lastWitnessed(catalog chain.Part) (end hlc.Timestamp, scope span.Set) {
 	// The cluster also records a link of the first release, if its job ended after the upgrade.
 	var unwitnessed uint32
 	for _, c := range catalog {
@@ -176,7 +179,7 @@ func (r *run) lastWitnessed(catalog chain.Catalog) (end hlc.Timestamp, scope spa
 func mayBeWitnessed(c chain.Chain) bool { return len(c.Links) == 0 || c.Last().Witnessed }
 
 // whyDiverged returns errDiverged unless a rival has made the ranges drop the parent's record.
-func (r *run) whyDiverged(ctx context.Context, catalog chain.Catalog) error {
+func (r *run) whyDiverged(ctx context.Context, catalog chain.Part) error {
 	if err := r.overtaken(ctx, catalog); err != nil {
 		return err
 	}
@@ -186,7 +189,7 @@ func (r *run) whyDiverged(ctx context.Context, catalog chain.Catalog) error {
 
 // witnessStatuses has a link witnessed by the cluster's own tables, once its copy of the import status table has been read.
 // An incremental's copy has only what is new, and so needs the proof as much as its versions do.
-func (r *run) witnessStatuses(ctx context.Context, catalog chain.Catalog, link *chainpb.Manifest) error {
+func (r *run) witnessStatuses(ctx context.Context, catalog chain.Part, link *chainpb.Manifest) error {
 	tables := span.Set{keys.Systems}
 	diverged, err := r.witness(ctx, &wire.Witness{End: link.End, Parent: link.Start, Chain: link.Chain}, tables, tables)
 	if err == nil && diverged && link.Link > 0 {

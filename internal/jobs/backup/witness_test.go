@@ -15,7 +15,7 @@ func TestNoRangeIsAskedForALinkOfTheFirstRelease(t *testing.T) {
 	r := &run{published: &wire.Protection{Chain: 2, Link: 1, Head: []byte("hash"), End: 20, Earlier: []*chainpb.Tip{{Chain: 1, End: 10}}}}
 	for witnessed, want := range map[bool]uint64{false: 0, true: 20} {
 		last := chain.Link{Manifest: &chainpb.Manifest{Chain: 2, Link: 1, End: 20, Witnessed: witnessed}}
-		end, _ := r.lastWitnessed(chain.Catalog{{Number: 2, Links: []chain.Link{last}, ReachEnd: 20}})
+		end, _ := r.lastWitnessed(chain.Part{{Number: 2, Links: []chain.Link{last}, ReachEnd: 20}})
 		require.Equal(t, want, end)
 	}
 }

@@ -20,11 +20,11 @@ const dropAtOnce = 1000
 
 // withOwnIDs widens a plan for all keys, in their own places, to the outcomes under callers' own IDs (X6). Any
 // other restore leaves those out: a repeat must not count as done where its writes may be missing.
-func (r *run) withOwnIDs(catalog chain.Catalog, plan *chainpb.Plan) (*chainpb.Plan, error) {
+func (r *run) withOwnIDs(catalog chain.Part, plan *chainpb.Plan) (*chainpb.Plan, error) {
 	if len(r.req.IntoPrefix) > 0 || len(chainpb.Set(plan.Spans).Gaps(keys.Users)) > 0 {
 		return plan, nil
 	}
-	wider, err := catalog.Plan(plan.AsOf, span.Set{keys.BackedUp})
+	wider, err := catalog.PlanAt(plan.AsOf, span.Set{keys.BackedUp})
 	if r.linkLacksOwnIDs = api.HasCode(err, api.Code_NOT_COVERED); r.linkLacksOwnIDs {
 		// None comes back from the link, but the later ones end all the same.
 		plan.Spans, plan.OwnIdsFrom = chainpb.Spans(span.Set{keys.BackedUp}), plan.AsOf

@@ -32,7 +32,7 @@ func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if failure != nil {
 		return nil, nil, failure
 	}
-	if plan, failure = r.plan(catalog); failure != nil {
+	if plan, failure = r.planAgain(catalog); failure != nil {
 		return nil, nil, err
 	}
 	if err := r.markReplacement(ctx, store, catalog, plan); err != nil {
@@ -51,7 +51,7 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if err := r.checkExpected(catalog); err != nil {
 		return nil, nil, err
 	}
-	if plan, err = r.plan(catalog); err != nil {
+	if plan, err = r.planWhole(catalog); err != nil {
 		return nil, nil, err
 	}
 	stopRenewing, tooLate, err := r.pin(ctx, store, catalog.Find(plan.Chain).NextBase())
@@ -59,7 +59,7 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	if err = tooLate; err == nil {
-		err = r.markReplacement(ctx, store, catalog, plan)
+		err = r.markReplacement(ctx, store, chain.Part(catalog), plan)
 	}
 	if err != nil {
 		stopRenewing()
@@ -108,28 +108,37 @@ func (r *run) pin(ctx context.Context, store blob.Store, from chain.ID) (stopRen
 	return stopRenewing, tooLate, nil
 }
 
-// plan returns a plan for the same state to every owner of the job, whatever was added to the chain meanwhile.
-func (r *run) plan(catalog chain.Catalog) (*chainpb.Plan, error) {
-	asOf := r.req.AsOf
+// planWhole settles which state the job restores, unless an earlier owner has.
+func (r *run) planWhole(catalog chain.Catalog) (*chainpb.Plan, error) {
+	if r.planned() {
+		return r.planAgain(chain.Part(catalog))
+	}
 	want, err := chain.Wanted(r.req.Span)
 	if err != nil {
 		return nil, err
 	}
-	if r.planned() {
-		probeResumed.Hit()
-		asOf, want = r.saved.AsOf, chain.UsersOf(chainpb.Set(r.saved.Spans))
-	}
-	plan, err := catalog.Plan(asOf, want)
-	if err == nil && (!r.planned() || r.restoresOwnIDs()) {
-		plan, err = r.withOwnIDs(catalog, plan)
+	plan, err := catalog.Plan(r.req.AsOf, want)
+	if err == nil {
+		plan, err = r.withOwnIDs(chain.Part(catalog), plan)
 	}
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case !r.planned():
-		r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link, Expected: plan.Fingerprint, Setup: plan.Setup}
-	case !catalog.Holds(r.saved.Plan):
+	r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link, Expected: plan.Fingerprint, Setup: plan.Setup}
+	return plan, nil
+}
+
+// planAgain returns a plan for the state that has been settled, whatever was added to the chain meanwhile.
+func (r *run) planAgain(chains chain.Part) (*chainpb.Plan, error) {
+	probeResumed.Hit()
+	plan, err := chains.PlanAt(r.saved.AsOf, chain.UsersOf(chainpb.Set(r.saved.Spans)))
+	if err == nil && r.restoresOwnIDs() {
+		plan, err = r.withOwnIDs(chains, plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !chains.Holds(r.saved.Plan) {
 		return nil, api.Errorf(api.Code_REFUSED, "the backup's links changed during the restore: run it again")
 	}
 	return plan, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -47,6 +46,8 @@ type standby struct {
 	// careful makes stretches one link long after a failure, so that the standby stops at the last good time.
 	careful bool
 	savedAt time.Time
+	// passed names the files of the chains before the standby's own, as they were when it last was at the backup's end.
+	passed []chain.File
 }
 
 func (r standbyRunner) open(h *job.Handle) (*standby, error) {
@@ -110,11 +111,11 @@ func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
 
 // begin takes the cluster for the job, if it is empty and the backup can be followed.
 func (s *standby) begin(ctx context.Context) error {
-	_, catalog, err := s.readCatalog(ctx)
+	catalog, err := s.readWhole(ctx, s.req.Url)
 	if err != nil {
 		return err
 	}
-	if _, err := catalog.FirstStretch(chain.Latest, nil); err != nil {
+	if _, err := catalog.FirstStretch(); err != nil {
 		return err
 	}
 	if err := s.claim(ctx); err != nil {
@@ -178,7 +179,7 @@ func (s *standby) heed(ctx context.Context) error {
 	case errors.Is(err, errOrdered):
 		return nil
 	case decided:
-		s.saved.Standby.Promoting, s.saved.Standby.Problem = true, nil
+		s.saved.Standby.Promoting, s.saved.Standby.Obeyed, s.saved.Standby.Problem = true, order, nil
 		// The primary's clocks may have been ahead of this one (S8).
 		s.saved.Standby.OwnFrom = hlc.Add(s.DB.Router().Time(), hlc.MaxOffset)
 		return s.checkpoint(ctx)
@@ -247,31 +248,8 @@ func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest
 	if moved || len(order.Expect) == 0 {
 		return !moved, nil
 	}
-	err = s.checkHeads(ctx, order.Expect)
+	err = s.checkTerms(ctx, s.req.Url, order, s.saved.Standby.Applied)
 	return err == nil, err
-}
-
-// checkHeads fails unless the standby has applied the links with some heads (B13).
-func (s *standby) checkHeads(ctx context.Context, heads []string) error {
-	store, err := s.Blobs(ctx, s.req.Url)
-	if err != nil {
-		return err
-	}
-	catalog, err := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) { return archive.Load(ctx, store) })
-	if err != nil {
-		return err
-	}
-	if err := proveHeads(catalog, heads); err != nil {
-		return err
-	}
-	for _, link := range catalog.Links() {
-		for _, head := range heads {
-			if link.End > s.saved.Standby.Applied && chain.FormatHead(link.Hash, link.Key) == head {
-				return api.Errorf(api.Code_REFUSED, "%v has only just appeared: order the promotion again", link.ID())
-			}
-		}
-	}
-	return nil
 }
 
 // refuse answers an order. If that fails, the order is tried again.
@@ -324,7 +302,7 @@ func (s *standby) end(ctx context.Context, promoted uint64) error {
 	}
 	err := s.EditPolicy(ctx, func(p *wire.Policy) error {
 		if p.GetStandby().GetJob() == s.handle.ID() {
-			p.Standby.Ended, p.Standby.Promoted = true, promoted
+			p.Standby.Ended, p.Standby.Promoted, p.Standby.Obeyed = true, promoted, s.saved.Standby.GetObeyed()
 		}
 		return nil
 	})
@@ -343,16 +321,4 @@ func (s *standby) tell(ctx context.Context, part span.Span, step *wire.ImportSte
 func (s *standby) follower() chain.Follower {
 	at := s.saved.Standby
 	return chain.Follower{At: at.Complete, Scope: chainpb.Set(at.Scope), Cluster: at.Cluster, Key: at.Key, Reached: at.Reached}
-}
-
-// readCatalog reads the chains that the standby may still need.
-func (s *standby) readCatalog(ctx context.Context) (blob.Store, chain.Catalog, error) {
-	store, err := s.Blobs(ctx, s.req.Url)
-	if err != nil {
-		return nil, nil, err
-	}
-	catalog, err := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) {
-		return archive.LoadFrom(ctx, store, s.saved.Standby.GetChain())
-	})
-	return store, catalog, err
 }

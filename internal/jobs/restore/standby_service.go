@@ -99,8 +99,11 @@ func (s *Service) PromoteStandby(ctx context.Context, req *api.PromoteStandbyReq
 		}
 	}
 	status, named, err := s.standing(ctx)
-	if err != nil || status.State == api.StandbyStatus_PROMOTED {
-		return status, err
+	if err != nil {
+		return nil, err
+	}
+	if status.State == api.StandbyStatus_PROMOTED {
+		return status, s.cfg.checkPromoted(ctx, named, req)
 	}
 	switch pending := named.Order.GetOrder(); {
 	case pending == req.Order && named.Refusal != nil:

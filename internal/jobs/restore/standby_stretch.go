@@ -16,30 +16,17 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
 // This file has how a standby's owner applies one stretch of the chain.
 
 const (
-	// linksAtOnce bounds a stretch, so that a standby which is far behind still shows its progress.
-	linksAtOnce = 32
 	// listEvery spaces the readings of the whole backup while the chain gets no link. They find a new chain.
 	listEvery = 2 * time.Second
-	// listWithin is how long storage that does not answer is waited for, before that is a problem.
-	listWithin = 20 * time.Second
 	// mostAhead is how far a link's end may lie ahead of the standby's clocks, which it then waits for.
 	mostAhead = 5 * time.Second
 )
-
-var probeFollowedPinned = probe.New("standby_read_expired_links")
-
-func loadInTime(ctx context.Context, load func(context.Context) (chain.Catalog, error)) (chain.Catalog, error) {
-	ctx, cancel := context.WithTimeout(ctx, listWithin)
-	defer cancel()
-	return load(ctx)
-}
 
 // keepUp applies the next stretch or, if there is none, waits a while for one.
 func (s *standby) keepUp(ctx context.Context) error {
@@ -71,11 +58,14 @@ func (s *standby) advance(ctx context.Context) (moved bool, err error) {
 	if err := s.publish(ctx); err != nil {
 		return false, err
 	}
-	store, catalog, err := s.readCatalog(ctx)
+	store, err := s.Blobs(ctx, s.req.Url)
 	if err != nil {
 		return false, err
 	}
-	next, failure := s.nextStretch(ctx, store, catalog)
+	catalog, next, failure := s.nextStretch(ctx, store)
+	if catalog == nil {
+		return false, failure
+	}
 	// It needs its links most while it stands still.
 	stopRenewing, err := s.pinNeeded(ctx, store, catalog, next)
 	if err != nil {
@@ -98,46 +88,12 @@ func (s *standby) advance(ctx context.Context) (moved bool, err error) {
 	return true, s.publish(ctx)
 }
 
-// nextStretch returns nil at the backup's end. An expiry may have given up links, and kept their files for the standby.
-func (s *standby) nextStretch(ctx context.Context, store blob.Store, catalog chain.Catalog) (*chain.Stretch, error) {
-	next, err := s.stretchIn(catalog)
-	if pin := s.saved.Pin; err != nil && pin != nil {
-		pinned, _ := loadInTime(ctx, func(ctx context.Context) (chain.Catalog, error) {
-			return archive.LoadOnward(ctx, store, chain.ID{Chain: pin.Chain, Link: pin.Link})
-		})
-		if kept, failure := s.stretchIn(pinned); kept != nil && failure == nil {
-			probeFollowedPinned.Hit()
-			return kept, nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return next, nil
-}
-
-func (s *standby) stretchIn(catalog chain.Catalog) (*chain.Stretch, error) {
-	switch at := s.saved.Standby; {
-	case at.Complete != 0 && s.careful:
-		return catalog.NextStretch(s.follower(), 1)
-	case at.Complete != 0:
-		return catalog.NextStretch(s.follower(), linksAtOnce)
-	case at.Reached == nil:
-		return catalog.FirstStretch(chain.Latest, nil)
-	case !catalog.Holds(at.Reached.Hash):
-		return nil, api.Errorf(api.Code_DAMAGED, "the backup no longer has the link that the standby was loading")
-	default:
-		// The state of another time would lack the deletions in between.
-		return catalog.FirstStretch(at.Reached.End, chainpb.Set(at.Reached.Scope))
-	}
-}
-
 // pinNeeded keeps the links from the standby's own on from expiring (B9), if the storage lets it write. The pin moves on only
 // to a link that no base has passed, since the links behind a base can be found only from a pin that came before it.
-func (s *standby) pinNeeded(ctx context.Context, store blob.Store, catalog chain.Catalog, next *chain.Stretch) (stopRenewing func(), err error) {
+func (s *standby) pinNeeded(ctx context.Context, store blob.Store, catalog chain.Part, next *chain.Stretch) (stopRenewing func(), err error) {
 	at := s.saved.Standby
 	from := chain.ID{Chain: at.Chain, Link: at.Link}
-	if at.Complete == 0 && next != nil {
+	if next != nil && (at.Complete == 0 || next.Link.Chain < at.Chain) {
 		from = chain.ID{Chain: next.Link.Chain}
 	}
 	if c := catalog.Find(from.Chain); c != nil && len(c.Links) > 0 {

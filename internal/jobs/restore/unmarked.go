@@ -18,7 +18,7 @@ import (
 
 // markReplacement is for a chain that may have links of 6de72b7, which do not say whether a restore replaced the outcomes under
 // own IDs (X6). It takes one to have done so unless the rows show otherwise, and then admits that outcomes may be missing (X7).
-func (r *run) markReplacement(ctx context.Context, store blob.Store, catalog chain.Catalog, plan *chainpb.Plan) error {
+func (r *run) markReplacement(ctx context.Context, store blob.Store, catalog chain.Part, plan *chainpb.Plan) error {
 	if !r.restoresOwnIDs() || r.linkLacksOwnIDs || len(catalog.Find(plan.Chain).Last().Key) > 0 {
 		return nil
 	}
@@ -50,10 +50,8 @@ func (r *run) markReplacement(ctx context.Context, store blob.Store, catalog cha
 // has no older row beside it, and goes on to delete the older outcomes in order of key.
 func (r *run) sparedOutcomes(ctx context.Context, e evidence, committed, later hlc.Timestamp) (bool, error) {
 	from, end := committed, later
-	for _, w := range e.catalog.Windows(span.Set{keys.BackedUp}) {
-		if w.Start <= later && later <= w.End {
-			from, end = max(from, w.Start), w.End
-		}
+	if w := e.catalog.WindowAround(later, span.Set{keys.BackedUp}); w != nil {
+		from, end = max(from, w.Start), w.End
 	}
 	if due := hlc.Add(from, r.Limits.DropTime); due <= end {
 		first, err := e.firstRow(ctx, keys.Txns, from, hlc.Add(due, -wire.OwnIDTime), committed)
@@ -71,12 +69,12 @@ func (r *run) sparedOutcomes(ctx context.Context, e evidence, committed, later h
 // evidence reads rows that are not to be restored.
 type evidence struct {
 	store   blob.Store
-	catalog chain.Catalog
+	catalog chain.Part
 }
 
 // firstRow returns the first row of a span that is live at a time and appeared between two others, or nil.
 func (e evidence) firstRow(ctx context.Context, s span.Span, at, after, before hlc.Timestamp) (*rows.Entry, error) {
-	plan, err := e.catalog.Plan(at, span.Set{s})
+	plan, err := e.catalog.PlanAt(at, span.Set{s})
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func TestWiderBackupLeavesOutNoMomentOfTheChainsKeys(t *testing.T) {
 		},
 		"by a schedule": func(c *cluster) {
 			c.schedule(waybill.BackupSchedule{Every: time.Hour, FullEvery: time.Hour})
-			c.eventually("a link of all keys", func() bool { return chain.Holds(c.catalog().Scope(), []byte("\x04outside")) })
+			c.eventually("a link of all keys", func() bool { return chain.Holds(chain.Part(c.catalog()).Scope(), []byte("\x04outside")) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

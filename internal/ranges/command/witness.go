@@ -24,6 +24,9 @@ const (
 
 // HasWitnessed reports whether the range's log holds all that a link with this end has of some keys (B10).
 func (s *State) HasWitnessed(end hlc.Timestamp, keys span.Span) bool {
+	if s.Standby.outdates(end) {
+		return false
+	}
 	var spans []*wire.Span
 	for _, w := range s.Witnessed {
 		if w.End == end {

@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
+)
+
+// No chain goes on across a standby's promotion (B10). The ranges see to that for a link's parent. This file is about the
+// chains that release c0f6c2cb has taken across, of which only the cluster can always tell.
+
+// ownFrom returns where the own times of a promoted standby begin, or zero in any other cluster. All ranges of users' keys agree on that.
+func ownFrom(ctx context.Context, db *kv.DB) (hlc.Timestamp, error) {
+	p, err := policy.Read(ctx, db, noGossip{})
+	if err != nil || p.GetStandby() == nil {
+		return 0, err
+	}
+	resp, err := db.Router().Do(ctx, &wire.Request{Key: keys.Users.Start, End: span.Next(keys.Users.Start), Observe: &wire.Observe{}})
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		return 0, nil // It is still loading.
+	}
+	return resp.GetOwnFrom(), err
+}
+
+// noGossip has the policy read from its row alone.
+type noGossip struct{}
+
+func (noGossip) Policy() *wire.Policy { return nil }
+
+// condemnIncomplete cuts the chains that cross the promotion short, and tells readers that have no cluster.
+func (r *run) condemnIncomplete(ctx context.Context, chains chain.Part) {
+	for i := range chains {
+		if link, ok := chains[i].FirstAcross(r.ownFrom); ok {
+			if err := archive.NoteIncomplete(ctx, r.store, link); err != nil {
+				r.Logger.Warn("damage to a backup could not be noted there", "url", r.req.Url, "error", err)
+			}
+			chains[i].EndBefore(r.ownFrom)
+		}
+	}
+}
