@@ -2,11 +2,11 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -57,7 +57,7 @@ The restore shows the settings and backup schedules that the cluster had. It app
 			return err
 		}
 		if err := setup.apply(ctx, a, db, r.Setup); err != nil {
-			return fmt.Errorf("the rows are restored, but not all settings and schedules are applied: %w", err)
+			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the rows are restored, but not all settings and schedules are applied; set the rest by hand: %v", err)
 		}
 		return nil
 	})

@@ -32,3 +32,17 @@ func TestRestoreShowsTheSetupAndAppliesItOnlyIfAsked(t *testing.T) {
 	require.Contains(t, schedule.URL, "-hourly-2?")
 	require.Equal(t, []string{"3h0m0s", "500h0m0s", "k"}, []string{schedule.Every, schedule.Keep, schedule.Span.From})
 }
+
+// Exit code 1 would say that nothing was applied.
+func TestRestoreWhoseScheduleIsRefusedDoesNotExitOne(t *testing.T) {
+	url, _ := backupBucket(t)
+	source, heir := clusterShell(t), clusterShell(t)
+	source.ok("put", "k", "v")
+	source.ok("backup", "schedule", "set", strings.Replace(url, "?", "-hourly?", 1), "--every", "3h")
+	source.ok("backup", "create", strings.Replace(url, "?", "-hourly-2?", 1))
+	source.ok("backup", "create", url)
+
+	_, stderr := heir.run(4, "restore", url, "--as-of", "latest", "--prefix", "k", "--apply-schedules", "-2")
+	require.Contains(t, stderr, "the rows are restored")
+	require.Equal(t, "v\n", heir.ok("get", "k"))
+}
