@@ -66,7 +66,12 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			return
 		}
 		if c.done() {
-			_, at, err := db.Read(ctx, span.Next(s.Start[:1]), o.At) // No rows, but the time must be covered.
+			// There are no rows, but the time must be covered, where the caller may read.
+			key := s.Start[:min(len(s.Start), 1+api.MaxKeyBytes)]
+			if len(key) == 1 {
+				key = span.Next(key)
+			}
+			_, at, err := db.Read(ctx, key, o.At)
 			yield(Page{At: at}, err)
 			return
 		}

@@ -39,6 +39,7 @@ type Certs struct {
 	revoked map[string]bool
 	// callers has the serial number that was shown on each open connection from a caller.
 	callers map[*Conn]string
+	memory  *revokedMemory
 }
 
 type material struct {
@@ -112,7 +113,7 @@ func (c *Certs) readWithin(age time.Duration) material {
 		c.last.authorities = a
 	}
 	if serials, err := readRevoked(c.dir); err == nil {
-		c.last.revoked = setOf(serials)
+		c.last.revoked = c.memory.with(serials)
 	}
 	return c.last
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -48,7 +49,7 @@ func (s Subject) Check() error {
 	return nil
 }
 
-// Issue writes a certificate and its key to the directory out, with a copy of the trusted authorities, and
+// Issue writes a certificate and its key to the directory out, has that trust the signer, and
 // returns the certificate's path. It is signed by the authority in dir, which is made if there is none.
 func Issue(dir, out string, s Subject) (string, error) {
 	if err := s.Check(); err != nil {
@@ -82,11 +83,26 @@ func Issue(dir, out string, s Subject) (string, error) {
 	if err := writePair(out, name, template, &authority); err != nil {
 		return "", err
 	}
-	bundle, err := os.ReadFile(filepath.Join(dir, AuthorityName+".crt"))
-	if err != nil {
-		return "", err
+	return filepath.Join(out, name+".crt"), passOnTrust(dir, out, authority.Certificate[0])
+}
+
+// passOnTrust gives a new directory the authorities that dir trusts. One that has its own keeps them, and gains only the
+// signer: it may be in the middle of a change of authority, or have been rid of an old one.
+func passOnTrust(dir, out string, signer []byte) error {
+	const name = AuthorityName + ".crt"
+	bundle, err := os.ReadFile(filepath.Join(out, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		bundle, err = os.ReadFile(filepath.Join(dir, name))
 	}
-	return filepath.Join(out, name+".crt"), replaceFile(filepath.Join(out, AuthorityName+".crt"), bundle, 0o644)
+	if err != nil {
+		return err
+	}
+	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
+		if bytes.Equal(block.Bytes, signer) {
+			return replaceFiles(out, file{name, bundle, 0o644})
+		}
+	}
+	return replaceFiles(out, file{name, slices.Concat(bundle, []byte("\n"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signer})), 0o644})
 }
 
 func openAuthority(dir string) (tls.Certificate, error) {
@@ -126,19 +142,8 @@ func writePair(dir, name string, template *x509.Certificate, signer *tls.Certifi
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	path := filepath.Join(dir, name)
-	return errors.Join(
-		replaceFile(path+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
-		replaceFile(path+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o644),
+	return replaceFiles(dir,
+		file{name + ".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600},
+		file{name + ".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o644},
 	)
-}
-
-func replaceFile(path string, data []byte, mode fs.FileMode) error {
-	if err := os.WriteFile(path+".new", data, mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }

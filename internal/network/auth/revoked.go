@@ -6,6 +6,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"io/fs"
+	"log/slog"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -106,7 +108,44 @@ func AddRevoked(dir string, serials ...string) error {
 		return err
 	}
 	all := slices.Compact(slices.Sorted(slices.Values(append(listed, serials...))))
-	return replaceFile(filepath.Join(dir, RevokedFile), []byte(strings.Join(all, "\n")+"\n"), 0o644)
+	return replaceFiles(dir, file{RevokedFile, []byte(strings.Join(all, "\n") + "\n"), 0o644})
+}
+
+// revokedMemory has every serial number that a RevokedFile has ever listed.
+type revokedMemory struct {
+	dir     string
+	logger  *slog.Logger
+	serials map[string]bool
+	saved   int
+}
+
+// RememberRevoked keeps each revocation in another directory too, so that an older copy of RevokedFile undoes none.
+// It is for a server that has no other record of them.
+func (c *Certs) RememberRevoked(dir string, logger *slog.Logger) error {
+	serials, err := readRevoked(dir)
+	c.mu.Lock()
+	c.memory = &revokedMemory{dir, logger, setOf(serials), len(serials)}
+	c.mu.Unlock()
+	c.readWithin(0)
+	return err
+}
+
+// with returns the serial numbers to refuse, given those that are listed now. A nil memory adds none.
+func (m *revokedMemory) with(listed []string) map[string]bool {
+	all := setOf(listed)
+	if m == nil {
+		return all
+	}
+	maps.Copy(all, m.serials)
+	if m.serials = all; len(all) == m.saved {
+		return all
+	}
+	if err := AddRevoked(m.dir, slices.Collect(maps.Keys(all))...); err != nil {
+		m.logger.Warn("cannot save the revocations", "error", err)
+	} else {
+		m.saved = len(all)
+	}
+	return all
 }
 
 var errRevoked = denied("the certificate has been revoked")

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +58,10 @@ func (f *blobFlags) run(ctx context.Context, a *app) error {
 	if a.certsDir != "" {
 		certs, err := auth.Load(a.certsDir, auth.BlobName)
 		if err != nil {
+			return err
+		}
+		// No bucket's name starts with a dot.
+		if err := certs.RememberRevoked(filepath.Join(f.dir, ".certs"), a.logger(slog.LevelInfo)); err != nil {
 			return err
 		}
 		listener, endpoint = certs.Listen(listener), "https://"+listener.Addr().String()

@@ -1,12 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -17,7 +18,7 @@ func certRevokeCommand(a *app) *cobra.Command {
 		Short: "Shut a certificate out for good, within 5 s",
 		Long: `Have every node refuse a certificate for good, and close its connections within 5 s.
 
-The serial number is also added to the file "revoked" in --certs-dir. A blob server is no member of the cluster,
+All the cluster's revocations are also written to the file "revoked" in --certs-dir. A blob server is no member of the cluster,
 and goes by that file in its own directory, so copy it there.`,
 		Example: "  waybill cert revoke ./billing/client.crt --certs-dir ./certs\n  waybill cert revoke --serial 5f3a09c1 --certs-dir ./certs",
 		Args:    cobra.MaximumNArgs(1),
@@ -37,8 +38,9 @@ and goes by that file in its own directory, so copy it there.`,
 			if err != nil {
 				return err
 			}
-			if err := auth.AddRevoked(a.certsDir, r.Serial); err != nil {
-				fmt.Fprintf(a.stderr, "The nodes refuse the certificate, but the list for blob servers could not be written: %v\n", err)
+			all, err := db.Revocations(ctx)
+			if err := cmp.Or(err, a.writeRevoked(append(all, r))); err != nil {
+				return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the nodes refuse the certificate, but the list for blob servers could not be written; run this again: %v", err)
 			}
 			return a.print(r, "revoked %s", r.Serial)
 		})),
@@ -58,6 +60,9 @@ func certRevokedCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := a.writeRevoked(all); err != nil {
+				a.logf("the list in --certs-dir could not be brought up to date: %v", err)
+			}
 			t := a.table("SERIAL", "NAME", "TIMESTAMP", "AUTHOR")
 			for _, r := range all {
 				if err := t.row(r, r.Serial, showBytes([]byte(r.Name)), showTime(r.Timestamp), showBytes([]byte(r.Author))); err != nil {
@@ -67,4 +72,15 @@ func certRevokedCommand(a *app) *cobra.Command {
 			return t.flush()
 		}),
 	}
+}
+
+func (a *app) writeRevoked(all []waybill.Revocation) error {
+	var serials []string
+	for _, r := range all {
+		serials = append(serials, r.Serial)
+	}
+	if a.certsDir == "" || serials == nil {
+		return nil
+	}
+	return auth.AddRevoked(a.certsDir, serials...)
 }

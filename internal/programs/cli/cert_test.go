@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -171,11 +172,32 @@ func TestRolesOverHTTP(t *testing.T) {
 	}
 }
 
+// The steps are those of docs/security.md.
 func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	s := startSecured(t)
 	s.ok(s.as("write", "put", "k", "v")...)
 	s.dirs["next"] = t.TempDir()
 	s.ok(s.as("next", "cert", "create")...)
+	authority := func(role string) []byte {
+		text, err := os.ReadFile(filepath.Join(s.dirs[role], "ca.crt"))
+		require.NoError(t, err)
+		return text
+	}
+	trust := func(role string, authorities ...[]byte) {
+		require.NoError(t, os.WriteFile(filepath.Join(s.dirs[role], "ca.crt"), slices.Concat(authorities...), 0o600))
+	}
+	old, next := authority("admin"), authority("next")
+	for _, role := range []string{"node", "read", "write"} {
+		trust(role, old, next)
+	}
+	for _, renewal := range [][2]string{{"admin", "read"}, {"next", "node"}, {"next", "read"}} {
+		s.ok(s.as(renewal[0], "cert", "create", "--role", renewal[1], "--out", s.dirs[renewal[1]])...)
+		s.ok(s.as("write", "put", "k", "v")...)
+		s.ok(s.as("read", "get", "k")...)
+	}
+
+	trust("next", next, old)
+	trust("node", next)
 	s.ok(s.as("next", "cert", "create", "--role", "node", "--out", s.dirs["node"])...)
 	require.Equal(t, "v", s.fields(s.as("next", "get", "k")...)["value"])
 	s.fails(1, "unavailable", s.as("write", "get", "k", "--timeout", "500ms")...)
