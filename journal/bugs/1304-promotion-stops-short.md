@@ -6,7 +6,7 @@
 
 **Cause.** The standby read only the chains from its own on, and asked that part for the backup's end. All loaders returned the same type.
 
-**Fix.** The loaders of some chains return a `chain.Part`, which has no end, windows or expiry (B16). A standby that finds nothing more in its part reads the whole backup, and pins an earlier chain that it needs (S10).
+**Fix.** The loaders of some chains return a `chain.Part`, which has no end, windows or expiry. A standby that finds nothing more in its part reads the whole backup, and pins an earlier chain that it needs (S10).
 
 **Cost.** A standby reads all manifests once for each owner, and again whenever the names of the earlier chains' files change.
 

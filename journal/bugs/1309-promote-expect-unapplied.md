@@ -6,7 +6,7 @@
 
 **Cause.** A promoted cluster answered any order with success. So it also did for a plain order that had given way to one with `--as-applied`.
 
-**Fix.** The policy keeps the order that was obeyed. Any order that asks for more is held against the backup and the promoted time, by the function that decides a promotion (S10).
+**Fix.** The policy keeps the order that was obeyed. Any order that asks for more is held against the backup and the promoted time, by the function that decides a promotion.
 
 **Cost.** Such an order is refused while the old storage cannot be read. A true repeat needs no storage.
 

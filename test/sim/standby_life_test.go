@@ -75,7 +75,7 @@ func (s stage) holdManifest(id chain.ID) (sent chan struct{}, release func()) {
 	return sent, sync.OnceFunc(func() { close(arrives) })
 }
 
-// S10. The old chain gets a link while the next one's full backup is made, and so ends later.
+// The old chain gets a link while the next one's full backup is made, and so ends later.
 func TestStandbyReachesTheEndOfAnEarlierChain(t *testing.T) {
 	for name, promoteAtOnce := range map[string]bool{"for its promotion": true, "while it follows": false} {
 		t.Run(name, func(t *testing.T) {
@@ -110,7 +110,6 @@ func TestStandbyReachesTheEndOfAnEarlierChain(t *testing.T) {
 	}
 }
 
-// S10.
 func TestOrderToAPromotedStandbySucceedsOnlyIfItsTermsAreMet(t *testing.T) {
 	for name, asApplied := range map[string]bool{"after a planned switch": false, "after a promotion as applied": true} {
 		t.Run(name, func(t *testing.T) {

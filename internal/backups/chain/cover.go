@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Cover says whether a backup has some keys throughout a period (B16).
+// Cover says whether a backup has some keys throughout a period.
 type Cover int
 
 // The kinds of cover, from best to worst. A period has the worst that any of its times has.

@@ -11,15 +11,14 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
 
 // No chain goes on across a standby's promotion (B10). The ranges see to that for a link's parent. This file is about the
 // chains that release c0f6c2cb has taken across, of which only the cluster can always tell.
 
 // ownFrom returns where the own times of a promoted standby begin, or zero in any other cluster. All ranges of users' keys agree on that.
-func ownFrom(ctx context.Context, db *kv.DB) (hlc.Timestamp, error) {
-	p, err := policy.Read(ctx, db, noGossip{})
+func ownFrom(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error)) (hlc.Timestamp, error) {
+	p, err := readPolicy(ctx)
 	if err != nil || p.GetStandby() == nil {
 		return 0, err
 	}
@@ -30,10 +29,16 @@ func ownFrom(ctx context.Context, db *kv.DB) (hlc.Timestamp, error) {
 	return resp.GetOwnFrom(), err
 }
 
-// noGossip has the policy read from its row alone.
-type noGossip struct{}
-
-func (noGossip) Policy() *wire.Policy { return nil }
+// EndAtPromotion cuts short the cluster's own chains that cross its promotion.
+func EndAtPromotion(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error), catalog chain.Catalog) error {
+	promoted, err := ownFrom(ctx, db, readPolicy)
+	for i, c := range catalog {
+		if len(c.Links) > 0 && c.Last().Cluster == db.Router().Node().Cluster {
+			catalog[i].EndBefore(promoted)
+		}
+	}
+	return err
+}
 
 // condemnIncomplete cuts the chains that cross the promotion short, and tells readers that have no cluster.
 func (r *run) condemnIncomplete(ctx context.Context, chains chain.Part) {

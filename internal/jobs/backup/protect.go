@@ -143,15 +143,6 @@ func Load(ctx context.Context, db *kv.DB, store blob.Store, url string) (chain.C
 	if err != nil {
 		return nil, err
 	}
-	promoted, err := ownFrom(ctx, db)
-	if err != nil {
-		return nil, err
-	}
-	for i, c := range catalog {
-		if len(c.Links) > 0 && c.Last().Cluster == db.Router().Node().Cluster {
-			catalog[i].EndBefore(promoted)
-		}
-	}
 	return chain.Catalog(expect(chain.Part(catalog), p)), nil
 }
 

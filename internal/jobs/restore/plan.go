@@ -45,6 +45,9 @@ func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.P
 // pinCurrent plans from the links that any reader sees.
 func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
 	catalog, err := backup.Load(ctx, r.DB, store, r.req.Url)
+	if err == nil {
+		err = backup.EndAtPromotion(ctx, r.DB, r.ReadPolicy, catalog)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

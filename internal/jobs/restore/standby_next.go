@@ -53,7 +53,7 @@ func (s *standby) nextStretch(ctx context.Context, store blob.Store) (chain.Part
 }
 
 // nextInSight looks in the standby's own chain and the later ones first, since a URL may hold years of others. But an earlier
-// one may end later, so only the whole backup shows that there is nothing more (S10).
+// one may end later, so only the whole backup shows that there is nothing more.
 func (s *standby) nextInSight(ctx context.Context, store blob.Store) (chain.Part, *chain.Stretch, error) {
 	f := s.follower()
 	var earlier []chain.File
