@@ -675,9 +675,13 @@ type Gossip struct {
 	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// A place in the callee's sequence of changes, which starts again with each session. A request
 	// asks for the changes after it, and a response says how far it goes.
-	Session       uint64  `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
-	Sequence      uint64  `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	Session  uint64  `protobuf:"fixed64,4,opt,name=session,proto3" json:"session,omitempty"`
+	Sequence uint64  `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Policy   *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The store whose table it is.
+	From uint32 `protobuf:"varint,7,opt,name=from,proto3" json:"from,omitempty"`
+	// In order, the stores that recoveries have given up. So are their nodes' earlier lives.
+	GivenUp       []uint32 `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,15 +751,127 @@ func (x *Gossip) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *Gossip) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Gossip) GetGivenUp() []uint32 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+// Roll is what the survivors of a recovery compare before any of them carries out its share.
+type Roll struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Plan    uint64                 `protobuf:"fixed64,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Above that of every plan that a surveyed store had begun to carry out.
+	Serial uint32 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The stores that were surveyed, and those of them that are known to have the plan.
+	Survivors []uint32 `protobuf:"varint,5,rep,packed,name=survivors,proto3" json:"survivors,omitempty"`
+	Present   []uint32 `protobuf:"varint,6,rep,packed,name=present,proto3" json:"present,omitempty"`
+	// The store runs. Only plan is set then, to the last that it has carried out, if any.
+	CarriedOut    bool `protobuf:"varint,7,opt,name=carried_out,json=carriedOut,proto3" json:"carried_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Roll) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Roll) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Roll) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Roll) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Roll) GetSurvivors() []uint32 {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *Roll) GetPresent() []uint32 {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *Roll) GetCarriedOut() bool {
+	if x != nil {
+		return x.CarriedOut
+	}
+	return false
+}
+
 type IdentifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the caller waits to begin a recovery.
+	Roll          *Roll `protobuf:"bytes,1,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +883,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +896,14 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IdentifyRequest) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
 }
 
 type IdentifyResponse struct {
@@ -800,14 +923,16 @@ type IdentifyResponse struct {
 	// The node has only just started, so a cluster that it belonged to may not have found it yet.
 	Listening bool `protobuf:"varint,7,opt,name=listening,proto3" json:"listening,omitempty"`
 	// The node's wall clock.
-	Wall          uint64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall uint64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
+	// Set if the node runs a store, or waits to begin a recovery.
+	Roll          *Roll `protobuf:"bytes,9,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +944,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +957,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IdentifyResponse) GetCluster() uint64 {
@@ -891,6 +1016,13 @@ func (x *IdentifyResponse) GetWall() uint64 {
 	return 0
 }
 
+func (x *IdentifyResponse) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest protocol version that the node's program speaks.
@@ -907,7 +1039,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1051,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1064,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinRequest) GetProtocol() uint32 {
@@ -983,7 +1115,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1127,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1140,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinResponse) GetStore() uint32 {
@@ -1046,7 +1178,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1190,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1203,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Registration) GetVersion() uint32 {
@@ -1121,7 +1253,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1265,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1278,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1258,14 +1390,26 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xbc\x01\n" +
+	"\bDRAINING\x10\x01\"\xeb\x01\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
-	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policyJ\x04\b\x03\x10\x04\"\x11\n" +
-	"\x0fIdentifyRequest\"\xe2\x01\n" +
+	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\x12\x12\n" +
+	"\x04from\x18\a \x01(\rR\x04from\x12\x19\n" +
+	"\bgiven_up\x18\b \x03(\rR\agivenUpJ\x04\b\x03\x10\x04\"\xb9\x01\n" +
+	"\x04Roll\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x12\n" +
+	"\x04plan\x18\x03 \x01(\x06R\x04plan\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\rR\x06serial\x12\x1c\n" +
+	"\tsurvivors\x18\x05 \x03(\rR\tsurvivors\x12\x18\n" +
+	"\apresent\x18\x06 \x03(\rR\apresent\x12\x1f\n" +
+	"\vcarried_out\x18\a \x01(\bR\n" +
+	"carriedOut\"9\n" +
+	"\x0fIdentifyRequest\x12&\n" +
+	"\x04roll\x18\x01 \x01(\v2\x12.waybill.wire.RollR\x04roll\"\x8a\x02\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -1274,7 +1418,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tobjection\x18\x06 \x01(\tR\tobjection\x12\x1c\n" +
 	"\tlistening\x18\a \x01(\bR\tlistening\x12\x12\n" +
-	"\x04wall\x18\b \x01(\x06R\x04wall\"\x95\x01\n" +
+	"\x04wall\x18\b \x01(\x06R\x04wall\x12&\n" +
+	"\x04roll\x18\t \x01(\v2\x12.waybill.wire.RollR\x04roll\"\x95\x01\n" +
 	"\vJoinRequest\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x1a\n" +
@@ -1320,7 +1465,7 @@ func file_api_wire_member_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_member_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_wire_member_proto_goTypes = []any{
 	(Order_Kind)(0),          // 0: waybill.wire.Order.Kind
 	(Member_State)(0),        // 1: waybill.wire.Member.State
@@ -1330,41 +1475,44 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Order)(nil),            // 5: waybill.wire.Order
 	(*Member)(nil),           // 6: waybill.wire.Member
 	(*Gossip)(nil),           // 7: waybill.wire.Gossip
-	(*IdentifyRequest)(nil),  // 8: waybill.wire.IdentifyRequest
-	(*IdentifyResponse)(nil), // 9: waybill.wire.IdentifyResponse
-	(*JoinRequest)(nil),      // 10: waybill.wire.JoinRequest
-	(*JoinResponse)(nil),     // 11: waybill.wire.JoinResponse
-	(*Registration)(nil),     // 12: waybill.wire.Registration
-	(*Identity)(nil),         // 13: waybill.wire.Identity
-	nil,                      // 14: waybill.wire.Policy.SettingsEntry
-	(*api.Revocation)(nil),   // 15: waybill.v1.Revocation
-	(*StandbyPolicy)(nil),    // 16: waybill.wire.StandbyPolicy
-	(*LogPosition)(nil),      // 17: waybill.wire.LogPosition
+	(*Roll)(nil),             // 8: waybill.wire.Roll
+	(*IdentifyRequest)(nil),  // 9: waybill.wire.IdentifyRequest
+	(*IdentifyResponse)(nil), // 10: waybill.wire.IdentifyResponse
+	(*JoinRequest)(nil),      // 11: waybill.wire.JoinRequest
+	(*JoinResponse)(nil),     // 12: waybill.wire.JoinResponse
+	(*Registration)(nil),     // 13: waybill.wire.Registration
+	(*Identity)(nil),         // 14: waybill.wire.Identity
+	nil,                      // 15: waybill.wire.Policy.SettingsEntry
+	(*api.Revocation)(nil),   // 16: waybill.v1.Revocation
+	(*StandbyPolicy)(nil),    // 17: waybill.wire.StandbyPolicy
+	(*LogPosition)(nil),      // 18: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
-	14, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
+	15, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
-	15, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
-	16, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
+	16, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
+	17, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
 	0,  // 4: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
 	1,  // 5: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	17, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	18, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
 	6,  // 7: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
 	4,  // 8: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	7,  // 9: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 10: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	8,  // 11: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	10, // 12: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 13: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 14: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	9,  // 15: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	11, // 16: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 17: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 9: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	8,  // 10: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 11: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 12: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	9,  // 13: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	11, // 14: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 15: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 16: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	10, // 17: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	12, // 18: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 19: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1380,7 +1528,7 @@ func file_api_wire_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_member_proto_rawDesc), len(file_api_wire_member_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

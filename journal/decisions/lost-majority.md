@@ -52,6 +52,18 @@ The whole time must also heed what other ranges decide about users' keys ([770](
 **Not chosen.** Counting the floor of the own IDs' range would also undo each transaction whose outcome is lost. But that floor is old wherever own IDs are seldom used, so such a cluster
 would give up all writes since its last backup for nothing. Before [receipts](outcomes.md#after-a-recovery), a lost outcome stayed `unknown`. A trial showed that its repeat applied twice, and that `apply` gave no sign of that. It now does.
 
+## One plan
+
+`apply` runs on each machine, and sees only that store. Slips between the machines lost data ([1320](../bugs/1320-outdated-survey-made-two-ranges.md), [1322](../bugs/1322-survivor-without-the-plan-served.md)).
+
+| Design, only reasoned about but for the last | Drawback |
+|---|---|
+| Surveys carry their time, and old ones are refused | No age is right, and a forgotten node stays unseen |
+| `apply` changes the store, and running nodes compare IDs | A wrong plan has by then removed replicas, or made an empty range that outranks the full one in every later plan |
+| `apply` only stores a share, which is carried out at the start once all survivors show the same ID | All survivors must start before any serves |
+
+With the last, a wrong plan costs nothing, and `apply` can be repeated or interrupted at will, since it writes one file.
+
 ## A wrong guess
 
 The first version took the cluster's members from the saved member table. Its tests passed once, and failed in each of four

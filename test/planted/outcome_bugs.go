@@ -10,7 +10,7 @@ var outcomeBugs = []bug{
 	},
 	{
 		"X7", "a recovered range answers for commits that it never got",
-		[]edit{{"internal/node/rescue/apply.go", "m.State.LostUntil = m.Progress.Floor", ""}},
+		[]edit{{"internal/node/rescue/share/carry.go", "m.State.LostUntil = m.Progress.Floor", ""}},
 		"./internal/node/rescue", "TestRecoveredRangeCallsNoLostCommitAborted",
 	},
 	{

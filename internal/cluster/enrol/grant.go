@@ -79,7 +79,7 @@ func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
 			req.Cluster, cluster)
 	}
 	// Without this, a wrong --advertise would end the life of the node that really is there.
-	there := g.Dial.identify(ctx, req.Address)
+	there := g.Dial.identify(ctx, req.Address, nil)
 	if there.Err != nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "the cluster cannot reach the node at %s: check --advertise: %v", req.Address, there.Err)
 	}

@@ -38,7 +38,7 @@ func (s Sighting) Refusal() error {
 	return api.Errorf(api.Code_REFUSED, "cannot work with the node at %s: %v", s.Address, s.Err)
 }
 
-func (dial Dial) identify(ctx context.Context, address string) Sighting {
+func (dial Dial) identify(ctx context.Context, address string, roll *wire.Roll) Sighting {
 	conn, err := dial(address)
 	if err != nil {
 		return Sighting{Address: address, Err: err}
@@ -46,18 +46,23 @@ func (dial Dial) identify(ctx context.Context, address string) Sighting {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
-	answer, err := wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{})
+	answer, err := wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{Roll: roll})
 	return Sighting{address, answer, err}
 }
 
 // Identify asks each of the addresses who is there.
 func (dial Dial) Identify(ctx context.Context, addresses []string) []Sighting {
+	return dial.CallRoll(ctx, addresses, nil)
+}
+
+// CallRoll is Identify for a node that waits to begin a recovery, and says so.
+func (dial Dial) CallRoll(ctx context.Context, addresses []string, roll *wire.Roll) []Sighting {
 	sightings := make([]Sighting, len(addresses))
 	var calls errgroup.Group
 	calls.SetLimit(identifyAtOnce)
 	for i, address := range addresses {
 		calls.Go(func() error {
-			sightings[i] = dial.identify(ctx, address)
+			sightings[i] = dial.identify(ctx, address, roll)
 			return nil
 		})
 	}

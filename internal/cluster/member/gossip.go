@@ -204,12 +204,25 @@ func (g *Gossip) keepSaved(ctx context.Context) {
 	for last := false; !last; {
 		last = ctx.Err() != nil
 		changed := g.cfg.Table.Changed()
-		err := Save(g.cfg.FS, g.cfg.Path, g.cfg.Table.Since(0))
-		if err != nil {
+		saved := g.cfg.Table.Since(0)
+		if err := Save(g.cfg.FS, g.cfg.Path, saved); err != nil {
 			g.cfg.Logger.Warn("cannot save the member table", "error", err)
 		}
-		wait(ctx, savePause, nil)
+		g.pauseSaves(ctx, saved)
 		wait(ctx, saveEvery, changed)
+	}
+}
+
+// pauseSaves lets changes gather, unless a member has come or moved. A recovery must know where to ask whether it is lost.
+func (g *Gossip) pauseSaves(ctx context.Context, saved *wire.Gossip) {
+	ctx, cancel := context.WithTimeout(ctx, savePause)
+	defer cancel()
+	for t := g.cfg.Table; ctx.Err() == nil; {
+		changed := t.Changed()
+		if !sameMembers(saved, &wire.Gossip{Members: t.Everyone(), Policy: t.Policy()}) {
+			return
+		}
+		wait(ctx, savePause, changed)
 	}
 }
 

@@ -101,7 +101,7 @@ func (t *Table) compareRuns(known *entry, m *wire.Member) *wire.Member {
 	kept, m := known.whole(), m.CloneVT()
 	wentBack, forked := t.judge(kept, m)
 	m.WentBack, m.LostKnowing = wentBack, max(m.LostKnowing, kept.LostKnowing)
-	m.Unheard = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Unheard, kept.Unheard))))
+	m.Unheard = Union(m.Unheard, kept.Unheard)
 	m.UnheardExcused = m.UnheardExcused || kept.UnheardExcused
 	news := findingsDiffer(kept, m)
 	kept.WentBack, kept.LostKnowing, kept.Unheard, kept.UnheardExcused = m.WentBack, m.LostKnowing, m.Unheard, m.UnheardExcused

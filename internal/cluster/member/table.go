@@ -41,12 +41,14 @@ type Table struct {
 	session    uint64
 	superseded chan struct{}
 	contested  chan string
+	rival      chan wire.StoreID
 	// putBacks counts the times that a record's WentBack has risen.
 	putBacks atomic.Uint64
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
 	ordered        []*entry // by node number
+	givenUp        []wire.StoreID
 	policy         *wire.Policy
 	policySequence uint64
 	sequence       uint64 // counts changes, so that a peer can ask for those it lacks
@@ -71,6 +73,7 @@ func NewTable(cluster uint64, self *wire.Member) *Table {
 		session:    rand.Uint64() | 1,
 		superseded: make(chan struct{}),
 		contested:  make(chan string, 1),
+		rival:      make(chan wire.StoreID, 1),
 		nodes:      map[uint32]*entry{},
 		changed:    make(chan struct{}),
 	}
@@ -244,6 +247,9 @@ func (t *Table) outbid(version uint64) {
 func (t *Table) Merge(news *wire.Gossip) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !t.heeds(news) {
+		return
+	}
 	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
@@ -287,7 +293,7 @@ func (t *Table) retire() {
 func (t *Table) Since(sequence uint64) *wire.Gossip {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	news := &wire.Gossip{Cluster: t.cluster, Session: t.session, Sequence: t.sequence}
+	news := &wire.Gossip{Cluster: t.cluster, From: t.self, GivenUp: t.givenUp, Session: t.session, Sequence: t.sequence}
 	if t.policySequence > sequence {
 		news.Policy = t.policy
 	}

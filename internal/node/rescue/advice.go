@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
@@ -14,6 +15,9 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	if slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.Span.Overlaps(keys.Txns) }) {
 		say("outcomes under callers' own IDs may be lost, so the repeat of a transaction that is kept can fail with too_old")
+	}
+	if slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool { return p.surveys[store].Retired }) {
+		say("these stores were given up as outdated or damaged: any other disk or backup of the cluster may have later writes")
 	}
 	empty := p.leavesEmpty()
 	if p.Whole == 0 {

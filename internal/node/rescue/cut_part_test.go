@@ -35,6 +35,7 @@ func TestPartOfACutRangeKeepsOnlyItsReadsInThatRange(t *testing.T) {
 		require.NoError(t, batch.Commit())
 	})
 	require.NoError(t, c.planFor(3).Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, carryOut(c.ctx, c.Cluster))
 
 	var kept command.Part
 	c.alter(between, func(store *server.Stopped, _ command.Machine) {

@@ -3,18 +3,12 @@ package rescue
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 )
-
-const lossVersion = 1
 
 // Loss is what a plan admits to. A store keeps it from before its first change, since a range that has been rescued looks sound.
 type Loss struct {
@@ -28,18 +22,15 @@ type Loss struct {
 	Generations []uint64
 }
 
-func loadLoss(disk vfs.FS, path string) (loss Loss, _ error) {
-	content, err := statefile.Read(disk, path, lossVersion)
-	if errors.Is(err, fs.ErrNotExist) {
-		return loss, nil
-	} else if err != nil {
-		return loss, err
+func loadLoss(store share.Store) (loss Loss, _ error) {
+	content, err := share.LoadLoss(store.Disk, store.Paths)
+	if content != nil {
+		err = json.Unmarshal(content, &loss)
 	}
-	err = json.Unmarshal(content, &loss)
 	return loss, err
 }
 
-func (p *Plan) saveLoss(disk vfs.FS, path string) error {
+func (p *Plan) loss() Loss {
 	loss := Loss{
 		Changes: p.Admitted(), Whole: p.Whole, Earlier: p.Earlier, Doubts: p.Doubts, Imports: p.Imports,
 		Stores: slices.Clone(p.earlier.Stores), Generations: append(slices.Clone(p.earlier.Generations), p.generation),
@@ -53,8 +44,7 @@ func (p *Plan) saveLoss(disk vfs.FS, path string) error {
 	}
 	loss.Stores = slices.Compact(slices.Sorted(slices.Values(loss.Stores)))
 	loss.Generations = slices.Compact(slices.Sorted(slices.Values(loss.Generations)))
-	content, _ := json.Marshal(loss) // It always has a JSON form.
-	return statefile.Write(disk, path, lossVersion, content)
+	return loss
 }
 
 // descriptors yields the last descriptor of every surveyed replica.
@@ -79,10 +69,32 @@ func (p *Plan) isOver(loss Loss) bool {
 	return true
 }
 
-// inherit takes on the losses that earlier plans admitted, and that the cluster is not yet over.
+// finished reports whether the last recovery that a store took part in has ended. Clients may have been served since.
+func (p *Plan) finished(s *Survey) bool {
+	return s.Order != nil && slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool {
+		known := p.surveys[store].Order
+		return known != nil && known.Done != 0 && compareOrders(*known, *s.Order) >= 0
+	})
+}
+
+// checkNotRepeated refuses a plan that would only give up the nodes that a finished one has.
+func (p *Plan) checkNotRepeated() error {
+	left := slices.Clone(p.lost)
+	for _, s := range p.surveys {
+		for _, store := range s.Loss.Stores {
+			left = slices.DeleteFunc(left, func(node uint32) bool { return node == wire.NodeOf(store) })
+		}
+	}
+	if done := p.lastOrder().Done; done != 0 && len(p.Changes) == 0 && len(p.lost) > 0 && len(left) == 0 {
+		return refuse("the recovery from the loss of these nodes was finished at %s, and no range needs another: start the nodes", hlc.Format(done))
+	}
+	return nil
+}
+
+// inherit takes on the losses that unfinished plans admitted, and that the cluster is not yet over.
 func (p *Plan) inherit() {
 	for _, store := range p.stores() {
-		if loss := p.surveys[store].Loss; !p.isOver(loss) {
+		if loss := p.surveys[store].Loss; !p.finished(p.surveys[store]) && !p.isOver(loss) {
 			if loss.Whole != 0 {
 				p.lowerWhole(loss.Whole)
 			}

@@ -21,6 +21,7 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 	first := plan()
 	require.NotZero(t, first.Whole)
 	require.NoError(t, first.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, carryOut(c.ctx, c.Cluster))
 	for range 2 {
 		c.Crash(0)
 		again := plan()
@@ -29,6 +30,7 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 		require.Empty(t, again.Changes)
 		require.Len(t, again.Admitted(), len(first.Changes))
 		require.NoError(t, again.Apply(c.ctx, c.Disk(0), servertest.Dir))
+		require.NoError(t, carryOut(c.ctx, c.Cluster))
 	}
 
 	c.Wipe(1)
@@ -46,5 +48,6 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 	require.Greater(t, second.Whole, first.Whole)
 	require.Greater(t, second.Earlier, first.Whole, "what the first loss left in part is still so at the second's time")
 	require.NoError(t, second.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, carryOut(c.ctx, c.Cluster))
 	require.Equal(t, second.Earlier, plan().Earlier)
 }

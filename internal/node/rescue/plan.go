@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
@@ -32,6 +33,8 @@ type Plan struct {
 	Imports []uint64
 	// TLS, if the cluster has it, lets the plan ask the nodes whether they are running.
 	TLS *tls.Config
+	// LostAt has further addresses at which to ask lost nodes, by number.
+	LostAt map[uint32]string
 
 	// reverts says that the operator has chosen to go back to Whole.
 	reverts    bool
@@ -48,7 +51,7 @@ type Plan struct {
 	// earlier has the changes, stores and generations of the plans that this one completes.
 	earlier Loss
 	// standbyEnd is the last end of a standby, and following says that some range remains a standby's.
-	standbyEnd Standby
+	standbyEnd share.Standby
 	following  bool
 	// unmarked says that commits may keep their writes, and have neither an outcome nor a receipt.
 	unmarked bool
@@ -66,9 +69,6 @@ type Change struct {
 	cut bool
 }
 
-// serial returns the one under which the store has kept the replica, whose log may end with its own removal.
-func (c Change) serial() uint32 { return c.From.Descriptors[0].ReplicaOn(c.Store).GetSerial() }
-
 // NewPlan takes the survey of every node but the lost ones, which are given by number.
 func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 	p := &Plan{surveys: map[wire.StoreID]*Survey{}, lost: lost, latest: map[uint32]wire.StoreID{}, best: map[uint64]*Replica{}}
@@ -84,6 +84,9 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 	p.findStandbyEnd(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
+	if err := p.checkNotRepeated(); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 
@@ -98,6 +101,8 @@ func (p *Plan) admit(surveys []*Survey) error {
 			return refuse("a survey has format %d, and this program reads format %d: make them all with one release", s.Version, surveyVersion)
 		case s.Cluster != surveys[0].Cluster:
 			return refuse("the surveys are of different clusters")
+		case s.Retired && slices.ContainsFunc(surveys, func(other *Survey) bool { return !other.Retired }):
+			return refuse("node %d has given its store up as outdated or damaged, and others have not: leave its survey out, and name it in --lost", node)
 		case slices.Contains(accounted, node):
 			return refuse("node %d has a survey, and is also lost or surveyed again", node)
 		}

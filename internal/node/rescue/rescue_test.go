@@ -67,6 +67,16 @@ func (c *cluster) holdImport(prefix string) waybill.JobID {
 	}, waybill.ImportOptions{Hold: true})).Job
 }
 
+// plan says where the lost nodes were, since the power may have failed before a survivor had saved that.
+func (c *cluster) plan(surveys []*rescue.Survey, lost ...uint32) *rescue.Plan {
+	plan := must(rescue.NewPlan(surveys, lost))
+	plan.LostAt = map[uint32]string{}
+	for _, node := range lost {
+		plan.LostAt[node] = c.Endpoints()[node-1]
+	}
+	return plan
+}
+
 // rescue cuts the power of all nodes, and starts again all but those with the given numbers.
 func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 	var survivors []int
@@ -79,7 +89,7 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 			survivors, surveys = append(survivors, i), append(surveys, must(rescue.Take(c.Disk(i), servertest.Dir)))
 		}
 	}
-	plan := must(rescue.NewPlan(surveys, lost))
+	plan := c.plan(surveys, lost...)
 	if c.whole {
 		require.NoError(c.t, plan.ChooseWhole())
 	}

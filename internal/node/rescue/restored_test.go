@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -72,9 +73,9 @@ func TestSurveyCountsWhatReplacedAllOfARange(t *testing.T) {
 
 // S9: the only survivor of some keys had the links up to 40, and missed the promotion at 60.
 func TestWholeTimeIsBeforeTheLinksThatASurvivorMissed(t *testing.T) {
-	behind := func(r *Replica) { r.Floor, r.Standby = 90, Standby{Job: 7, Created: 10, Complete: 40} }
+	behind := func(r *Replica) { r.Floor, r.Standby = 90, share.Standby{Job: 7, Created: 10, Complete: 40} }
 	surveys := surveysOf(on(1, 4, 1, "", "m", 1, 2, 3).with(behind), on(1, 9, 1, "m", "", 1, 2, 3), on(2, 9, 1, "m", "", 1, 2, 3))
-	surveys[1].Standby = Standby{Job: 7, Created: 10, Complete: 60, Ended: true}
+	surveys[1].Standby = share.Standby{Job: 7, Created: 10, Complete: 60, Ended: true}
 	plan, err := NewPlan(surveys, []uint32{3, 4, 5})
 	require.NoError(t, err)
 	require.EqualValues(t, 40, plan.Whole)

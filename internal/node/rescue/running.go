@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"syscall"
@@ -28,11 +29,7 @@ const (
 // CheckStopped refuses if any node of the cluster may still be running with a store. A lost one that does is not lost,
 // and a surveyed one has left its survey behind, or was surveyed from a copy.
 func (p *Plan) CheckStopped(ctx context.Context) error {
-	var addresses []string
-	for _, s := range p.surveys {
-		addresses = append(addresses, s.Addresses...)
-	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	addresses := p.addresses()
 	refusals := make([]error, len(addresses))
 	var group errgroup.Group
 	group.SetLimit(knocksAtOnce)
@@ -43,7 +40,27 @@ func (p *Plan) CheckStopped(ctx context.Context) error {
 		})
 	}
 	_ = group.Wait() // none fails
-	return cmp.Or(ctx.Err(), cmp.Or(refusals...))
+	return cmp.Or(ctx.Err(), cmp.Or(refusals...), p.checkAllAsked())
+}
+
+func (p *Plan) addresses() []string {
+	addresses := slices.Collect(maps.Values(p.LostAt))
+	for _, s := range p.surveys {
+		addresses = slices.AppendSeq(addresses, maps.Values(s.Addresses))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// checkAllAsked refuses to take a node for stopped only because nobody knows where it is.
+func (p *Plan) checkAllAsked() error {
+	for _, node := range p.lost {
+		if p.LostAt[node] == "" && !slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool {
+			return p.surveys[store].Addresses[node] != "" || slices.Contains(p.surveys[store].Removed, p.latest[node])
+		}) {
+			return refuse("no survivor knows the address of node %d, which may still be running: add --lost-at %[1]d=HOST:PORT", node)
+		}
+	}
+	return nil
 }
 
 func (p *Plan) checkAddress(ctx context.Context, address string) error {
@@ -55,8 +72,10 @@ func (p *Plan) checkAddress(ctx context.Context, address string) error {
 	case seen.Err != nil:
 		return refuse("something listens at %s, the address of one of the nodes, and does not say what it is (%v): "+
 			"if the cluster has TLS, give a node's --certs-dir; otherwise stop it, or cut this machine off from it", address, seen.Err)
-	case seen.Store == 0 || seen.Cluster != p.cluster:
+	case seen.Cluster != p.cluster, seen.Store == 0 && (seen.Roll == nil || seen.Roll.Plan == p.ID()):
 		return nil
+	case seen.Store == 0:
+		return refuse("node %d is waiting at %s with another plan: stop all surviving nodes first", wire.NodeOf(seen.Roll.From), address)
 	case slices.Contains(p.lost, wire.NodeOf(seen.Store)):
 		return refuse("node %d is not lost: it is running at %s with its store, and may have writes that the others lack", wire.NodeOf(seen.Store), address)
 	default:

@@ -65,7 +65,21 @@ func TestANodeThatCannotBeAskedIsNotLost(t *testing.T) {
 	paused := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer paused.Close()
 	survey := must(rescue.Take(c.Disk(0), servertest.Dir))
-	survey.Addresses = []string{paused.Addr().String()}
+	survey.Addresses = map[uint32]string{2: paused.Addr().String()}
 	plan = must(rescue.NewPlan([]*rescue.Survey{survey}, []uint32{2, 3}))
 	require.ErrorContains(t, plan.CheckStopped(t.Context()), "does not say what it is")
+}
+
+func TestANodeWhoseAddressIsUnknownIsNotTakenForStopped(t *testing.T) {
+	c := start(t, 3)
+	c.Stop(0)
+	c.Stop(2)
+	survey := c.survey(0)
+	delete(survey.Addresses, 2)
+	plan := must(rescue.NewPlan([]*rescue.Survey{survey}, []uint32{2, 3}))
+	require.ErrorContains(t, plan.CheckStopped(c.ctx), "--lost-at 2=")
+	plan.LostAt = map[uint32]string{2: c.Endpoints()[1]}
+	require.ErrorContains(t, plan.CheckStopped(c.ctx), "is not lost")
+	c.Stop(1)
+	require.NoError(t, plan.CheckStopped(c.ctx))
 }

@@ -61,7 +61,7 @@ func TestSurvivorThatMissedAPromotionTakesWrites(t *testing.T) {
 			must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
 
 			store := must(server.OpenStopped(behind, servertest.Dir))
-			heard := must(store.LoadMembers(behind))
+			heard := must(store.LoadMembers())
 			heard.Policy = must(policy.Read(c.ctx, c.KV(0), noGossip{}))
 			require.NoError(t, member.Save(behind, store.Members, heard))
 			require.NoError(t, store.Close())

@@ -1,7 +1,7 @@
 // Package rescue brings back ranges that have lost most of their replicas for good, from what is left.
 //
 // It works on stopped stores. Each surviving store is surveyed, and the surveys together decide one
-// [Plan], which each store then carries out for itself. The best surviving replica of a lost range
+// [Plan], of which each store gets a [share.Share]. The best surviving replica of a lost range
 // applies its whole log and becomes the only one. Whatever only the lost replicas had is gone, so the
 // promises of a running cluster do not hold across a rescue.
 package rescue
@@ -17,37 +17,39 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
-	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-const surveyVersion = 2
+const surveyVersion = 3
 
 // Survey is what one store holds. Its JSON travels between machines.
 type Survey struct {
 	Version int
 	Cluster uint64 `json:",string"`
 	Store   wire.StoreID
+	// Retired says that its node would not run it again.
+	Retired bool `json:",omitempty"`
 	// ClusterVersion is the highest that it has heard of.
 	ClusterVersion uint32
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
 	Members, Removed []wire.StoreID
-	// Addresses are where it last knew the members to be.
-	Addresses []string
+	// Addresses are where it last knew the members to be, by number.
+	Addresses map[uint32]string
 	Replicas  []*Replica
 	// Parts are those that write users' keys, and that the replicas' logs leave unresolved.
 	Parts []Part
 	// Commits has the timestamps of the imports that its replicas know to have committed.
 	Commits map[uint64]hlc.Timestamp
-	// Loss is that of the last plan that was applied to the store, in whole or in part.
+	// Loss is that of the last plan that the store has carried out, in whole or in part.
 	Loss Loss `json:",omitzero"`
 	// Order is what that plan left for the running nodes to do.
 	Order *rewind.Order `json:",omitempty"`
 	// Standby comes from the newest policy that it has heard.
-	Standby Standby `json:",omitzero"`
+	Standby share.Standby `json:",omitzero"`
 
 	parts map[string]Part
 }
@@ -84,7 +86,7 @@ type Replica struct {
 	// Reached is at or above every commit that its log has, and Restores are the times of those that restored it.
 	Reached  hlc.Timestamp   `json:",string"`
 	Restores []hlc.Timestamp `json:",omitempty"`
-	Standby  Standby         `json:",omitzero"`
+	Standby  share.Standby   `json:",omitzero"`
 }
 
 // Range returns the replica's last descriptor.
@@ -97,27 +99,28 @@ func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	return take(disk, store)
+	return take(store.Store)
 }
 
-func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
+func take(store share.Store) (*Survey, error) {
 	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
-	known, err := store.LoadMembers(disk)
+	s.Retired, s.Addresses = store.Identity.Retired, map[uint32]string{}
+	known, err := store.LoadMembers()
 	if err != nil {
 		return nil, err
 	}
 	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
-	if s.Loss, err = loadLoss(disk, store.Loss); err != nil {
+	if s.Loss, err = loadLoss(store); err != nil {
 		return nil, err
 	}
-	if s.Order, err = rewind.Beside(disk, store.Loss).Load(); err != nil {
+	if s.Order, err = rewind.Beside(store.Disk, store.Loss).Load(); err != nil {
 		return nil, err
 	}
 	for _, m := range known.Members {
 		if s.Members = append(s.Members, m.Store); known.Policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_REMOVED {
 			s.Removed = append(s.Removed, m.Store)
 		} else if m.Address != "" {
-			s.Addresses = append(s.Addresses, m.Address)
+			s.Addresses[wire.NodeOf(m.Store)] = m.Address
 		}
 	}
 	if err := store.Engine.Records(command.PartKind, keys.Users, s.notePart); err != nil {
@@ -150,10 +153,10 @@ func take(disk vfs.FS, store *server.Stopped) (*Survey, error) {
 }
 
 // add notes a replica, and after it those that its log would split off.
-func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, floor hlc.Timestamp) error {
+func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor hlc.Timestamp) error {
 	r := &Replica{Store: s.Store, Parent: parent, Floor: floor, Descriptors: []*wire.Descriptor{m.State.Range}}
 	s.Replicas = append(s.Replicas, r)
-	log := store.Log.Group(groupOf(store, m))
+	log := store.Log.Group(store.GroupOf(m))
 	committed := log.State().Commit
 	err := replica.Replay(store.Engine, log, &m, func(c *command.Command) error {
 		if m.Progress.Index <= committed {
@@ -178,7 +181,7 @@ func (s *Survey) add(store *server.Stopped, m command.Machine, parent uint64, fl
 	})
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
-	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), standbyOfRange(m.State.Standby)
+	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)
@@ -207,9 +210,4 @@ func (s *Survey) notePart(key, id, value []byte) error {
 	}
 	s.parts[name] = part
 	return nil
-}
-
-func groupOf(store *server.Stopped, m command.Machine) raftlog.GroupID {
-	d := m.State.Range
-	return raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(store.Identity.Store).GetSerial()}
 }

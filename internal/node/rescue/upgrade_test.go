@@ -28,6 +28,7 @@ func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	_, err := server.Start(c.Config(0))
 	require.ErrorContains(t, err, "run a newer release")
 
+	require.NoError(t, carryOut(t.Context(), c))
 	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
 	defer store.Close()
 	saved := must(member.Load(c.Disk(0), store.Members)).Policy

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -74,9 +75,13 @@ func (p *Plan) avoidEarlierRevert() {
 func (p *Plan) lastOrder() (last rewind.Order) {
 	for _, store := range p.stores() {
 		// A node that knows an order to be done knows more than one that does not.
-		if o := p.surveys[store].Order; o != nil && (o.Stopped > last.Stopped || o.Stopped == last.Stopped && o.Done >= last.Done) {
+		if o := p.surveys[store].Order; o != nil && cmp.Or(compareOrders(*o, last), cmp.Compare(o.Done, last.Done)) >= 0 {
 			last = *o
 		}
 	}
 	return last
+}
+
+func compareOrders(a, b rewind.Order) int {
+	return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Stopped, b.Stopped))
 }

@@ -76,6 +76,7 @@ func TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd(t *testing.T) {
 	}()
 	c.SetAlone(0)
 	c.Launch(0)
+	require.Eventually(t, func() bool { return c.KV(0) != nil }, servertest.Patience, time.Millisecond)
 	for {
 		if _, err := c.KV(0).Get(c.ctx, keys.User(later(0)), 0); api.HasCode(err, api.Code_NOT_FOUND) {
 			break
@@ -101,6 +102,7 @@ func TestNodeThatOwesARevertRefusesClientsAndNewNodes(t *testing.T) {
 	c := start(t, 3)
 	whole := must(c.db.Put(c.ctx, key(1), nil))
 	c.applyWhole(*c.planFor(3), whole)
+	require.NoError(t, carryOut(c.ctx, c.Cluster))
 	c.Launch(0)
 	conn := must(rpc.Dial(c.Endpoints()[0], rpc.Options{}))
 	defer conn.Close()
@@ -120,19 +122,14 @@ func TestLateNodeWithAnotherChoiceRevertsNothingThatWasServed(t *testing.T) {
 	c := start(t, 3)
 	whole := must(c.db.Put(c.ctx, key(1), nil))
 	c.awaitHealth()
-	plan := c.planFor()
-	for i := range 2 {
-		require.NoError(t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
-	}
-	for i := range 3 {
-		c.Launch(i)
-	}
+	c.apply(c.planFor(), 0, 1, 2)
+	c.launch(0, 1, 2)
 	c.AwaitReady(0)
 	c.put(key(2), "acknowledged after the recovery")
 	c.awaitHealth()
 	want := c.sum()
 
-	// The ranges need all three for their first election, so the third gets its order only now.
+	// Before protocol 6, 'apply' left orders that no node compared with another's.
 	c.Stop(2)
 	store := must(server.OpenStopped(c.Disk(2), servertest.Dir))
 	order := must(rewind.Beside(c.Disk(0), store.Loss).Load())

@@ -66,12 +66,17 @@ type Gate struct {
 func NewGate(file File) (*Gate, error) {
 	g := &Gate{file: file}
 	order, err := file.Load()
-	if order != nil && order.Done == 0 {
-		g.order = *order
+	if order == nil {
+		return g, err
+	}
+	if g.order = *order; order.Done == 0 {
 		g.closeFor("it has yet to reach the cluster's own tables")
 	}
 	return g, err
 }
+
+// Order returns the store's last one, as it was at the start, or the zero value.
+func (g *Gate) Order() Order { return g.order }
 
 func (g *Gate) closeFor(reason string) {
 	g.refusal.Store(api.Errorf(api.Code_UNAVAILABLE, "the node serves nothing until its recovery is finished: %s", reason))
@@ -145,7 +150,9 @@ func (g *Gate) finish(ctx context.Context, n Node) error {
 			"first", wire.NodeOf(r.Owner), "reverted", r.To != 0)
 	}
 	// The record may be lost in its turn, and a node that has served must never revert again.
-	return g.file.Save(Order{To: r.To, Doubt: r.Doubt, Lost: r.Lost, Stopped: g.order.Stopped, Done: r.written})
+	done := g.order
+	done.To, done.Doubt, done.Lost, done.Done = r.To, r.Doubt, r.Lost, r.written
+	return g.file.Save(done)
 }
 
 // agree returns this recovery's record. The first node to come makes it, so that none serves what another will revert.

@@ -16,10 +16,14 @@ import (
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
 
-const orderVersion = 1
+// A file of the first version is from a release that knows no shares.
+const firstVersion, orderVersion = 1, 2
 
 // Order is the operator's choice, as a store keeps it.
 type Order struct {
+	// Plan is the recovery's ID, and Serial is above that of each earlier one. Both are zero in an order from before protocol 6.
+	Plan   uint64 `json:",string"`
+	Serial uint32
 	// To is the time to revert to, or zero to keep all that has survived.
 	To hlc.Timestamp `json:",string"`
 	// Doubt, unless zero, is the time after which a transaction may lack writes.
@@ -45,18 +49,30 @@ func Beside(disk vfs.FS, loss string) File {
 
 // Load returns nil if the store has never had an order.
 func (f File) Load() (*Order, error) {
-	content, err := statefile.Read(f.disk, f.path, orderVersion)
+	content, _, err := statefile.ReadBetween(f.disk, f.path, firstVersion, orderVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	order := &Order{}
-	return order, json.Unmarshal(content, order)
+	var order *Order
+	err = json.Unmarshal(content, &order)
+	return order, err
 }
 
 // Save replaces the order durably.
-func (f File) Save(order Order) error {
+func (f File) Save(order Order) error { return f.write(&order) }
+
+// ShutOutEarlierReleases keeps the order, if there is one, in a file that stops them from starting the store.
+func (f File) ShutOutEarlierReleases() error {
+	order, err := f.Load()
+	if err != nil {
+		return err
+	}
+	return f.write(order)
+}
+
+func (f File) write(order *Order) error {
 	content, _ := json.Marshal(order) // It always has a JSON form.
 	return statefile.Write(f.disk, f.path, orderVersion, content)
 }

@@ -76,7 +76,10 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 	for _, address := range n.others(slices.Concat(sample(n.others(known)), sample(n.others(n.cfg.Join)))) {
 		asking.Go(func() {
 			table, _ := n.cfg.askTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
-			inc.members.SetPolicy(table.GetPolicy())                       // It has what was revoked while this node was down (W4).
+			if inc.members.Disowns(table) {
+				return
+			}
+			inc.members.SetPolicy(table.GetPolicy()) // It has what was revoked while this node was down (W4).
 			for _, m := range table.GetMembers() {
 				if m.Store == inc.identity.Store && m.Address != n.cfg.Advertise && inc.liveness.Lacks(m.Runs) &&
 					n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(n.ctx, []string{m.Address})[0], inc.identity, inc.nonce) != nil {

@@ -65,8 +65,8 @@ func (n *Node) newJoiningServer() *rpc.Server {
 	return server
 }
 
-// identify says who this node is, and what stands in the way of its being part of a new cluster.
-func (n *Node) identify() *wire.IdentifyResponse {
+// identify says who this node is, and what stands in the way of its being part of a new cluster. The caller's roll may be nil.
+func (n *Node) identify(roll *wire.Roll) *wire.IdentifyResponse {
 	s := n.standing.Load()
 	answer := &wire.IdentifyResponse{
 		Cluster: s.identity.GetCluster(), Nonce: s.nonce, Founding: s.founding, Addresses: n.cfg.Join, Listening: time.Since(s.since) < listenTime,
@@ -78,6 +78,10 @@ func (n *Node) identify() *wire.IdentifyResponse {
 		for _, m := range s.incarnation.members.Members() {
 			answer.Addresses = append(answer.Addresses, m.Address)
 		}
+		answer.Roll = s.incarnation.answerRoll(roll)
+	case s.muster != nil:
+		s.muster.hear(roll)
+		answer.Roll = s.muster.roll()
 	case s.unusable != nil:
 		answer.Objection = fmt.Sprintf("has the store of an earlier cluster in %s: %v", n.cfg.Dir, s.unusable)
 	case n.cfg.Cluster != 0:
@@ -111,7 +115,7 @@ func (n *Node) found(call initRequest) (err error) {
 func (n *Node) mayFound(call initRequest) (listed int, err error) {
 	for {
 		asked, sightings := n.clock.Wall(), n.identifyListed(call.ctx)
-		own := n.identify()
+		own := n.identify(nil)
 		if own.Objection != "" {
 			return 0, api.Errorf(api.Code_REFUSED, "this node %s", own.Objection)
 		}

@@ -68,7 +68,7 @@ type incarnation struct {
 	faults    faults
 	inquiry   inquiry
 	asides    asides
-	// twin gets the reason to exit if another process runs the same store, and nonce tells this one from that.
+	// twin gets the reason to exit if the store has missed a recovery, or another process runs it. nonce tells this one from that.
 	twin  chan error
 	nonce uint64
 	// registered is closed once the cluster's table of nodes has this one's address.

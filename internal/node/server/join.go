@@ -22,6 +22,8 @@ const (
 
 func (s *standing) whyNotServing() error {
 	switch {
+	case s.muster != nil:
+		return s.muster.explain()
 	case s.unusable != nil:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node is waiting to rejoin its cluster, because %v", s.unusable)
 	case s.identity != nil || s.founding:

@@ -28,6 +28,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/node/diskhealth"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -41,7 +42,7 @@ const (
 	longestDrain = 25 * time.Second
 	// lingerTime lets the requests that were sent before a drain get their redirects.
 	lingerTime = 100 * time.Millisecond
-	// farewellTime lets a decommissioned node save and spread that news, and finish its requests.
+	// farewellTime lets a node that must stop save and spread the reason, and finish its requests.
 	farewellTime = 2 * time.Second
 )
 
@@ -86,6 +87,8 @@ type standing struct {
 	cannotJoin  error
 	founding    bool
 	incarnation *incarnation
+	// muster is set while the store waits to carry out its share of a recovery.
+	muster *muster
 }
 
 // Start opens the node's store, if it has a usable one, and serves in the background.
@@ -128,11 +131,17 @@ func (n *Node) begin() (err error) {
 
 // startStore runs the store whose identity has been read, with that result, if there is one and it may.
 func (n *Node) startStore(identity *wire.Identity, err error) error {
+	var pending *share.Share
+	if identity != nil {
+		pending, err = share.Load(n.cfg.FS, n.dir.Store())
+	}
 	switch {
-	case identity == nil:
+	case identity == nil || err != nil:
 	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster:
 		err = api.Errorf(api.Code_REFUSED, "the store in %s belongs to cluster %s, not %s: check --store and --cluster",
 			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
+	case pending != nil:
+		err = n.beginMuster(identity, pending)
 	case identity.Displaced:
 		err = n.cfg.displaced(identity, "another has taken over")
 	case identity.Retired:
@@ -189,8 +198,10 @@ func (n *Node) beginIncarnation(identity *wire.Identity) error {
 // run goes from joining to an incarnation and back, until the node is closed or cannot go on.
 func (n *Node) run() (err error) {
 	for err == nil && n.ctx.Err() == nil {
-		if inc := n.standing.Load().incarnation; inc != nil {
-			err = n.serve(inc)
+		if s := n.standing.Load(); s.incarnation != nil {
+			err = n.serve(s.incarnation)
+		} else if s.muster != nil {
+			err = n.awaitSurvivors(s.muster)
 		} else if err = n.joinOrFound(); n.ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil // It was closed while it made its store.
 		}
@@ -228,6 +239,9 @@ func (n *Node) serve(inc *incarnation) error {
 			return n.reopen(inc, err)
 		case err := <-inc.twin:
 			return err
+		case rival := <-inc.members.Rival():
+			pace.Sleep(n.ctx, farewellTime)
+			return errRival(rival)
 		case <-inc.stale:
 			return n.retire(inc)
 		case <-inc.members.Retired():

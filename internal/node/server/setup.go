@@ -80,8 +80,8 @@ func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitRespons
 }
 
 // Identify implements wire.Enrolment.
-func (s setup) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
-	return s.n.identify(), nil
+func (s setup) Identify(_ context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
+	return s.n.identify(req.Roll), nil
 }
 
 // Join implements wire.Enrolment.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +60,8 @@ func recoverApplyCommand(a *app) *cobra.Command {
 		Use:   "apply SURVEY... --store D --lost N,...",
 		Short: "Make a stopped node's store serve without the lost nodes",
 		Long: `List the ranges that cannot serve without the lost nodes, and what each will go on from.
-With --yes, do this store's share. Give every surviving node the same surveys, before starting any.
+With --yes, leave that plan in this store. Give every surviving node the same surveys, and start them all.
+They compare their plans, and change their data only if all have the same one. Until then another can replace it.
 It refuses while any node, lost or not, answers at its address with a store.
 
 The loss can leave transactions in part, and revive some that were reported as aborted. So --yes needs
@@ -69,20 +72,20 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 	}
 	store := cmd.Flags().String("store", "", "the node's directory `D`")
 	lost := cmd.Flags().UintSlice("lost", nil, "the numbers `N,...` of the nodes whose data is gone for good")
-	yes := cmd.Flags().Bool("yes", false, "change the store, and do not only preview")
+	lostAt := cmd.Flags().StringToString("lost-at", nil, "where lost nodes last listened, as `N=HOST:PORT,...`, if no survivor knows")
+	yes := cmd.Flags().Bool("yes", false, "leave the plan in the store, and do not only preview")
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
 	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
 	repeats := cmd.Flags().Bool("allow-repeats", false, "with --keep-partial, go on though repeats under callers' own IDs could apply twice")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
 	cmd.MarkFlagsMutuallyExclusive("whole", "allow-repeats")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
-	cobra.CheckErr(cmd.MarkFlagRequired("lost"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
 		if *yes && !*whole && !*partial {
 			return usagef("--yes needs a choice: --whole gives up all writes after a time at which every transaction is whole, " +
 				"and --keep-partial keeps all that have survived, though transactions may show in part")
 		}
-		plan, err := readPlan(files, *lost)
+		plan, err := readPlan(files, *lost, *lostAt)
 		if err == nil && *whole {
 			err = plan.ChooseWhole()
 		} else if err == nil && *partial {
@@ -106,13 +109,14 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		if err != nil {
 			return err
 		}
-		defer a.logf("%s", either(*yes, "this store is done; start the nodes once all survivors are, or an only survivor without --join", "nothing was changed: add --yes, and --whole or --keep-partial"))
+		done := fmt.Sprintf("this store is done, with plan %016x; start the nodes once all survivors have that plan, or an only survivor without --join", plan.ID())
+		defer a.logf("%s", either(*yes, done, "nothing was changed: add --yes, and --whole or --keep-partial"))
 		return a.printPlan(plan)
 	})
 	return cmd
 }
 
-func readPlan(files []string, lost []uint) (*rescue.Plan, error) {
+func readPlan(files []string, lost []uint, lostAt map[string]string) (*rescue.Plan, error) {
 	surveys := make([]*rescue.Survey, len(files))
 	for i, file := range files {
 		surveys[i] = &rescue.Survey{}
@@ -126,9 +130,21 @@ func readPlan(files []string, lost []uint) (*rescue.Plan, error) {
 	}
 	nodes := make([]uint32, len(lost))
 	for i, n := range lost {
-		nodes[i] = uint32(n)
+		nodes[i] = uint32(min(n, math.MaxUint32))
 	}
-	return rescue.NewPlan(surveys, nodes)
+	plan, err := rescue.NewPlan(surveys, nodes)
+	if err != nil {
+		return nil, err
+	}
+	plan.LostAt = map[uint32]string{}
+	for number, address := range lostAt {
+		node, _ := strconv.ParseUint(number, 10, 32) // No node has the number zero.
+		if !isHostPort(address) || !slices.Contains(nodes, uint32(node)) {
+			return nil, usagef("--lost-at takes N=HOST:PORT for a node in --lost, not %s=%s", number, address)
+		}
+		plan.LostAt[uint32(node)] = address
+	}
+	return plan, nil
 }
 
 func (a *app) printPlan(plan *rescue.Plan) error {

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,13 +18,14 @@ import (
 func TestRecoveryRisksRepeatsOnlyIfAllowed(t *testing.T) {
 	own := &wire.Descriptor{Id: 1, Generation: 1, Start: keys.All.Start, End: keys.Users.Start, Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}
 	survey, err := json.Marshal(&rescue.Survey{
-		Version: 2, Store: 1, Members: []wire.StoreID{1, 2, 3}, Replicas: []*rescue.Replica{{Store: 1, Descriptors: []*wire.Descriptor{own}}},
+		Version: 3, Store: 1, Members: []wire.StoreID{1, 2, 3}, Replicas: []*rescue.Replica{{Store: 1, Descriptors: []*wire.Descriptor{own}}},
 	})
 	require.NoError(t, err)
 	file := filepath.Join(t.TempDir(), "survey.json")
 	require.NoError(t, os.WriteFile(file, survey, 0o600))
+	off := hangingUp(t)
 	preview := func(flags ...string) []string {
-		return append([]string{"recover", "apply", file, "--store", t.TempDir(), "--lost", "2,3"}, flags...)
+		return append([]string{"recover", "apply", file, "--store", t.TempDir(), "--lost", "2,3", "--lost-at", "2=" + off + ",3=" + off}, flags...)
 	}
 
 	s := silentShell(t)
@@ -32,4 +34,17 @@ func TestRecoveryRisksRepeatsOnlyIfAllowed(t *testing.T) {
 	require.Contains(t, said, "nothing was changed")
 	_, said = s.run(2, preview("--whole", "--allow-repeats")...)
 	require.Contains(t, said, "allow-repeats")
+}
+
+// hangingUp returns an address with no program behind it.
+func hangingUp(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	return listener.Addr().String()
 }

@@ -84,6 +84,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	}
 	if promises.Voucher != 0 {
 		m.vouching = vouching{voucher: m.peer(promises.Voucher), named: promises.Stopped == identity.Incarnation, duties: promises.Duties}
+		m.vouching.run = m.vouching.voucher.seen.echo().GetIncarnation()
 	}
 	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
 	return m, nil

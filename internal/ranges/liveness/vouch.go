@@ -12,6 +12,8 @@ import (
 // So its last write names a voucher, one store that must check the disk before any later run takes part in a range.
 // Every run from that disk which could have forgotten something is then known to the voucher. If the voucher passes
 // the very next run, there was no other.
+//
+// That counts only if the voucher has stayed up. A recovery stops every node, so the silent peer has then not gone on without them.
 
 // rollTime is how long a store that is about to stop waits to hear from its peers, and lateRollTime how long for those that are only slow.
 const rollTime, lateRollTime = Tick, Period
@@ -24,6 +26,8 @@ type vouching struct {
 	voucher *peer
 	// named says that the last run named the voucher, and resumed that the voucher has since passed this one.
 	named, resumed bool
+	// run is the voucher's incarnation when it was named.
+	run uint64
 	// duties are the seals that bound that run.
 	duties []*wire.Seal
 	fate   func(wire.StoreID) Fate
@@ -52,7 +56,7 @@ func (v *vouching) voucherID() wire.StoreID {
 // passedBy takes note of a peer that has checked and stored this incarnation.
 func (m *machine) passedBy(p *peer) {
 	if v := &m.vouching; p == v.voucher {
-		v.resumed = v.named
+		v.resumed = v.named && p.seen.incarnation == v.run
 		if v.resumed {
 			probeResumed.Hit()
 		}

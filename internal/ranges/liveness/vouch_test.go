@@ -54,7 +54,7 @@ func TestWhoVouchesForARestart(t *testing.T) {
 			w.stop(a)
 			w.start(a)
 		}},
-		"even if it has crashed meanwhile": {resumed: true, script: func(w *world, a, b, c *store) {
+		"not if it has crashed meanwhile": {script: func(w *world, a, b, c *store) {
 			w.crash(c)
 			w.stop(a)
 			w.crash(b)

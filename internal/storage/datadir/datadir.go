@@ -4,6 +4,8 @@
 //	data/identity    the cluster and store that the files belong to
 //	data/members     the member table
 //	data/loss        what the last recovery gave up, if there was one
+//	data/rewind      what it left for the running nodes to do
+//	data/share       the store's part in a recovery that is yet to be carried out
 //	data/engine/     versioned data
 //	data/log/        the Raft log
 //	data.new/        a store being made, which has never run
@@ -42,7 +44,7 @@ type Dir struct {
 }
 
 // Paths names the parts of one store.
-type Paths struct{ Root, Identity, Members, Loss, Engine, Log string }
+type Paths struct{ Root, Identity, Members, Loss, Share, Engine, Log string }
 
 // Open creates the directory if need be and locks it against other processes.
 func Open(disk vfs.FS, root string) (*Dir, error) {
@@ -85,7 +87,7 @@ func (d *Dir) Store() Paths { return d.paths("data") }
 func (d *Dir) paths(name string) Paths {
 	root := d.fs.PathJoin(d.root, name)
 	in := func(name string) string { return d.fs.PathJoin(root, name) }
-	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Loss: in("loss"), Engine: in("engine"), Log: in("log")}
+	return Paths{Root: root, Identity: in("identity"), Members: in("members"), Loss: in("loss"), Share: in("share"), Engine: in("engine"), Log: in("log")}
 }
 
 // Exists reports false only if the path is surely absent.
@@ -154,6 +156,11 @@ func (d *Dir) writeIdentity(store Paths, id *wire.Identity) error {
 // Retire durably marks the current store as one that must never run again.
 func (d *Dir) Retire(id *wire.Identity) error {
 	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true})
+}
+
+// Reinstate takes Retire back, for a recovery that has no other store to go on from.
+func (d *Dir) Reinstate(id *wire.Identity) error {
+	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store})
 }
 
 // Displace is Retire for a store of which another copy runs as its node.

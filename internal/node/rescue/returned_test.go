@@ -1,0 +1,93 @@
+package rescue_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/internal/storage/datadir"
+)
+
+// recovered returns a stopped cluster whose first node has gone on alone. The others' disks are sound: they were shut down together
+// while it was away.
+func recovered(t *testing.T) *cluster {
+	c := start(t, 3)
+	c.awaitHealth()
+	c.Stop(0)
+	c.put(key(1), "before")
+	var stopping sync.WaitGroup
+	for _, i := range []int{1, 2} {
+		stopping.Go(func() { _ = c.Node(i).Close() }) // Stop reports its error.
+	}
+	stopping.Wait()
+	c.rescue(2, 3)
+	c.put(key(1), "after")
+	c.Stop(0)
+	return c
+}
+
+// R22
+func TestRecoveryStandsThoughTheLostNodesAbandonItsSurvivor(t *testing.T) {
+	c := recovered(t)
+	c.launch(1, 2)
+	lost := must(waybill.Open(c.ctx, c.Endpoints()[1:]))
+	defer lost.Close()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, lost.Abandon(c.ctx, 1)) }, servertest.Patience/5, poll)
+
+	c.Admit()
+	c.awaitHealth()
+	require.Equal(t, "after", string(must(c.db.Get(c.ctx, key(1)))))
+}
+
+// R22
+func TestNodesThatWereRecoveredWithoutEachOtherKeepTheirStores(t *testing.T) {
+	c := recovered(t)
+	c.apply(must(rescue.NewPlan([]*rescue.Survey{c.survey(1)}, []uint32{1, 3})), 1)
+	c.SetAlone(1)
+	c.Restart(1)
+	c.Launch(0)
+	for i := range 2 {
+		require.ErrorContains(t, c.AwaitExit(i), "each been recovered without the other")
+	}
+
+	c.Restart(0)
+	require.Equal(t, "after", string(must(c.db.Get(c.ctx, key(1)))))
+}
+
+func TestRetiredStoreIsRecoveredFromOnlyIfNoOtherIs(t *testing.T) {
+	c := start(t, 3)
+	c.stopThird()
+	c.put(key(1), "kept")
+	c.Stop(0)
+	c.Stop(1)
+	dir := must(datadir.Open(c.Disk(0), servertest.Dir))
+	require.NoError(t, dir.Retire(must(dir.Identity())))
+	require.NoError(t, dir.Close())
+
+	_, err := rescue.NewPlan([]*rescue.Survey{c.survey(0), c.survey(1)}, []uint32{3})
+	require.ErrorContains(t, err, "has given its store up")
+	c.rescue(2, 3)
+	require.Equal(t, "kept", string(must(c.db.Get(c.ctx, key(1)))))
+}
+
+// R6
+func TestLostNodesThatReturnTogetherWaitForTheSurvivor(t *testing.T) {
+	c := recovered(t)
+	c.launch(1, 2)
+	ctx, cancel := context.WithTimeout(c.ctx, 6*time.Second)
+	defer cancel()
+	row, err := c.KV(1).Get(ctx, keys.User(key(1)), 0)
+	require.Error(t, err, "it read %q", row.GetValue())
+
+	c.Admit()
+	c.awaitHealth()
+	require.Equal(t, "after", string(must(c.db.Get(c.ctx, key(1)))))
+}

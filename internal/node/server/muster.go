@@ -1,0 +1,160 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
+)
+
+const planAgain = "stop all nodes, survey each one that has its disk, and give each the same 'waybill recover apply'"
+
+// muster is the wait of a store that has a share of a recovery, until all survivors have shown the same plan (R21).
+type muster struct {
+	cluster uint64
+	self    wire.StoreID
+	share   *share.Share
+
+	mu sync.Mutex
+	// present are the survivors that are known to have the plan.
+	present []wire.StoreID
+	// begun says that one of them has carried its share out.
+	begun bool
+	// obstacle is what the last round of calls met that waiting will not cure, if anything.
+	obstacle string
+}
+
+func (m *muster) roll() *wire.Roll {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	order := m.share.Order
+	return &wire.Roll{Cluster: m.cluster, From: m.self, Plan: order.Plan, Serial: order.Serial, Survivors: m.share.Survivors, Present: m.present}
+}
+
+// hear takes the rolls of callers too, so that a survivor which has moved is counted.
+func (m *muster) hear(roll *wire.Roll) {
+	if roll.GetPlan() != m.share.Order.Plan {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.present, m.begun = member.Union(m.present, roll.Present), m.begun || roll.CarriedOut
+}
+
+// conclude takes in a round of answers, and reports whether the share may be carried out.
+func (m *muster) conclude(sightings []enrol.Sighting) bool {
+	var obstacle string
+	for _, s := range sightings {
+		m.hear(s.GetRoll())
+		switch {
+		case s.GetCluster() != m.cluster || s.Roll.GetPlan() == m.share.Order.Plan:
+		case member.Among(m.share.Lost, max(s.Store, s.Roll.GetFrom())):
+			obstacle = fmt.Sprintf("the node at %s is running with its disk, though it was named in --lost", s.Address)
+		case slices.Contains(m.share.Survivors, max(s.Store, s.Roll.GetFrom())):
+			obstacle = fmt.Sprintf("the node at %s has another plan, or none", s.Address)
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.obstacle = obstacle
+	return m.begun || obstacle == "" && slices.Equal(m.present, m.share.Survivors)
+}
+
+func (m *muster) explain() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var absent []uint32
+	for _, store := range m.share.Survivors {
+		if !slices.Contains(m.present, store) {
+			absent = append(absent, wire.NodeOf(store))
+		}
+	}
+	switch plan := m.share.Order.Plan; {
+	case m.begun:
+	case m.obstacle != "":
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since %s: %s", plan, m.obstacle, planAgain)
+	case len(absent) > 0:
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x waits for node %s to start with the same plan: if that has none or cannot start, %s",
+			plan, listOf(absent), planAgain)
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "the node is beginning its recovery")
+}
+
+// beginMuster keeps a store from running until awaitSurvivors has returned.
+func (n *Node) beginMuster(identity *wire.Identity, own *share.Share) error {
+	m := &muster{cluster: identity.Cluster, self: identity.Store, share: own, present: []wire.StoreID{identity.Store}}
+	n.update(func(s *standing) { s.muster = m })
+	return enrol.CheckVersion(member.WithVersion(nil, own.Version), n.cfg.Protocol.Newest)
+}
+
+// awaitSurvivors returns once the store has carried its share out and started, or the node is closed.
+func (n *Node) awaitSurvivors(m *muster) error {
+	addresses := n.others(slices.Concat(n.contacts(), m.share.Addresses))
+	complain := rate.Sometimes{Interval: complainEvery}
+	for !m.conclude(enrol.Dial(n.cfg.dial).CallRoll(n.ctx, addresses, m.roll())) {
+		complain.Do(func() { n.cfg.Logger.Warn(m.explain().Error()) })
+		select {
+		case <-n.ctx.Done():
+			return nil
+		case call := <-n.inits:
+			call.reply <- initReply{err: hasCluster("this node", m.cluster)}
+		case <-time.After(joinEvery):
+		}
+	}
+	// Calls that were cut short say nothing of the nodes that they missed.
+	err := n.ctx.Err()
+	if err == nil {
+		err = n.withRoom(func() error { return n.carryOut(m.share) })
+	}
+	if err == nil {
+		err = n.withRoom(func() error { return n.startStore(n.dir.Identity()) })
+	}
+	n.update(func(s *standing) { s.muster = nil })
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) carryOut(own *share.Share) error {
+	identity := n.standing.Load().identity
+	if identity.Retired {
+		if err := n.dir.Reinstate(identity); err != nil {
+			return err
+		}
+	}
+	store, err := n.openStopped(identity)
+	if err != nil {
+		return err
+	}
+	return errors.Join(own.CarryOut(n.ctx, store), closeStopped(store))
+}
+
+// answerRoll says which plan a running store has carried out. It ends the node if the store has missed a later one.
+func (inc *incarnation) answerRoll(call *wire.Roll) *wire.Roll {
+	own := inc.recovery.Order()
+	later := call.GetSerial() > own.Serial || call.GetSerial() == own.Serial && call.GetPlan() != own.Plan && inc.recovery.Check() != nil
+	if later && call.GetCluster() == inc.identity.Cluster && slices.Contains(call.Survivors, inc.identity.Store) {
+		select {
+		case inc.twin <- api.Errorf(api.Code_REFUSED, "the store in %s was surveyed for recovery %016x, which node %d waits to begin, "+
+			"but has not been given that plan: %s", inc.cfg.Dir, call.Plan, wire.NodeOf(call.From), planAgain):
+		default:
+		}
+	}
+	return &wire.Roll{Plan: own.Plan, CarriedOut: true}
+}
+
+func errRival(store wire.StoreID) error {
+	return api.Errorf(api.Code_REFUSED, "this node and node %d have each been recovered without the other, so each may have writes of its own: "+
+		"keep one side stopped, copy what you need from it, and then start its nodes with empty store directories", wire.NodeOf(store))
+}
