@@ -136,12 +136,12 @@ var leaseBugs = []bug{
 	},
 	{
 		"L7", "a handoff does not check its target",
-		[]edit{{"internal/ranges/holder/shape.go", "if !s.ready(to) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/shape_lease.go", "if !s.ready(to) {", "if false {"}},
 		storeTests, "TestNoHandoffToLaggingReplica",
 	},
 	{
 		"L7", "a handoff does not ask what its target has applied",
-		[]edit{{"internal/ranges/holder/shape.go", "if slices.Contains(s.followers.Unproven, to) {", "if false {"}},
+		[]edit{{"internal/ranges/holder/shape_lease.go", "if slices.Contains(s.followers.Unproven, to) {", "if false {"}},
 		storeTests, "TestLeaseMoveToAStoreWithABacklogDelaysNoRead",
 	},
 	{
@@ -151,12 +151,12 @@ var leaseBugs = []bug{
 	},
 	{
 		"L10", "a replica with a backlog campaigns in its usual place",
-		[]edit{{"internal/ranges/replica/follow.go", "if r.Shared() && r.backlogged() {", "if false {"}},
+		[]edit{{"internal/ranges/replica/follow.go", "if r.Shared() && standing == lease.LastResort {", "if false {"}},
 		storeTests, "TestStoreWithABacklogLeavesAnElectionToTheOther",
 	},
 	{
 		"R12", "an odd replica is handed a lease",
-		[]edit{{"internal/ranges/holder/shape.go", "if slices.Contains(s.followers.Odd, to) {", "if false {"}},
+		[]edit{{"internal/ranges/lease/standing.go", "case c.Odd:", "case false:"}},
 		storeTests, "TestOddReplicaHasNoLeaseUntilItIsReplaced",
 	},
 	{
@@ -166,7 +166,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"R12", "an odd replica serves when it is elected",
-		[]edit{{"internal/ranges/replica/lead.go", "if r.declinesLease() {", "if false {"}},
+		[]edit{{"internal/ranges/holder/gate.go", "case g.odd != nil &&", "case false &&"}},
 		storeTests, "TestOddReplicaThatMustWinAnElectionDoesNotServe",
 	},
 	{

@@ -46,6 +46,8 @@ type gate struct {
 	bounds     span.Span
 	boundsRoom [64]byte
 	backers    Backers
+	// odd is Env.Odd.
+	odd func(span.Span) bool
 	// stores have the range's replicas.
 	stores     []wire.StoreID
 	storesRoom [4]wire.StoreID
@@ -78,6 +80,8 @@ func (g *gate) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) W
 		return Wait{On: g.pause.ended(), For: longestWait, Unserved: !g.covered(mono, 0)}
 	case !addresses(req, g.bounds):
 		return soon
+	case g.odd != nil && g.odd(g.bounds) && usesRows(req):
+		return Wait{For: longestWait, Unserved: true}
 	case g.frozen && req.MergeStep == nil:
 		metFreeze.Hit()
 		return Wait{For: 5 * time.Millisecond, Unserved: true}
@@ -89,6 +93,16 @@ func (g *gate) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) W
 		return lapsed
 	}
 	return answered
+}
+
+// usesRows reports whether an odd replica must leave a request alone, however it came by the lease or the keys (R12). The others
+// are the ways out: a handoff, a split between different replicas' odd keys, the end of a merge, and the export of no time
+// with which a new comparison begins.
+func usesRows(req *wire.Request) bool {
+	if e := req.Export; e != nil {
+		return e.Start != e.End || !e.ChangesOnly || e.Introduce
+	}
+	return req.TransferLease == nil && req.Describe == nil && req.Split == nil && req.MergeStep == nil
 }
 
 // covered reports whether a majority's support allows serving at ts (L4). A grant is a promise, so

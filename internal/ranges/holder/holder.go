@@ -77,7 +77,7 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 	floor := m.Progress.Floor
 	h := &Holder{core: core{env: env, records: records, term: m.Progress.LeaseTerm, wake: wake, written: floor, newest: m.Progress.Written}}
 	c := &h.core
-	c.start, c.highWater = floor, lease.HighWaterFrom(floor)
+	c.start, c.highWater, c.odd = floor, lease.HighWaterFrom(floor), env.Odd
 	c.open(m.State, quorum)
 	c.births.AddAll(max(m.Progress.Born, m.State.Born))
 	h.reader.core, h.committer.core, h.importer.core, h.collector.core, h.reshaper.core = c, c, c, c, c

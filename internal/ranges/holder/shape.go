@@ -36,9 +36,6 @@ type Followers struct {
 	Odd []wire.StoreID
 }
 
-// backlogPatience is how long a lease move waits for a store with a backlog, if another could take the lease.
-const backlogPatience = 500 * time.Millisecond
-
 // shaper decides the steps of splits, merges, lease moves and changes of replicas. It does no I/O.
 type shaper struct {
 	self wire.StoreID
@@ -135,75 +132,4 @@ func (s *shaper) split(c *Call) move {
 	}
 	left, right := s.state.Split(key, req.Range, req.Pinned)
 	return move{change: &command.Command{State: left, Right: right}}
-}
-
-func (s *shaper) transferLease(c *Call) move {
-	to, d := c.Request.TransferLease.Store, s.state.Range
-	if to == s.self {
-		return move{describe: true}
-	}
-	if r := d.ReplicaOn(to); r == nil || r.Role == wire.Replica_LEARNER || r.Role == wire.Replica_OUTGOING {
-		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d has no voting replica of range %d", wire.NodeOf(to), d.Id))}
-	}
-	if !slices.Contains(s.followers.Live, to) {
-		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: it is not in touch with the holder", wire.NodeOf(to), d.Id))}
-	}
-	if slices.Contains(s.followers.Damaged, to) {
-		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: its replica is damaged, and waits for a copy", wire.NodeOf(to), d.Id))}
-	}
-	if slices.Contains(s.followers.Odd, to) {
-		return s.refuseOdd(c)
-	}
-	if !c.Request.TransferLease.Automatic && s.repairing() {
-		return s.yieldToRepair(c)
-	}
-	switch {
-	case s.keepsUp(to) || s.heir(s.fit) == 0:
-		return s.handOff(to)
-	case s.now < c.Began+backlogPatience:
-		return move{inquire: to, verdict: waitFor(Wait{For: 10 * time.Millisecond})}
-	}
-	return move{inquire: to, verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d yet: it is catching up", wire.NodeOf(to), d.Id))}
-}
-
-// refuseOdd takes as long over a balancer's move as for a backlog, since that is what turns a drain to the other replica.
-func (s *shaper) refuseOdd(c *Call) move {
-	req := c.Request.TransferLease
-	if req.Automatic && s.now < c.Began+backlogPatience {
-		return move{verdict: waitFor(Wait{For: longestWait})}
-	}
-	return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "node %d cannot take range %d: its replica differs from the others", wire.NodeOf(req.Store), s.state.Range.Id))}
-}
-
-func (s *shaper) keepsUp(store wire.StoreID) bool {
-	return !slices.Contains(s.followers.Backlogged, store) && (s.burdened == nil || !s.burdened(store, s.now))
-}
-
-func (s *shaper) fit(store wire.StoreID) bool {
-	return s.keepsUp(store) && !slices.Contains(s.followers.Odd, store)
-}
-
-// heir returns a ready follower that may have the lease and suits, or zero.
-func (s *shaper) heir(suits func(wire.StoreID) bool) wire.StoreID {
-	for _, r := range s.state.Range.Replicas {
-		if (r.Role == wire.Replica_VOTER || r.Role == wire.Replica_INCOMING) && r.Store != s.self && s.ready(r.Store) && suits(r.Store) {
-			return r.Store
-		}
-	}
-	return 0
-}
-
-// handOff waits until a store could serve at once, since nobody does from the handoff until then.
-func (s *shaper) handOff(to wire.StoreID) move {
-	if slices.Contains(s.followers.Unproven, to) {
-		return move{verdict: waitFor(soon), inquire: to}
-	}
-	if !s.ready(to) {
-		return move{verdict: waitFor(soon), nudge: true}
-	}
-	// A store that has just died still looks ready, and a handoff to it leaves the range unserved for a while.
-	if !s.heard(to) {
-		return move{verdict: waitFor(Wait{For: longestWait})}
-	}
-	return move{handOff: to}
 }

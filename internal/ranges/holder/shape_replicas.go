@@ -148,7 +148,7 @@ func (s *shaper) enterJoint(c *Call, added bool) move {
 func (s *shaper) leaveJoint() move {
 	d := s.state.Range
 	if d.ReplicaOn(s.self).Role == wire.Replica_OUTGOING {
-		if to := cmp.Or(s.heir(s.fit), s.heir(s.ready)); to != 0 {
+		if to := cmp.Or(s.heir(lease.Fit), s.heir(lease.LastResort)); to != 0 {
 			return s.handOff(to)
 		}
 		return move{verdict: waitFor(soon)}

@@ -209,8 +209,6 @@ func (r *Replica) announce(staged stagedEntry) {
 		r.reshape(staged.before.Range, c, own)
 	case own:
 		r.holderApplied()
-	default:
-		r.trust.neededUntil = 0 // Another replica serves, so an odd one may decline again.
 	}
 }
 

@@ -288,7 +288,8 @@ func (r *Replica) inTouch(store wire.StoreID) bool {
 // Nobody waits for those, or for a silent store. One with a backlog comes after them, though the others cannot know that.
 func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
-	if (r.Unsound() || r.Odd()) && r.Shared() {
+	standing, _ := lease.Condition{Odd: r.Odd(), Damaged: r.Unsound(), Backlogged: r.backlogged()}.Standing()
+	if standing == lease.Unfit && r.Shared() {
 		// It would only yield again, and two such would take turns ahead of the sound one. Nor may they split the vote:
 		// they apply no leases, so their next campaigns are stretched to half a minute.
 		return 2*len(replicas) + slices.IndexFunc(replicas, func(m *wire.Replica) bool { return m.Store == r.env.Store })
@@ -310,7 +311,7 @@ func (r *Replica) rank() (rank int) {
 			behindAll = len(replicas) + 1 // That one may be the last leader, and equal ranks split the vote.
 		}
 	}
-	if r.Shared() && r.backlogged() {
+	if r.Shared() && standing == lease.LastResort {
 		behindAll = len(replicas) + 2
 	}
 	return behindAll + rank

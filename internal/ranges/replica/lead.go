@@ -242,10 +242,6 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 		r.askAbout(m)
 		return
 	}
-	if r.declinesLease() {
-		r.stepDown()
-		return
-	}
 	h, err := holder.New(&r.env.Env, m, &r.records, r.quorum(), r.wake)
 	if r.env.Engine.MetDamage(err) && r.Shared() {
 		r.stepDown()

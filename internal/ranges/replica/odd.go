@@ -14,15 +14,13 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// A replica is odd once a majority has agreed against its rows. It then leaves the lease to the others (R12). Unlike a damaged
+// A replica is odd once a majority has agreed against its rows. It then serves nothing, and leaves the lease to the others (R12). Unlike a damaged
 // one it asks for no copy, since its rows are the evidence, and may even be the right ones.
 
 const (
 	oddNote = "odd"
 	// oddTime is how long a leader goes by a follower's word that it is odd.
 	oddTime = 2 * time.Second
-	// An odd replica that is elected twice within neededTime takes it that no other can serve.
-	neededTime = time.Minute
 )
 
 // OddKeys is where a store's replicas are odd. It goes by keys, so splits and merges need not know of it.
@@ -86,7 +84,7 @@ func (r *Replica) Odd() bool {
 }
 
 // StandAside has an odd replica offer its lease to the others, or remind its leader to give it none. It must be repeated
-// well within oddTime. A lease that nobody takes stays here, since the range would otherwise have no holder.
+// well within oddTime. A lease that nobody takes stays here unused, since the others need a holder to catch up and be vouched for.
 func (r *Replica) StandAside() {
 	switch h := r.Holder(); {
 	case r.group == nil || !r.Odd():
@@ -104,15 +102,4 @@ func (r *Replica) noteOdd(f *follower, odd bool) {
 	if f.oddUntil = 0; odd {
 		f.oddUntil = r.env.Mono() + oddTime
 	}
-}
-
-// declinesLease decides whether a leader whose lease record has applied steps down without serving. An odd replica may have won
-// by having the longest log. But a majority has all of that now, so another can win.
-func (r *Replica) declinesLease() bool {
-	now := r.env.Mono()
-	if !r.Odd() || !r.Shared() || now < r.trust.neededUntil {
-		return false
-	}
-	r.trust.neededUntil = now + neededTime
-	return true
 }

@@ -35,8 +35,6 @@ type trust struct {
 	term uint64
 	// inherited says that the replica was on the disk when the store started.
 	inherited bool
-	// neededUntil is how long an odd replica that has declined a lease will take the next.
-	neededUntil time.Duration
 }
 
 // Inherit says that the replica was on the disk when the store started. It must be called before the replica's loop has it.

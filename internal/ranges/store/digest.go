@@ -46,7 +46,7 @@ func (s *Store) digestAsHolder(r *replica.Replica, page *wire.DigestPage) (*wire
 	h, d := r.Holder(), r.Route().Range
 	page.End, page.Newest = d.Span().Intersect(span.Span{Start: page.Start, End: page.End}).End, s.cfg.Clock.Now()
 	read := make(chan *wire.Response, 1)
-	s.Submit(&wire.Request{Key: page.Start, End: page.End, Export: &wire.Export{Start: page.Newest, End: page.Newest}}, func(r *wire.Response) { read <- r })
+	s.Submit(&wire.Request{Key: page.Start, End: page.End, Export: &wire.Export{Start: page.Newest, End: page.Newest, ChangesOnly: true}}, func(r *wire.Response) { read <- r })
 	select {
 	case resp := <-read:
 		if resp.Error != nil {

@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
@@ -99,14 +101,81 @@ func TestOddReplicaThatMustWinAnElectionDoesNotServe(t *testing.T) {
 	})
 }
 
-func TestRangeWhoseReplicasAreAllOddIsServed(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
+// requireUnserved asks every store for the odd key, for longer than several elections take.
+func requireUnserved(c *Cluster) {
+	c.T.Helper()
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
 		for _, store := range []wire.StoreID{1, 2, 3} {
-			judge(c, store, true)
-			c.Must(Put(oddKey, "value"))
+			answer := <-c.Start(store, Get(oddKey, 0))
+			require.True(c.T, answer.Redirect, "store %d served %q", store, Value(answer))
 		}
-		c.Crash(c.Route(oddKey).Holder)
-		time.Sleep(15 * time.Second)
-		require.Equal(c.T, "value", Value(c.Must(Get(oddKey, 0))))
+	}
+}
+
+// R12: each path leaves store 3 with the lease, or as the only one that could get it.
+func TestOddReplicaNeverServes(t *testing.T) {
+	noEntriesFor2 := func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 2 || len(m.Entries) == 0 }
+	for name, path := range map[string]func(*Cluster) (heal func()){
+		"no other takes its lease": func(c *Cluster) func() {
+			c.Crash(1)
+			judge(c, 2, true)
+			judge(c, 3, true)
+			return func() { c.Restart(1) }
+		},
+		"it is elected again and again": func(c *Cluster) func() {
+			judge(c, 3, true)
+			requireServedBy(c, 1, oddKey, "right")
+			judge(c, 2, true)
+			c.SetFilter(noEntriesFor2)
+			c.Must(Put("a", "on 1 and 3"))
+			c.Crash(1)
+			c.SetFilter(nil)
+			return func() { c.Restart(1) }
+		},
+		"its range splits": func(c *Cluster) func() {
+			for _, store := range []wire.StoreID{1, 2, 3} {
+				judge(c, store, true)
+			}
+			c.Split("m")
+			c.Must(Put("a", "no replica of this half is odd"))
+			return func() { judge(c, 1, false) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				spoil(c)
+				heal := path(c)
+				requireUnserved(c)
+				heal()
+				require.Equal(t, "right", Value(c.Must(Get(oddKey, 0))))
+			})
+		})
+	}
+}
+
+func TestHolderServesNothingFromTheMomentOfItsFinding(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		spoil(c)
+		c.Delay(50 * time.Millisecond)
+		c.Crash(1)
+		judge(c, 2, true)
+		c.Restart(1) // It cannot take the lease just yet.
+		odd := wire.NewSpan(span.Key(Key(oddKey)))
+		require.NoError(t, c.Store(3).Judge(c.T.Context(), &wire.Finding{Compared: odd, Odd: odd}))
+		c.Store(3).Peek([][]byte{Key(oddKey)}, func(_ int, v rows.Entry, _ uint64) { t.Errorf("a peek got %q", v.Value) })
+		require.Equal(t, "right", Value(c.Must(Get(oddKey, 0))))
+	})
+}
+
+func TestOddReplicaSendsNoCopy(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		spoil(c)
+		c.Crash(1)
+		judge(c, 2, true)
+		judge(c, 3, true)
+		ctx, cancel := context.WithTimeout(c.T.Context(), 10*time.Second)
+		defer cancel()
+		require.ErrorContains(t, c.Store(2).Replace(ctx, c.Route(oddKey).Range.Id), "no copy")
+		requireUnserved(c)
 	})
 }

@@ -49,6 +49,9 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 		if err != nil {
 			return err
 		}
+		if h.env.OddKeys.Overlaps(m.State.Range.Span()) {
+			return api.Errorf(api.Code_REFUSED, "the replica of range %d here differs from the others, so it sends no copy", rangeID)
+		}
 		index = m.Progress.Index
 		release = h.retainBehind(ctx, m.State.Range, from, index)
 		bytes, err := h.cfg.Engine.Size(m.State.Range.Span())
