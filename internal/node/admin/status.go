@@ -237,7 +237,7 @@ func (f findings) judgeJobs(r report) {
 		case blocked:
 			r.problem("Job %d (%s) holds up its keys and all backups: %s.", j.Id, j.Kind, why)
 		case j.State == api.Job_HELD:
-			r.note("Import %d is undecided. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id)
+			r.note("Import %d is undecided: %s. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id, j.Description)
 		case j.Parked:
 			r.note("%s", j.ParkedNote())
 		default:

@@ -17,6 +17,7 @@ const drawnChains = 8
 
 type backupList struct {
 	Err       error
+	Standby   bool
 	Schedules []*api.BackupSchedule
 	Backups   []backup
 }
@@ -46,7 +47,7 @@ func (c *Console) backups(r *http.Request) any {
 	if err != nil {
 		return backupList{Err: err}
 	}
-	page := backupList{Backups: make([]backup, len(urls))}
+	page := backupList{Standby: c.cfg.Standby(), Backups: make([]backup, len(urls))}
 	var wg sync.WaitGroup
 	for i, url := range urls {
 		wg.Go(func() { page.Backups[i] = backup{URL: url, Catalog: c.catalogs.get(r.Context(), url)} })

@@ -38,6 +38,8 @@ type Config struct {
 	Node    uint32
 	Now     func() hlc.Timestamp
 	Status  func(context.Context) (*api.StatusResponse, error)
+	// Standby reports whether the cluster follows another's backup.
+	Standby func() bool
 	// Traffic and Leases also return the nodes that did not answer.
 	Traffic func(context.Context) ([]monitor.Moment, []uint32)
 	Leases  func(context.Context, span.Span) ([]*wire.RangeLoad, []uint32)

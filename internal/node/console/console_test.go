@@ -37,6 +37,7 @@ const hour = hlc.Timestamp(time.Hour)
 func broken() Config {
 	away := errors.New("no majority")
 	return Config{
+		Standby:    func() bool { return false },
 		Now:        func() hlc.Timestamp { return 10 * hour },
 		Status:     func(context.Context) (*api.StatusResponse, error) { return nil, away },
 		Traffic:    func(context.Context) ([]monitor.Moment, []uint32) { return nil, []uint32{2, 3} },
@@ -81,6 +82,7 @@ func TestASlowCheckHoldsUpNoPageAndRunsOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		cfg := broken()
+		cfg.Traffic = noneSilent
 		cfg.Status = func(ctx context.Context) (*api.StatusResponse, error) {
 			checks.Add(1)
 			select {
@@ -112,6 +114,7 @@ func TestAnOldReadingIsNeverShownAsThePresent(t *testing.T) {
 		}
 		all := chainpb.Spans(span.Set{keys.Users})
 		cfg := broken()
+		cfg.Traffic = noneSilent
 		cfg.Status = func(ctx context.Context) (*api.StatusResponse, error) {
 			return &api.StatusResponse{Nodes: []*api.Node{{Id: 1, Live: true}}}, answer(ctx)
 		}

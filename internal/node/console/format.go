@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"html/template"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ func formats() template.FuncMap {
 		"bytes": humanize.IBytes, "time": hlc.Format, "second": showSecond, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
 		"latency": showLatency, "age": showAge, "every": showInterval, "keys": showKeys,
 		"from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
+		"key": func(bare []byte) string { return showKey(keys.User(bare)) }, "replicas": showReplicas,
 		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
 		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
 	}
@@ -59,7 +61,7 @@ func showInterval(nanos int64) string {
 
 func showRate(perSecond float64) string {
 	if perSecond < 10 {
-		return humanize.FtoaWithDigits(perSecond, 1)
+		return humanize.Ftoa(math.Round(10*perSecond) / 10)
 	}
 	return humanize.Comma(int64(math.Round(perSecond)))
 }
@@ -116,4 +118,14 @@ func showSpans(spans []*chainpb.Span) string {
 
 func showNodes(nodes []uint32) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(nodes), "[]"), " ", ", ")
+}
+
+func showReplicas(nodes, silent []uint32) string {
+	shown := make([]string, len(nodes))
+	for i, node := range nodes {
+		if shown[i] = fmt.Sprint(node); slices.Contains(silent, node) {
+			shown[i] += " (silent)"
+		}
+	}
+	return strings.Join(shown, ", ")
 }

@@ -36,6 +36,8 @@ type jobRow struct {
 	// Took is the time so far, if the job has not finished.
 	Took   time.Duration
 	DryRun bool
+	// Deleted is how many of a committed import's rows are deletions.
+	Deleted uint64
 	// Outcome is what became of the rows of an import or a restore.
 	Outcome *chainpb.Outcome
 }
@@ -49,7 +51,7 @@ func newJobRow(record *wire.JobRecord, now hlc.Timestamp) jobRow {
 		var spec api.ImportSpec
 		var result api.ImportResult
 		_, _ = spec.UnmarshalVT(record.Spec), result.UnmarshalVT(j.Result)
-		j.DryRun, j.Outcome = spec.DryRun, j.outcome(result.Rows, result.Timestamp)
+		j.DryRun, j.Deleted, j.Outcome = spec.DryRun, result.Deleted, j.outcome(result.Rows, result.Timestamp)
 	case kindRestore:
 		var spec api.StartRestoreRequest
 		var result api.RestoreResult

@@ -14,13 +14,14 @@ const headlinePeriods = 5
 
 type overview struct {
 	Status                 result[*api.StatusResponse]
+	Standby                bool
 	Silent                 []uint32
 	Reads, Writes, Refused monitor.Flow
 	Charts                 []chart
 }
 
 func (c *Console) overview(r *http.Request) any {
-	var page overview
+	page := overview{Standby: c.cfg.Standby()}
 	var wg sync.WaitGroup
 	wg.Go(func() { page.Status = c.status.get(r.Context(), "") })
 	moments, silent := c.cfg.Traffic(r.Context())

@@ -33,7 +33,7 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 
 	pages := console.New(console.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Node: wire.NodeOf(inc.identity.Store), Now: inc.db.Router().Time,
-		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Top: watcher.ClusterTop, Unfinished: inc.jobs.Unfinished,
+		Traffic: watcher.ClusterTraffic, Leases: watcher.ClusterLeases, Top: watcher.ClusterTop, Unfinished: inc.jobs.Unfinished, Standby: inc.mayBeStandby,
 		Older: func(ctx context.Context, before uint64, limit int) iter.Seq2[*wire.JobRecord, error] {
 			return job.Older(ctx, inc.db, before, limit)
 		},
