@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // RegisterService adds a service, whose requests are held to Options.RequestBytes before they are read.
@@ -32,6 +33,10 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
 		bounded.Methods[i].Handler = s.chargingCall(fullName(desc, method.MethodName), bounded.Methods[i].Handler)
 	}
 	for i, stream := range desc.Streams {
+		if method := fullName(desc, stream.StreamName); protocol.IsOrder(method) {
+			stream.Handler = s.checkingOrders(stream.Handler)
+			bounded.Streams[i] = stream
+		}
 		if limit := s.requestBytes(desc, stream.StreamName); limit > 0 {
 			bound := newBound(limit)
 			bounded.Streams[i].Handler = func(server any, in grpc.ServerStream) error {

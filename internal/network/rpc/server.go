@@ -36,6 +36,9 @@ const MaxHeaderBytes = 32 << 10
 // Server serves gRPC and streams on the same listeners, with the same TLS.
 type Server struct {
 	*grpc.Server
+	// ClusterVersion, if it is set before Serve, returns that version, having raised it to the wanted one if that is due.
+	ClusterVersion func(ctx context.Context, wanted uint32) (uint32, error)
+
 	services map[Kind]streamService
 	versions protocol.Versions
 

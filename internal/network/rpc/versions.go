@@ -47,6 +47,9 @@ func (o Options) introduce(ctx context.Context) context.Context {
 }
 
 func (o Options) introduceCall(ctx context.Context, method string, req, resp any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if err := checkNeed(ctx, conn, method, req); err != nil {
+		return err
+	}
 	var header metadata.MD
 	err := invoke(o.introduce(ctx), method, req, resp, conn, append(slices.Clip(options), grpc.Header(&header))...)
 	if err == nil && versioned(method) {
@@ -56,7 +59,11 @@ func (o Options) introduceCall(ctx context.Context, method string, req, resp any
 }
 
 func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	return open(o.introduce(ctx), desc, conn, method, options...)
+	stream, err := open(o.introduce(ctx), desc, conn, method, options...)
+	if err != nil || !protocol.IsOrder(method) {
+		return stream, err
+	}
+	return &checkedStream{ClientStream: stream, check: func(request any) error { return checkNeed(ctx, conn, method, request) }}, nil
 }
 
 // versionsOf returns those in which the server answers a method.
@@ -77,6 +84,11 @@ func (s *Server) checkCaller(ctx context.Context, method string) error {
 func (s *Server) checkCall(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := s.checkCaller(ctx, info.FullMethod); err != nil {
 		return nil, err
+	}
+	if protocol.IsOrder(info.FullMethod) {
+		if err := s.checkOrder(ctx, req); err != nil {
+			return nil, err
+		}
 	}
 	if versioned(info.FullMethod) {
 		if err := grpc.SetHeader(ctx, metadata.Pairs(versionsHeader, stateVersions(s.versionsOf(info.FullMethod)))); err != nil {

@@ -15,3 +15,8 @@ func (inc *incarnation) has(ctx context.Context, f protocol.Feature) (has bool, 
 	}
 	return inc.members.Has(f), err
 }
+
+func (inc *incarnation) clusterVersion(ctx context.Context, wanted uint32) (uint32, error) {
+	_, err := inc.has(ctx, protocol.Feature(wanted))
+	return inc.members.ClusterVersion(), err
+}

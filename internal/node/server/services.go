@@ -59,7 +59,7 @@ func (inc *incarnation) startServices(n *Node) {
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
 	})
-	inc.restores = restores
+	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
 	api.RegisterStandbyServer(inc.server, restores)
 	api.RegisterRestoresServer(inc.server, restores)
 	wire.RegisterRestoreWorkerServer(inc.server, restores)
