@@ -53,9 +53,9 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 		return attr
 	}}
 	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+		return slog.New(slog.NewJSONHandler(newLogQueue(a.stderr, `{"level":"WARN","msg":"log lines were dropped","lines":%d}`), options))
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.New(slog.NewTextHandler(newLogQueue(a.stderr, `level=WARN msg="log lines were dropped" lines=%d`), options))
 }
 
 // usageError is a command line that makes no sense.
