@@ -2,6 +2,7 @@ package blob
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -16,6 +17,8 @@ const (
 	staticFor = time.Minute
 	// refetchGap separates the attempts to renew credentials that still work.
 	refetchGap = 10 * time.Second
+	// quickSearch is how long a search for credentials may hold up all requests. Then it goes on in the background.
+	quickSearch = time.Second
 )
 
 // credentialSources lists where to look, in order. With no result, requests are anonymous.
@@ -47,6 +50,7 @@ type credentialChain struct {
 	expected bool
 	value    credentials.Value
 	until    time.Time
+	pending  *pendingSearch
 
 	// latest may be read at any time.
 	latest atomic.Pointer[credentialFetch]
@@ -58,6 +62,20 @@ type credentialFetch struct {
 	failure error
 }
 
+// pendingSearch is a search that runs outside the library's lock, which heeds no request's context.
+type pendingSearch struct {
+	began time.Time
+	// value and failure are set once done is closed.
+	done    chan struct{}
+	value   credentials.Value
+	failure error
+}
+
+// pendingError tells a request what to wait for.
+type pendingError struct{ done <-chan struct{} }
+
+func (pendingError) Error() string { return "its credentials are still being fetched" }
+
 func (c *credentialChain) IsExpired() bool { return !time.Now().Before(c.until) }
 
 func (c *credentialChain) Retrieve() (credentials.Value, error) {
@@ -65,7 +83,25 @@ func (c *credentialChain) Retrieve() (credentials.Value, error) {
 }
 
 func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
-	value, failure := c.search(cc)
+	if c.pending == nil {
+		search := &pendingSearch{began: time.Now(), done: make(chan struct{})}
+		c.pending = search
+		if cc != nil {
+			cc = &credentials.CredContext{Client: cc.Client, Endpoint: cc.Endpoint} // The search may outlive this request.
+		}
+		go func() {
+			defer close(search.done)
+			search.value, search.failure = c.search(cc)
+		}()
+	}
+	if !c.pending.endsQuickly() {
+		if c.value.Expiration.After(time.Now().Add(refetchGap)) {
+			return c.value, nil
+		}
+		return credentials.Value{}, pendingError{c.pending.done}
+	}
+	value, failure := c.pending.value, c.pending.failure
+	c.pending = nil
 	now := time.Now()
 	c.latest.Store(&credentialFetch{now, failure})
 	switch {
@@ -78,13 +114,43 @@ func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (
 		c.until = now.Add(refetchGap)
 	case errors.As(failure, new(profileError)) && c.value.Expiration.IsZero():
 		return credentials.Value{}, failure
-	case c.expected:
+	case c.expected || errors.Is(failure, errProcessHung):
 		// A source that has worked, or is known to be there, is tried again, so the kind of its failure is dropped.
 		return credentials.Value{}, errors.New("fetching credentials: " + failure.Error())
 	default:
 		c.value, c.until = value, now.Add(staticFor)
 	}
 	return c.value, nil
+}
+
+// endsQuickly reports whether the search has ended, and waits for that only in its first moments.
+func (s *pendingSearch) endsQuickly() bool {
+	select {
+	case <-s.done:
+	case <-time.After(quickSearch - time.Since(s.began)):
+	}
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// withCredentials makes an attempt at a request, once there are credentials to make it with.
+func withCredentials(ctx context.Context, attempt func() error) error {
+	for {
+		err := attempt()
+		pending, waits := errors.AsType[pendingError](err)
+		if !waits {
+			return err
+		}
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 func (c *credentialChain) search(cc *credentials.CredContext) (_ credentials.Value, failure error) {

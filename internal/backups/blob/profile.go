@@ -48,13 +48,22 @@ func (p *profileSource) RetrieveWithCredContext(cc *credentials.CredContext) (cr
 	case settings["role_arn"] != "":
 		err = errors.New("role_arn is not supported, so assume the role in a credential_process")
 	default:
-		value, failure := p.FileAWSCredentials.RetrieveWithCredContext(cc)
-		if failure == nil && value.AccessKeyID != "" {
-			return value, nil
+		value, failure := p.retrieve(cc, settings)
+		if failure == nil && value.AccessKeyID != "" || errors.Is(failure, errProcessHung) {
+			return value, failure
 		}
 		err = cmp.Or(failure, errors.New("give it one, or unset AWS_PROFILE to use another source"))
 	}
 	return credentials.Value{}, profileError{p.Profile, err}
+}
+
+// retrieve runs a credential_process itself, since the library would wait for it for ever. A key or an SSO login comes first.
+func (p *profileSource) retrieve(cc *credentials.CredContext, settings map[string]string) (credentials.Value, error) {
+	line := settings["credential_process"]
+	if line == "" || cmp.Or(settings["aws_access_key_id"], settings["aws_secret_access_key"], settings["sso_role_name"]) != "" {
+		return p.FileAWSCredentials.RetrieveWithCredContext(cc)
+	}
+	return runProcess(line, processLimit)
 }
 
 // readProfile returns a profile's settings from both shared files.
@@ -75,7 +84,7 @@ func readProfile(name string) (map[string]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		parsed, err := ini.Load(text)
+		parsed, err := ini.LoadSources(ini.LoadOptions{PreserveSurroundedQuote: true, SpaceBeforeInlineComment: true}, text)
 		if err != nil {
 			return nil, fmt.Errorf("%s is malformed", path) // The parser's error quotes a line, which may hold a secret.
 		}

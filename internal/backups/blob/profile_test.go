@@ -35,7 +35,7 @@ func TestProfileThatFailsIsNeverPassedOver(t *testing.T) {
 	for cause, test := range map[string]struct{ profile, file string }{
 		"role_arn":        {"p", "[base]\n" + key + "[p]\nrole_arn=arn:aws:iam::1:role/x\nsource_profile=base\n"},
 		"not supported":   {"", "[default]\n" + key + "role_arn=arn:aws:iam::1:role/x\nsource_profile=default\n"},
-		"process args":    {"p", "[p]\ncredential_process=/no/such/helper\n"},
+		"no such file":    {"p", "[p]\ncredential_process=/no/such/helper\n"},
 		"/no/such/helper": {"", "[default]\ncredential_process=/no/such/helper get\n"},
 		"sso":             {"p", "[p]\nsso_start_url=https://sso.invalid/start\nsso_role_name=r\n"},
 		"is in no shared": {"p", "[other]\n" + key},

@@ -30,7 +30,7 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 	// A server that has never answered is more likely a mistake in the URL than an outage.
 	again := func(error) bool { return transient && (s.answered.Load() || time.Since(began) < patience) }
 	return p.Do(ctx, again, func() error {
-		err := attempt()
+		err := withCredentials(ctx, attempt)
 		reply, replied := errors.AsType[minio.ErrorResponse](err)
 		if err == nil || replied {
 			s.answered.Store(true)

@@ -1,0 +1,57 @@
+//go:build unix
+
+package blob
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCredentialProcessMayBeQuotedOrHaveNoArgument(t *testing.T) {
+	dir := t.TempDir()
+	for name, line := range map[string]string{"plain": dir + "/plain", "a b": `"` + dir + `/a b"`, "c d": `"` + dir + `/c d" --role "x y"`} {
+		const script = "#!/bin/sh\n" + `echo '{"Version":1,"AccessKeyId":"own","SecretAccessKey":"made-up"}'`
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700))
+		signature, err := signerWith(t, "", "[default]\ncredential_process = "+line+"\n")
+		require.NoError(t, err, line)
+		require.Contains(t, signature, "=own/")
+	}
+}
+
+func TestCredentialProcessThatHangsIsEnded(t *testing.T) {
+	_, err := runProcess("sleep 600", time.Millisecond)
+	require.ErrorIs(t, err, errProcessHung)
+}
+
+// hungSource gives its key only once it is let go.
+type hungSource struct {
+	credentials.Static
+	asked func()
+	letGo <-chan struct{}
+}
+
+func (s *hungSource) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	s.asked()
+	<-s.letGo
+	return credentials.Value{AccessKeyID: "own", SecretAccessKey: "made-up", SignerType: credentials.SignatureV4}, nil
+}
+
+func TestRequestEndsWithItsContextWhileCredentialsAreFetched(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	hung, letGo := context.WithTimeout(t.Context(), 30*time.Second)
+	store := storeAt(t, mock(t, func(http.ResponseWriter, *http.Request) {}), false, &hungSource{asked: cancel, letGo: hung.Done()})
+	require.Error(t, store.Put(ctx, "x", nil))
+	later, stop := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer stop()
+	require.Error(t, store.Put(later, "x", nil))
+	require.NoError(t, hung.Err())
+	letGo()
+	require.NoError(t, store.Put(t.Context(), "x", nil))
+}
