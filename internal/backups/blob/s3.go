@@ -154,6 +154,9 @@ func (s *s3Store) get(ctx context.Context, name string, options minio.GetObjectO
 			return err
 		}
 		defer body.Close()
+		if err := checkVersion(ctx, info.ETag); err != nil {
+			return err
+		}
 		// The announced size is only a hint, so that a wrong one cannot exhaust memory.
 		buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 256<<20)+bytes.MinRead))
 		_, err = io.Copy(buffer, body)
@@ -210,6 +213,8 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 	object := s.describe(name)
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
 	switch status := reply.StatusCode; {
+	case errors.Is(err, errOtherVersion):
+		return api.Errorf(api.Code_REFUSED, "%s: %v", object, err)
 	case reply.Code == minio.NoSuchKey:
 		return api.Errorf(api.Code_NOT_FOUND, "%s does not exist", object)
 	case reply.Code == minio.NoSuchBucket:

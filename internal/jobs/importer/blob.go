@@ -65,8 +65,8 @@ func (p payer) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// objectReader reads a blob piece by piece. Each piece comes from whichever object has the name by then, so
-// the end counts only if that is still the first one.
+// objectReader reads a blob piece by piece. Each piece must be of the version that was listed, and the end
+// counts only if that is still the one that has the name.
 type objectReader struct {
 	ctx    context.Context
 	store  blob.Store
@@ -89,7 +89,7 @@ func openObject(ctx context.Context, open blob.Opener, url string) (io.Reader, e
 	if err == nil && object.Name != name {
 		err = api.Errorf(api.Code_INVALID, "there is no object at %s", url)
 	}
-	return &objectReader{ctx: ctx, store: store, object: object}, err
+	return &objectReader{ctx: blob.OneVersion(ctx, object), store: store, object: object}, err
 }
 
 // find returns the first object whose name starts with name, which is the one of that name if there is one.
