@@ -55,8 +55,8 @@ type ImportOptions struct {
 	// Watch is shown the running job about twice a second.
 	Watch func(Job)
 
-	// Repeatable says that the iterator given to [DB.ImportRows] yields all its rows each time, so that the
-	// import can start over if its node is lost. Otherwise the rows are kept in a temporary file for that. If they
+	// Repeatable says that the iterator given to [DB.ImportRows] yields the same rows each time, so that they can be sent
+	// again if their node is lost. If they differ, the import fails with [ErrRefused]. Without it the rows are kept in a temporary file for that. If they
 	// exceed 1 GiB they are not, and the loss fails the import with [ErrUnavailable]. It is off because an iterator that
 	// cannot start again would lose rows. Turn it on for one that can, to save the file and its limit; the time that this
 	// saves was not measured. See journal/decisions/jobs.md.
@@ -142,7 +142,7 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 
 // ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or gzip. This program reads
 // local files, and the cluster reads those named by an s3:// URL, with its own credentials.
-// A file that changes while it is read fails the import.
+// A file that changes before its last reading has ended fails the import.
 func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
 	spec := opts.spec()
 	format, err := source.NewFormat(spec.Format)
@@ -151,6 +151,7 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 	}
 	var read produceRows
 	var pipes []os.FileInfo
+	found := map[string]os.FileInfo{}
 	opts.Repeatable = true
 	for _, name := range files {
 		local := !strings.Contains(name, "://")
@@ -162,6 +163,7 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 		if err != nil {
 			return ImportResult{}, api.Errorf(api.Code_INVALID, "%v", err)
 		}
+		found[name] = info
 		// A pipe cannot be read twice, and two readers would each get pieces of it.
 		if !info.Mode().IsRegular() || strings.HasPrefix(name, "/dev/") {
 			if slices.ContainsFunc(pipes, func(other os.FileInfo) bool { return os.SameFile(other, info) }) {
@@ -169,12 +171,15 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 			}
 			pipes, opts.Repeatable = append(pipes, info), false
 		}
-		read = func(ctx context.Context, emit emitRows) error { return readFiles(ctx, files, spec, format, emit) }
+		read = func(ctx context.Context, emit emitRows) error {
+			return readFiles(ctx, files, found, spec, format, emit)
+		}
 	}
 	return db.runImport(ctx, spec, opts, read)
 }
 
-func readFiles(ctx context.Context, files []string, spec *api.ImportSpec, format *source.Format, emit emitRows) error {
+// readFiles reads the local files, each of which must still be as it was found.
+func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo, spec *api.ImportSpec, format *source.Format, emit emitRows) error {
 	const filesAtOnce = 4
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
@@ -183,7 +188,7 @@ func readFiles(ctx context.Context, files []string, spec *api.ImportSpec, format
 			continue
 		}
 		group.Go(func() error {
-			file := input.Open(ctx, files[i])
+			file := input.OpenUnchanged(ctx, files[i], found[files[i]])
 			defer file.Close()
 			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit}, file)
 		})

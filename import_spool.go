@@ -15,6 +15,7 @@ const maxSpoolBytes = 1 << 30
 // temporary file that has no name. An input that does not fit goes on without.
 type spool struct {
 	start, stop func()
+	begun       bool
 	// batches brings the input, encoded. It is closed once err is set.
 	batches chan []byte
 	err     error
@@ -56,6 +57,10 @@ func newSpool(ctx context.Context, input produceRows) *spool {
 
 // produce is a produceRows that starts from the beginning each time, for as long as the spool is whole.
 func (s *spool) produce(ctx context.Context, emit emitRows) error {
+	if s.begun && !s.whole() {
+		return api.Errorf(api.Code_UNAVAILABLE, "the import's input was lost with its connection or its node, and no temporary file had room for a copy; nothing was imported, so run it again")
+	}
+	s.begun = true
 	s.start()
 	var offset int64
 	for _, size := range s.sizes {

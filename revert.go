@@ -3,10 +3,10 @@ package waybill
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -25,18 +25,15 @@ type Reverted struct {
 }
 
 // Revert gives every key of the span that has changed since to the state that it had then, all at one timestamp.
-// It writes new versions, so history stays and a revert can itself be reverted. Writes made while it runs may
-// be kept or undone. A revert of over 4 MiB or 20,000 rows runs as an import.
+// It is serializable: at that timestamp the span is exactly as it was then, whatever is written meanwhile. It writes new
+// versions, so history stays and a revert can itself be reverted.
+//
+// Up to 4 MiB and 20,000 rows of changes are a transaction, which fails with [ErrConflict] if other writers keep getting
+// ahead of it. A larger revert is an import, and until that is decided, writes to the span fail with [ErrSpanBusy].
 func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
-	var done Reverted
-	var writes []*wire.Write
-	size, tooLarge := 0, errors.New("too large for a transaction")
-	err := db.kv.Undo(ctx, s.tagged(), uint64(to), func(w *wire.Write) error {
-		if w != nil {
-			done.count(w)
-			writes, size = append(writes, w), size+len(w.Key)+len(w.Value)
-		}
-		if size > revertTxnBytes || len(writes) > revertTxnRows || source.Forced(ctx) {
+	tooLarge := errors.New("too large for a transaction")
+	writes, at, err := db.kv.Revert(ctx, s.tagged(), uint64(to), func(rows, bytes int) error {
+		if bytes > revertTxnBytes || rows > revertTxnRows || source.Forced(ctx) {
 			return tooLarge
 		}
 		return nil
@@ -45,16 +42,18 @@ func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error
 	case errors.Is(err, tooLarge):
 		return db.revertByImport(ctx, s, to)
 	case err != nil || len(writes) == 0:
-		return Reverted{}, err
+		return Reverted{}, revertError(err, to)
 	}
-	at, err := db.kv.WriteAll(ctx, writes)
-	done.Timestamp = Timestamp(at)
-	return done, revertError(err, to)
+	done := Reverted{Timestamp: Timestamp(at)}
+	for _, w := range writes {
+		done.count(w)
+	}
+	return done, nil
 }
 
 // PreviewRevert returns what Revert would write, and changes nothing.
 func (db *DB) PreviewRevert(ctx context.Context, s Span, to Timestamp) (would Reverted, _ error) {
-	err := db.kv.Undo(ctx, s.tagged(), uint64(to), func(w *wire.Write) error {
+	err := db.kv.Undo(ctx, s.tagged(), uint64(to), 0, func(w *wire.Write) error {
 		if w != nil {
 			would.count(w)
 		}
@@ -72,24 +71,12 @@ func (r *Reverted) count(w *wire.Write) {
 }
 
 func (db *DB) revertByImport(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
-	name, opts := "revert to "+to.String(), ImportOptions{OnExisting: ReplaceExisting, Repeatable: true}
-	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})
-	result, err := db.runImport(ctx, spec, opts, func(ctx context.Context, emit emitRows) error {
-		batcher := source.NewBatcher(source.Input{Name: name, Emit: emit})
-		if err := db.kv.Undo(ctx, s.tagged(), uint64(to), func(w *wire.Write) error {
-			switch {
-			case w == nil:
-				return batcher.KeepAlive()
-			case w.Kind == wire.Write_DELETE:
-				return batcher.Delete(keys.Bare(w.Key), 0)
-			default:
-				return batcher.Add(keys.Bare(w.Key), w.Value, 0)
-			}
-		}); err != nil {
-			return err
-		}
-		return batcher.Flush()
-	})
+	spec := &api.ImportSpec{Revert: &api.ImportSpec_Revert{Keys: s.importKeys(), To: uint64(to)}}
+	result, err := db.runImport(ctx, spec, ImportOptions{}, nil)
+	// The span and the time have been read already, so only a node that does not know of reverts finds fault with the spec.
+	if api.HasCode(err, api.Code_INVALID) {
+		err = fmt.Errorf("%w (a node said: %s)", api.ErrNoRevertJobs(), err.Error())
+	}
 	return Reverted{Puts: int(result.Rows), Deletes: int(result.Deleted), Timestamp: result.Timestamp}, revertError(err, to)
 }
 

@@ -526,7 +526,12 @@ type ImportSpec struct {
 	// If set, these keys hold the import's rows afterwards, and no others. They refuse writes until it is decided.
 	ReplaceSpan *ImportSpec_Keys `protobuf:"bytes,8,opt,name=replace_span,json=replaceSpan,proto3" json:"replace_span,omitempty"`
 	// Takes the place of the inputs. Only hold and dry_run go with it.
-	Purge         *ImportSpec_Purge `protobuf:"bytes,9,opt,name=purge,proto3" json:"purge,omitempty"`
+	Purge *ImportSpec_Purge `protobuf:"bytes,9,opt,name=purge,proto3" json:"purge,omitempty"`
+	// The caller follows the job, and can send the streamed inputs again. If those are lost, the job's phase is "waiting for
+	// its input" for 10 s. The caller then repeats RunImport at the job's node, with the same ID, spec and rows.
+	Resends bool `protobuf:"varint,10,opt,name=resends,proto3" json:"resends,omitempty"`
+	// Takes the place of the inputs. Nothing else goes with it.
+	Revert        *ImportSpec_Revert `protobuf:"bytes,11,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +625,20 @@ func (x *ImportSpec) GetReplaceSpan() *ImportSpec_Keys {
 func (x *ImportSpec) GetPurge() *ImportSpec_Purge {
 	if x != nil {
 		return x.Purge
+	}
+	return nil
+}
+
+func (x *ImportSpec) GetResends() bool {
+	if x != nil {
+		return x.Resends
+	}
+	return false
+}
+
+func (x *ImportSpec) GetRevert() *ImportSpec_Revert {
+	if x != nil {
+		return x.Revert
 	}
 	return nil
 }
@@ -1217,6 +1236,60 @@ func (x *ImportSpec_Purge) GetBefore() uint64 {
 	return 0
 }
 
+// Revert gives keys the state that they had at a time. They refuse writes until it is decided.
+type ImportSpec_Revert struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both bounds may be empty, for all keys.
+	Keys          *ImportSpec_Keys `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	To            uint64           `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportSpec_Revert) Reset() {
+	*x = ImportSpec_Revert{}
+	mi := &file_api_import_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportSpec_Revert) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportSpec_Revert) ProtoMessage() {}
+
+func (x *ImportSpec_Revert) ProtoReflect() protoreflect.Message {
+	mi := &file_api_import_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportSpec_Revert.ProtoReflect.Descriptor instead.
+func (*ImportSpec_Revert) Descriptor() ([]byte, []int) {
+	return file_api_import_proto_rawDescGZIP(), []int{7, 3}
+}
+
+func (x *ImportSpec_Revert) GetKeys() *ImportSpec_Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ImportSpec_Revert) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_api_import_proto protoreflect.FileDescriptor
 
 const file_api_import_proto_rawDesc = "" +
@@ -1254,7 +1327,7 @@ const file_api_import_proto_rawDesc = "" +
 	"await_room\x18\x03 \x01(\bR\tawaitRoom\x1aF\n" +
 	"\x03End\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
-	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\x9a\x06\n" +
+	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xb6\a\n" +
 	"\n" +
 	"ImportSpec\x124\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1c.waybill.v1.ImportSpec.InputR\x06inputs\x120\n" +
@@ -1266,7 +1339,10 @@ const file_api_import_proto_rawDesc = "" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0funchanged_since\x18\a \x01(\x06R\x0eunchangedSince\x12>\n" +
 	"\freplace_span\x18\b \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\vreplaceSpan\x122\n" +
-	"\x05purge\x18\t \x01(\v2\x1c.waybill.v1.ImportSpec.PurgeR\x05purge\x1a7\n" +
+	"\x05purge\x18\t \x01(\v2\x1c.waybill.v1.ImportSpec.PurgeR\x05purge\x12\x18\n" +
+	"\aresends\x18\n" +
+	" \x01(\bR\aresends\x125\n" +
+	"\x06revert\x18\v \x01(\v2\x1d.waybill.v1.ImportSpec.RevertR\x06revert\x1a7\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bstreamed\x18\x02 \x01(\bR\bstreamed\x1a.\n" +
@@ -1275,7 +1351,10 @@ const file_api_import_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x1aP\n" +
 	"\x05Purge\x12/\n" +
 	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x06R\x06before\"H\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\x1aI\n" +
+	"\x06Revert\x12/\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1b.waybill.v1.ImportSpec.KeysR\x04keys\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\"H\n" +
 	"\n" +
 	"OnExisting\x12\x11\n" +
 	"\rEXISTING_FAIL\x10\x00\x12\x11\n" +
@@ -1334,7 +1413,7 @@ func file_api_import_proto_rawDescGZIP() []byte {
 }
 
 var file_api_import_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_import_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_import_proto_goTypes = []any{
 	(ImportSpec_OnExisting)(0),         // 0: waybill.v1.ImportSpec.OnExisting
 	(ImportSpec_OnDuplicate)(0),        // 1: waybill.v1.ImportSpec.OnDuplicate
@@ -1355,13 +1434,14 @@ var file_api_import_proto_goTypes = []any{
 	(*ImportSpec_Input)(nil),           // 16: waybill.v1.ImportSpec.Input
 	(*ImportSpec_Keys)(nil),            // 17: waybill.v1.ImportSpec.Keys
 	(*ImportSpec_Purge)(nil),           // 18: waybill.v1.ImportSpec.Purge
-	(*Job)(nil),                        // 19: waybill.v1.Job
-	(*Error)(nil),                      // 20: waybill.v1.Error
+	(*ImportSpec_Revert)(nil),          // 19: waybill.v1.ImportSpec.Revert
+	(*Job)(nil),                        // 20: waybill.v1.Job
+	(*Error)(nil),                      // 21: waybill.v1.Error
 }
 var file_api_import_proto_depIdxs = []int32{
 	17, // 0: waybill.v1.PurgeSchedule.keys:type_name -> waybill.v1.ImportSpec.Keys
-	19, // 1: waybill.v1.PurgeSchedule.last:type_name -> waybill.v1.Job
-	20, // 2: waybill.v1.PurgeSchedule.failure:type_name -> waybill.v1.Error
+	20, // 1: waybill.v1.PurgeSchedule.last:type_name -> waybill.v1.Job
+	21, // 2: waybill.v1.PurgeSchedule.failure:type_name -> waybill.v1.Error
 	2,  // 3: waybill.v1.SetPurgeScheduleRequest.schedule:type_name -> waybill.v1.PurgeSchedule
 	2,  // 4: waybill.v1.ListPurgeSchedulesResponse.schedules:type_name -> waybill.v1.PurgeSchedule
 	14, // 5: waybill.v1.RunImportRequest.start:type_name -> waybill.v1.RunImportRequest.Start
@@ -1373,24 +1453,26 @@ var file_api_import_proto_depIdxs = []int32{
 	1,  // 11: waybill.v1.ImportSpec.on_duplicate:type_name -> waybill.v1.ImportSpec.OnDuplicate
 	17, // 12: waybill.v1.ImportSpec.replace_span:type_name -> waybill.v1.ImportSpec.Keys
 	18, // 13: waybill.v1.ImportSpec.purge:type_name -> waybill.v1.ImportSpec.Purge
-	9,  // 14: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
-	20, // 15: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
-	17, // 16: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
-	8,  // 17: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
-	13, // 18: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
-	9,  // 19: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
-	3,  // 20: waybill.v1.Imports.SetPurgeSchedule:input_type -> waybill.v1.SetPurgeScheduleRequest
-	5,  // 21: waybill.v1.Imports.ListPurgeSchedules:input_type -> waybill.v1.ListPurgeSchedulesRequest
-	19, // 22: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
-	19, // 23: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
-	7,  // 24: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
-	4,  // 25: waybill.v1.Imports.SetPurgeSchedule:output_type -> waybill.v1.SetPurgeScheduleResponse
-	6,  // 26: waybill.v1.Imports.ListPurgeSchedules:output_type -> waybill.v1.ListPurgeSchedulesResponse
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 14: waybill.v1.ImportSpec.revert:type_name -> waybill.v1.ImportSpec.Revert
+	9,  // 15: waybill.v1.RunImportRequest.Start.spec:type_name -> waybill.v1.ImportSpec
+	21, // 16: waybill.v1.RunImportRequest.End.failure:type_name -> waybill.v1.Error
+	17, // 17: waybill.v1.ImportSpec.Purge.keys:type_name -> waybill.v1.ImportSpec.Keys
+	17, // 18: waybill.v1.ImportSpec.Revert.keys:type_name -> waybill.v1.ImportSpec.Keys
+	8,  // 19: waybill.v1.Imports.RunImport:input_type -> waybill.v1.RunImportRequest
+	13, // 20: waybill.v1.Imports.CommitImport:input_type -> waybill.v1.CommitImportRequest
+	9,  // 21: waybill.v1.Imports.CheckImport:input_type -> waybill.v1.ImportSpec
+	3,  // 22: waybill.v1.Imports.SetPurgeSchedule:input_type -> waybill.v1.SetPurgeScheduleRequest
+	5,  // 23: waybill.v1.Imports.ListPurgeSchedules:input_type -> waybill.v1.ListPurgeSchedulesRequest
+	20, // 24: waybill.v1.Imports.RunImport:output_type -> waybill.v1.Job
+	20, // 25: waybill.v1.Imports.CommitImport:output_type -> waybill.v1.Job
+	7,  // 26: waybill.v1.Imports.CheckImport:output_type -> waybill.v1.CheckImportResponse
+	4,  // 27: waybill.v1.Imports.SetPurgeSchedule:output_type -> waybill.v1.SetPurgeScheduleResponse
+	6,  // 28: waybill.v1.Imports.ListPurgeSchedules:output_type -> waybill.v1.ListPurgeSchedulesResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_import_proto_init() }
@@ -1406,7 +1488,7 @@ func file_api_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_import_proto_rawDesc), len(file_api_import_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,7 @@ const (
 type ImportsClient interface {
 	// RunImport starts an import. The first request holds start, and is answered with the job. If any
 	// input is streamed, rows follow and then end; the call returns once the node has them all. An
-	// import whose stream breaks, or is silent for a minute, fails.
+	// import whose stream is silent for a minute fails. So does one whose stream breaks, unless its spec has resends.
 	RunImport(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RunImportRequest, Job], error)
 	// CommitImport lets a held import go on to commit, and returns at once.
 	CommitImport(ctx context.Context, in *CommitImportRequest, opts ...grpc.CallOption) (*Job, error)
@@ -117,7 +117,7 @@ func (c *importsClient) ListPurgeSchedules(ctx context.Context, in *ListPurgeSch
 type ImportsServer interface {
 	// RunImport starts an import. The first request holds start, and is answered with the job. If any
 	// input is streamed, rows follow and then end; the call returns once the node has them all. An
-	// import whose stream breaks, or is silent for a minute, fails.
+	// import whose stream is silent for a minute fails. So does one whose stream breaks, unless its spec has resends.
 	RunImport(grpc.BidiStreamingServer[RunImportRequest, Job]) error
 	// CommitImport lets a held import go on to commit, and returns at once.
 	CommitImport(context.Context, *CommitImportRequest) (*Job, error)

@@ -33,6 +33,9 @@ const (
 	PhaseCommitting = "committing"
 )
 
+// PhaseAwaitingInput is that of an import whose streamed input was lost. Its caller should send it again, to the job's node.
+const PhaseAwaitingInput = "waiting for its input"
+
 // PhaseBlocked starts the phase of an import or a restore whose decision waits for an operator. The reason follows.
 const PhaseBlocked = "blocked: "
 

@@ -36,8 +36,8 @@ one node share a transaction, so the roster's queue is no longer than the cluste
 
 If the tables themselves were away, all claims lapse together. So a node that sees one about to lapse looks again a second later.
 
-An heir can only fail an import whose input was streamed to the owner, so such a claim lasts 20 s. The caller then starts over. For a pipe it
-could not, and it now keeps the rows in a temporary file. Handing the sorted rows to a peer at SIGTERM would not have moved the stream, nor helped with a crash.
+An heir needs the input again if it was streamed to the owner, so such a claim lasts 20 s. The caller then sends it to the same job
+([bug 1301](../bugs/1301-abort-ran-again.md)). For a pipe it keeps the rows in a temporary file. Handing the sorted rows to a peer at SIGTERM would not have moved the stream, nor helped with a crash.
 
 ## Whose clock
 

@@ -3,6 +3,7 @@ package bulk
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,14 +11,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
 // importThrough starts imports whose input can be read only once, and interrupts a node that runs some of them
-// when they are half read. If outlast is set, no input ends before the interruption has. It returns the number of jobs that it took.
+// when they are half read. If outlast is set, no input ends before the interruption has. It returns how often a job was seen to wait for its input.
 func importThrough(t *testing.T, imports int, outlast bool, interrupt func(*dev.Process)) int {
 	c, bytes := startCluster(t, 3), sized(2_000_000, 30_000_000)
 	var group errgroup.Group
+	var waits atomic.Int32
 	halfway, goOn, interrupted := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(halfway) })
 	for i := range imports {
@@ -44,7 +47,11 @@ func importThrough(t *testing.T, imports int, outlast bool, interrupt func(*dev.
 			}
 		}
 		group.Go(func() error {
-			_, err := c.ImportRows(c.ctx, input, waybill.ImportOptions{})
+			_, err := c.ImportRows(c.ctx, input, waybill.ImportOptions{Watch: func(job waybill.Job) {
+				if job.Progress.Phase == api.PhaseAwaitingInput {
+					waits.Add(1)
+				}
+			}})
 			return err
 		})
 	}
@@ -63,7 +70,8 @@ func importThrough(t *testing.T, imports int, outlast bool, interrupt func(*dev.
 	c.requireRows("rows/", imports*bytes/rowBytes)
 	jobs, err = c.Jobs(c.ctx)
 	require.NoError(t, err)
-	return len(jobs)
+	require.Len(t, jobs, imports)
+	return int(waits.Load())
 }
 
 func TestPauseOfANodeFailsNoImport(t *testing.T) {
@@ -76,5 +84,5 @@ func TestPauseOfANodeFailsNoImport(t *testing.T) {
 
 func TestNodeThatIsStoppedFailsNoImport(t *testing.T) {
 	const imports = 8
-	require.Greater(t, importThrough(t, imports, true, func(node *dev.Process) { node.Stop(patience) }), imports, "some had to start over")
+	require.Positive(t, importThrough(t, imports, true, func(node *dev.Process) { node.Stop(patience) }), "some had to send their input again")
 }

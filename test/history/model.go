@@ -140,8 +140,8 @@ func (c *checker) apply(op *Op) {
 	}
 }
 
-// clear deletes the rows that a purge or a replacement does not name, and counts them.
-func (c *checker) clear(op *Op) (deleted int) {
+// clear deletes the rows that a purge or a replacement does not name, or writes those of a revert, and counts them.
+func (c *checker) clear(op *Op) (written int) {
 	if op.Clears == nil {
 		return 0
 	}
@@ -151,12 +151,17 @@ func (c *checker) clear(op *Op) (deleted int) {
 		}
 		before := t.seenBy(op, op.Timestamp)
 		c.checkUnchanged(op, key, before)
-		if before.live && (op.Before == 0 || before.at < op.Before) {
+		if op.RevertsTo != 0 {
+			if then := t.seenBy(op, op.RevertsTo); then.live != before.live || then.value != before.value {
+				c.write(op, key, then.value, then.live)
+				written++
+			}
+		} else if before.live && (op.Before == 0 || before.at < op.Before) {
 			c.write(op, key, "", false)
-			deleted++
+			written++
 		}
 	}
-	return deleted
+	return written
 }
 
 func (c *checker) checkUnchanged(op *Op, key string, before version) {

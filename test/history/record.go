@@ -132,6 +132,8 @@ type Op struct {
 	// A restore in place has its span here.
 	Clears *Span  `json:",omitempty"`
 	Before uint64 `json:",omitempty"`
+	// RevertsTo, if not zero, makes the import a revert: it gives the keys of Clears the state that they had at this time.
+	RevertsTo uint64 `json:",omitempty"`
 	// UnchangedSince, if not zero, is the time after which none of an import's keys may have been written.
 	UnchangedSince uint64 `json:",omitempty"`
 	// Written is how many rows an import said that it wrote or deleted, if it said.

@@ -197,6 +197,8 @@ func (l *Load) Run(ctx context.Context) {
 	}
 	repeat(2*l.JobPause, (*client).changeInBulk)
 	repeat(2*l.JobPause, (*client).undoInBulk)
+	repeat(2*l.JobPause, (*client).abortUnheld)
+	repeat(2*l.JobPause, (*client).revertUnderWrites)
 	if l.Moves > 0 {
 		wg.Go(func() { l.client(next).moveLeases(ctx) })
 	}

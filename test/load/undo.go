@@ -21,19 +21,26 @@ func (c *client) undoInBulk(ctx context.Context) {
 	}
 }
 
-// restoreYard fills a yard, spoils it, and restores it in place while it is still being written.
-func (c *client) restoreYard(ctx context.Context) {
+// spoiledYard fills a yard and spoils it, and returns a time in between, or zero. Only going back to that time brings the sentinel back.
+func (c *client) spoiledYard(ctx context.Context) (yard history.Span, sentinel string, asOf waybill.Timestamp) {
 	fill := c.recorder.Begin(history.Txn, "yard-fill")
-	yard := c.yardOf(fill)
-	// Once the sentinel is deleted, only the restore can bring it back.
-	sentinel := yard.From + "sentinel"
-	asOf := c.writeYard(ctx, fill, append(c.yardWrites(fill, yard, yardRows-2), history.Write{Verb: history.Put, Key: sentinel, Value: value(fill, yardRows)}))
+	yard = c.yardOf(fill)
+	sentinel = yard.From + "sentinel"
+	asOf = c.writeYard(ctx, fill, append(c.yardWrites(fill, yard, yardRows-2), history.Write{Verb: history.Put, Key: sentinel, Value: value(fill, yardRows)}))
 	if asOf == 0 {
-		return
+		return yard, sentinel, 0
 	}
 	spoil := c.recorder.Begin(history.Txn, "yard-fill")
-	spoiledAt := c.writeYard(ctx, spoil, append(c.yardWrites(spoil, yard, yardRows/2), history.Write{Verb: history.Delete, Key: sentinel}))
-	if spoiledAt == 0 {
+	if c.writeYard(ctx, spoil, append(c.yardWrites(spoil, yard, yardRows/2), history.Write{Verb: history.Delete, Key: sentinel})) == 0 {
+		return yard, sentinel, 0
+	}
+	return yard, sentinel, asOf
+}
+
+// restoreYard restores a spoiled yard in place while it is still being written.
+func (c *client) restoreYard(ctx context.Context) {
+	yard, sentinel, asOf := c.spoiledYard(ctx)
+	if asOf == 0 {
 		return
 	}
 	if err := c.addLink(ctx, false); err != nil {

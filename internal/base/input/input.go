@@ -22,7 +22,10 @@ const signalWithin = 250 * time.Millisecond
 var errChanged = errors.New("it changed while it was read; run the command again once it is written")
 
 // Open returns the content of a file. Reading fails as soon as ctx ends, or if the file changes meanwhile.
-func Open(ctx context.Context, name string) io.ReadCloser {
+func Open(ctx context.Context, name string) io.ReadCloser { return OpenUnchanged(ctx, name, nil) }
+
+// OpenUnchanged is [Open] for a file that was looked at before. Reading also fails if it has changed or been replaced since.
+func OpenUnchanged(ctx context.Context, name string, was os.FileInfo) io.ReadCloser {
 	if name == Stdin {
 		return From(ctx, os.Stdin)
 	}
@@ -33,13 +36,13 @@ func Open(ctx context.Context, name string) io.ReadCloser {
 		}
 		defer file.Close()
 		defer context.AfterFunc(ctx, func() { file.Close() })()
-		return copyWhole(ctx, to, file)
+		return copyWhole(ctx, to, file, was)
 	})
 }
 
 // From is [Open] for what is open already.
 func From(ctx context.Context, from io.Reader) io.ReadCloser {
-	return feed(ctx, func(to io.Writer) error { return copyWhole(ctx, to, from) })
+	return feed(ctx, func(to io.Writer) error { return copyWhole(ctx, to, from, nil) })
 }
 
 // feed leaves the work to a goroutine that nobody waits for, since opening or reading a pipe can block for ever.
@@ -53,7 +56,7 @@ func feed(ctx context.Context, write func(io.Writer) error) io.ReadCloser {
 	return content
 }
 
-func copyWhole(ctx context.Context, to io.Writer, from io.Reader) error {
+func copyWhole(ctx context.Context, to io.Writer, from io.Reader, was os.FileInfo) error {
 	file, ok := from.(*os.File)
 	if !ok {
 		_, err := io.Copy(to, from)
@@ -62,6 +65,9 @@ func copyWhole(ctx context.Context, to io.Writer, from io.Reader) error {
 	before, err := file.Stat()
 	if err != nil {
 		return err
+	}
+	if was != nil && was.Mode().IsRegular() && differ(was, before) {
+		return errChanged
 	}
 	// Each piece wakes two goroutines. The file's own WriteTo would choose small ones.
 	if _, err := io.CopyBuffer(to, struct{ io.Reader }{file}, make([]byte, 256<<10)); err != nil {
@@ -72,8 +78,12 @@ func copyWhole(ctx context.Context, to io.Writer, from io.Reader) error {
 		return ctx.Err()
 	}
 	after, err := file.Stat()
-	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+	if err == nil && differ(before, after) {
 		return errChanged
 	}
 	return err
+}
+
+func differ(a, b os.FileInfo) bool {
+	return !os.SameFile(a, b) || a.Size() != b.Size() || !a.ModTime().Equal(b.ModTime())
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -11,34 +12,67 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// Undo calls write, in key order, with what gives each key of the span that has changed since to the state that it had
-// then. For a row that has not changed, it calls it with nil. It stops at write's first error.
-func (db *DB) Undo(ctx context.Context, s span.Span, to hlc.Timestamp, write func(*wire.Write) error) error {
-	if to == 0 {
-		return api.Errorf(api.Code_INVALID, "a revert needs a time to go back to")
-	}
+// revertRuns is how often a revert compares its span before it yields to the span's writers. The later runs lock it.
+const revertRuns = 12
+
+// Undo calls write, in key order, with what gives each key of the span that has changed between to and from the state that it had
+// at to. A from of zero is the present. For a row that has not changed, it calls write with nil. It stops at write's first error.
+func (db *DB) Undo(ctx context.Context, s span.Span, to, from hlc.Timestamp, write func(*wire.Write) error) error {
 	if err := db.checkCovered(ctx, s, to); err != nil {
 		return err
 	}
-	return compare(db.Scan(ctx, s, ScanOptions{At: to}), db.Scan(ctx, s, ScanOptions{}), write)
+	return compare(db.Scan(ctx, s, ScanOptions{At: to}), db.Scan(ctx, s, ScanOptions{At: from}), write)
 }
 
-// WriteAll commits some writes as one transaction, within the time that a page of a scan has.
-func (db *DB) WriteAll(ctx context.Context, writes []*wire.Write) (hlc.Timestamp, error) {
-	ctx, cancel := db.pageContext(ctx)
+// Revert commits what [DB.Undo] finds, in a transaction that has read the whole span, and returns those writes. It gives up with
+// fits' error, which is told of their number and bytes so far.
+func (db *DB) Revert(ctx context.Context, s span.Span, to hlc.Timestamp, fits func(rows, bytes int) error) (writes []*wire.Write, at hlc.Timestamp, err error) {
+	if err := db.checkCovered(ctx, s, to); err != nil {
+		return nil, 0, err
+	}
+	ctx, moved, cancel := db.whileMoving(ctx)
 	defer cancel()
-	return db.Update(ctx, func(tx *Tx) error {
-		for _, w := range writes {
-			if err := tx.write(w); err != nil {
+	runs := 0
+	at, err = db.Update(ctx, func(tx *Tx) error {
+		runs++
+		if runs > revertRuns {
+			return api.Errorf(api.Code_CONFLICT, "the span was written during each of %d tries, and nothing was reverted; stop its writers, or revert fewer keys", revertRuns)
+		}
+		writes = nil
+		size := 0
+		return compare(db.Scan(ctx, s, ScanOptions{At: to}), tx.Scan(s, ScanOptions{}), func(w *wire.Write) error {
+			moved()
+			if w == nil {
+				return nil
+			}
+			writes, size = append(writes, w), size+len(w.Key)+len(w.Value)
+			if err := fits(len(writes), size); err != nil {
 				return err
 			}
-		}
-		return nil
+			return tx.write(w)
+		})
 	})
+	return writes, at, err
+}
+
+// whileMoving returns a context that ends once moved has not been called for the time that a page of a scan has.
+func (db *DB) whileMoving(ctx context.Context) (_ context.Context, moved, cancel func()) {
+	if db.PageTimeout == 0 {
+		return ctx, func() {}, func() {}
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	stalled := time.AfterFunc(db.PageTimeout, func() { end(context.DeadlineExceeded) })
+	return ctx, func() { stalled.Reset(db.PageTimeout) }, func() {
+		stalled.Stop()
+		end(nil)
+	}
 }
 
 // checkCovered asks each range of a span whether it still has a time, since they give up history at different moments.
 func (db *DB) checkCovered(ctx context.Context, s span.Span, at hlc.Timestamp) error {
+	if at == 0 {
+		return api.Errorf(api.Code_INVALID, "a revert needs a time to go back to")
+	}
 	c, err := newCursor(s, ScanOptions{Limit: 1})
 	for err == nil && !c.done() {
 		var resp *wire.Response

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"strconv"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,19 +55,11 @@ func TestLargeRevertAppliesAtOneTimestampOrNotAtAll(t *testing.T) {
 	}
 	_, err := f.Exec(f.ctx, drop)
 	require.NoError(t, err)
-	ctx, interrupt := context.WithCancel(f.ctx)
-	defer interrupt()
-	var sent atomic.Int64
-	db := f.connect(waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		return watchedConn{conn, func(n int) {
-			if sent.Add(int64(n)) > 5*waybill.MaxValueBytes {
-				interrupt()
-			}
-		}}, err
-	}))
-	_, err = db.Revert(ctx, waybill.Span{}, then)
-	require.ErrorContains(t, err, "nothing was imported")
+	held, err := f.Purge(f.ctx, waybill.Prefix("9"), waybill.PurgeOptions{Hold: true})
+	require.NoError(t, err)
+	_, err = f.Revert(f.ctx, waybill.Span{}, then)
+	require.ErrorIs(t, err, waybill.ErrSpanBusy)
+	require.NoError(t, f.AbortImport(f.ctx, held.Job))
 	left, err := f.Count(f.ctx, waybill.Span{})
 	require.NoError(t, err)
 	require.Zero(t, left)

@@ -437,7 +437,7 @@ func TestStreamedImportStartsOverWhenItsNodeIsLost(t *testing.T) {
 	e.cluster.Crash(lost.Node - 1)
 	close(crashed)
 	require.NoError(t, <-done)
-	require.NotEqual(t, lost.ID, result.Job)
+	require.Equal(t, lost.ID, result.Job)
 	e.requireShuffled(1000, result.Timestamp)
 }
 

@@ -32,6 +32,8 @@ type intake struct {
 	read   func(context.Context, emitFunc) error
 	// progress is told of each further number of rows.
 	progress func(rows uint64)
+	// checksum, if it is set, gives each row's share of its input's checksum.
+	checksum func(extsort.Row) uint32
 }
 
 // sort adds all of an intake to the job's run set, or nothing of it.
@@ -100,7 +102,11 @@ func (in *intake) add(sorter *extsort.Sorter, batch *api.ImportRows) error {
 		}
 		tagged = append(tagged[:len(tag)], key...)
 		count(input, tagged)
-		return sorter.Add(extsort.Row{Key: tagged, Value: value, Order: order})
+		row := extsort.Row{Key: tagged, Value: value, Order: order}
+		if in.checksum != nil {
+			input.Checksum += in.checksum(row)
+		}
+		return sorter.Add(row)
 	})
 }
 

@@ -179,6 +179,9 @@ func (t *task) load(ctx context.Context) (*api.ImportResult, error) {
 	if t.spec.Purge != nil {
 		return t.purge(ctx)
 	}
+	if t.spec.Revert != nil {
+		return t.revert(ctx)
+	}
 	for setbacks := 0; ; {
 		before := accounted(t.saved.SoFar)
 		err := t.attempt(ctx)

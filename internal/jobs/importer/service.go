@@ -5,7 +5,7 @@
 // for each some node gathers the rows from all who sorted, settles duplicates, and ingests through package ingest.
 //
 // If a node is lost, only the blobs that it had sorted are read again, and only unfinished partitions are ingested.
-// A job whose streamed input is lost fails.
+// A job whose streamed input is lost waits for its caller to send the same rows again.
 package importer
 
 import (
@@ -81,6 +81,8 @@ type Service struct {
 	sorts, partitions, small *semaphore.Weighted
 	// uploads maps a job's ID to its *upload, until the job takes it.
 	uploads sync.Map
+	// vacancies maps a job's ID to its *vacancy, while it waits for its input to be sent again.
+	vacancies sync.Map
 }
 
 // upload hands a caller's stream to its job.
@@ -128,7 +130,7 @@ func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
 		return err
 	}
 	up := &upload{stream: stream, room: make(chan struct{}), done: make(chan error, 1)}
-	if err := s.offer(ctx, id, up); err != nil {
+	if err := s.offer(ctx, id, spec, up); err != nil {
 		return err
 	}
 	defer s.uploads.CompareAndDelete(id, up)
@@ -152,8 +154,11 @@ func (s *Service) RunImport(stream api.Imports_RunImportServer) error {
 	return err
 }
 
-// offer leaves a stream for its job to take, provided that the job is new.
-func (s *Service) offer(ctx context.Context, id uint64, up *upload) error {
+// offer leaves a stream for its job to take, provided that the job is new or waits here for its input.
+func (s *Service) offer(ctx context.Context, id uint64, spec *api.ImportSpec, up *upload) error {
+	if s.fillVacancy(id, spec, up) {
+		return nil
+	}
 	_, err := s.cfg.Jobs.Get(ctx, id)
 	if api.HasCode(err, api.Code_NOT_FOUND) {
 		if _, taken := s.uploads.LoadOrStore(id, up); !taken {
@@ -162,7 +167,7 @@ func (s *Service) offer(ctx context.Context, id uint64, up *upload) error {
 	} else if err != nil {
 		return err
 	}
-	return api.Errorf(api.Code_ID_REUSED, "job %d exists, and a job's rows can be streamed only once; pick a new ID", id)
+	return api.Errorf(api.Code_ID_REUSED, "job %d exists, and does not wait at this node for its rows; pick a new ID", id)
 }
 
 func (s *Service) submit(stream api.Imports_RunImportServer, id uint64, spec *api.ImportSpec) (*api.Job, error) {

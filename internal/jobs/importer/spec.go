@@ -14,6 +14,9 @@ import (
 
 // CheckImport implements api.ImportsServer.
 func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.CheckImportResponse, error) {
+	if spec.GetRevert() != nil {
+		return &api.CheckImportResponse{}, s.checkRevert(ctx, spec)
+	}
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
@@ -62,8 +65,8 @@ func checkKeys(k *api.ImportSpec_Keys) error {
 }
 
 func describeKeys(k *api.ImportSpec_Keys) string {
-	if len(k.End) == 0 {
-		return fmt.Sprintf("the keys from %.100q on", k.Start)
+	if len(k.GetEnd()) == 0 {
+		return fmt.Sprintf("the keys from %.100q on", k.GetStart())
 	}
 	return fmt.Sprintf("the keys from %.100q to %.100q", k.Start, k.End)
 }
@@ -101,6 +104,9 @@ func describe(spec *api.ImportSpec) string {
 	}
 	if purge := spec.Purge; purge != nil {
 		text = fmt.Sprintf("purge of %s, last written before %s", describeKeys(purge.Keys), hlc.Format(purge.Before))
+	}
+	if revert := spec.Revert; revert != nil {
+		text = fmt.Sprintf("revert of %s to %s", describeKeys(revert.Keys), hlc.Format(revert.To))
 	}
 	if spec.ReplaceSpan != nil {
 		text += ", replacing " + describeKeys(spec.ReplaceSpan)

@@ -10,13 +10,15 @@ import (
 
 // sortUpload sorts the caller's stream, and ends it.
 func (t *task) sortUpload(ctx context.Context, inputs map[uint32]*wire.RunSet_Input, progress func(uint64)) error {
-	found, ok := t.uploads.LoadAndDelete(t.job.ID())
-	if !ok {
-		return api.Errorf(api.Code_UNAVAILABLE, "the import's input was lost with its connection or its node, and nothing was imported; run it again")
+	up, err := t.takeUpload(ctx)
+	if err != nil {
+		return err
 	}
-	up := found.(*upload)
-	err := t.sort(ctx, t.job.ID(), &intake{
-		inputs: inputs, progress: progress,
+	t.job.SetSoleCopy(true)
+	progress(0)
+	err = t.sort(ctx, t.job.ID(), &intake{
+		checksum: rowChecksum(t.spec.OnDuplicate),
+		inputs:   inputs, progress: progress,
 		name: func(input uint32) string { return t.spec.Inputs[input].Name },
 		read: func(ctx context.Context, emit emitFunc) error {
 			close(up.room)
@@ -41,6 +43,9 @@ func (t *task) readStream(ctx context.Context, stream api.Imports_RunImportServe
 			return api.Errorf(api.Code_ABORTED, "no input came for %s, and nothing was imported", t.cfg.IdleLimit)
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if req == nil && t.spec.Resends {
+			return lostError{"the caller's stream broke off"}
 		}
 		if req == nil {
 			return api.Errorf(api.Code_UNAVAILABLE, "the import's input broke off after %d rows, and nothing was imported; run it again", rows)

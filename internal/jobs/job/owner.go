@@ -18,7 +18,7 @@ const (
 	renewEvery = time.Second
 	// claimFor is how long a claim lasts unless it is renewed.
 	claimFor = 3 * time.Second
-	// soleCopyClaimFor is that for a job that its heir could only fail.
+	// soleCopyClaimFor is that for a job whose input its heir would have to ask for again.
 	soleCopyClaimFor = 20 * time.Second
 	// resignWithin bounds the last write of a node that stops, since the others may be stopping too.
 	resignWithin = 500 * time.Millisecond

@@ -92,7 +92,13 @@ func (s *state) cancel(by owner) {
 	if s.record.Job.Parked {
 		s.unpark(by)
 	}
-	if s.claim == nil || !s.fail(api.Errorf(api.Code_ABORTED, "job %d was cancelled", s.claim.Job)) {
+	if s.claim == nil {
+		return
+	}
+	if s.record.Job.Error.GetCode() == api.Code_UNAVAILABLE {
+		s.record.Job.Error = nil // It would invite the job's caller to run it again.
+	}
+	if !s.fail(api.Errorf(api.Code_ABORTED, "job %d was cancelled", s.claim.Job)) {
 		return
 	}
 	s.record.Cancelled, s.claim.Interrupt = true, true

@@ -20,8 +20,9 @@ func revertCommand(a *app) *cobra.Command {
 History stays, so a revert can itself be reverted.
 
 The last --to is the time. To end the span at a key, give that key in an earlier --to.
-Up to 4 MiB or 20,000 rows of changes are one transaction. If a larger revert stops part-way,
-the exit code is 4, and its error names the timestamp with which to run it again.`,
+Up to 4 MiB or 20,000 rows of changes are one transaction. A larger revert is a job, during which
+the span refuses writes. Either applies in full or not at all. If that is unknown, the exit code is 4,
+and the error names the timestamp with which to run it again.`,
 		Example: `  waybill revert --prefix shipment/ --to -10m --dry-run
   waybill revert --from a --to m --to 2027-01-05T09:30:00Z`,
 	}
