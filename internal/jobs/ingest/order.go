@@ -53,8 +53,15 @@ type Testimony struct {
 
 // startedAfter reports whether this node has started since a time. If not, the cluster's disks were not all put back since.
 func (p *Protocol) startedAfter(ctx context.Context, at hlc.Timestamp) (bool, error) {
-	now, err := systable.Now(ctx, p.statuses.db)
-	return hlc.Add(now, -time.Since(p.started)) > at, err
+	started, err := latestTimeOf(p.started, func() (hlc.Timestamp, error) { return systable.Now(ctx, p.statuses.db) })
+	return started > at, err
+}
+
+// latestTimeOf returns a time of the cluster that is no earlier than a past moment, however slow its clock is to answer.
+func latestTimeOf(moment time.Time, clock func() (hlc.Timestamp, error)) (hlc.Timestamp, error) {
+	ago := time.Since(moment)
+	now, err := clock()
+	return hlc.Add(now, -ago), err
 }
 
 // checkOrder gives up a job that was running or held when the cluster's own tables last lost history.
