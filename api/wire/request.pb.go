@@ -2213,7 +2213,8 @@ type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Txn   *Txn                   `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
-	// With a caller's own ID, a hash of the whole transaction.
+	// With a caller's own ID, a hash of the whole transaction. With a generated one, a secret that asks for the rows to be
+	// stored with the outcome, and that a Settle must show to get them.
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a caller's own ID, when the call began. It gives the transaction an age, and tells the copies of
 	// this call from those of others.
@@ -2229,8 +2230,10 @@ type Commit struct {
 	Parts [][]byte `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// A condition failed in another part. The failure is stored as the outcome of a caller's own ID.
 	ConditionFailed bool `protobuf:"varint,7,opt,name=condition_failed,json=conditionFailed,proto3" json:"condition_failed,omitempty"`
-	// With a caller's own ID, the other parts' rows. They are stored with the outcome, for repeats.
+	// With a digest, the other parts' rows. They are stored with the outcome, for repeats.
 	Results []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
+	// Where this part's rows go among all. A node before protocol 6 leaves those out, and a client ignores a list that is short.
+	Places []uint32 `protobuf:"varint,20,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// Some part shares its counters, so the commit's timestamp must be in the anchor's slot.
 	Slotted       bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2340,6 +2343,13 @@ func (x *Commit) GetConditionFailed() bool {
 func (x *Commit) GetResults() []*Row {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Commit) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
 	}
 	return nil
 }
@@ -2590,7 +2600,9 @@ type Settle struct {
 	// With a caller's own ID that has no outcome, ask about, and bar, only the copies with this Commit.began.
 	Began uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
 	// With an attempt, and without bar: bar it only if it began under an earlier lease, whose node coordinates it.
-	BarOrphan     bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
+	BarOrphan bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
+	// That of the commit. The answer then has the rows that were stored with the outcome.
+	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,6 +2670,13 @@ func (x *Settle) GetBarOrphan() bool {
 		return x.BarOrphan
 	}
 	return false
+}
+
+func (x *Settle) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // Export reads a page of the versions in (start, end], and counts as a read at end.
@@ -3769,7 +3788,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\x99\x03\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xb1\x03\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -3782,7 +3801,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\fmaxTimestamp\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
-	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x18\n" +
+	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x16\n" +
+	"\x06places\x18\x14 \x03(\rR\x06places\x12\x18\n" +
 	"\aslotted\x18\f \x01(\bR\aslotted\"\x84\x02\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -3800,14 +3820,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\adivided\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
-	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xa5\x01\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xbd\x01\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
 	"\n" +
-	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\"\xfd\x01\n" +
+	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x16\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\"\xfd\x01\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +

@@ -49,7 +49,7 @@ func command(t *testing.T, args ...string) {
 }
 
 // launch starts a process that is interrupted when the test ends.
-func launch(t *testing.T, args ...string) *os.Process {
+func launch(t *testing.T, args ...string) {
 	cmd := exec.Command(args[0], args[1:]...)
 	require.NoError(t, cmd.Start())
 	t.Cleanup(func() {
@@ -57,7 +57,6 @@ func launch(t *testing.T, args ...string) *os.Process {
 		defer time.AfterFunc(20*time.Second, func() { _ = cmd.Process.Kill() }).Stop()
 		_ = cmd.Wait()
 	})
-	return cmd.Process
 }
 
 func startCluster(t *testing.T, nodes int, flags ...string) *cluster {
@@ -89,4 +88,10 @@ func (c *cluster) addresses(d *driver) (addresses []string) {
 		addresses = append(addresses, n.Address)
 	}
 	return addresses
+}
+
+func awaitHealth(t *testing.T, endpoint string) {
+	require.Eventually(t, func() bool {
+		return exec.Command(binary, "status", "--endpoints", endpoint).Run() == nil
+	}, longestWait, 200*time.Millisecond)
 }

@@ -141,6 +141,17 @@ func (c *goTalk) call(endless context.Context, op string, db goClient, a []strin
 			row.Deleted, err = true, nil
 		}
 		return []any{valueOf(row), uint64(row.Timestamp)}, err
+	case "many":
+		var wanted [][]byte
+		for _, word := range a[1:] {
+			wanted = append(wanted, unhex(word))
+		}
+		rows, err := db.GetMany(ctx, wanted)
+		values := make([]any, len(rows))
+		for i, row := range rows {
+			values[i] = valueOf(row)
+		}
+		return values, err
 	case "count":
 		rows, err := db.Count(ctx, waybill.Prefix(string(unhex(a[0]))))
 		return []any{rows}, err

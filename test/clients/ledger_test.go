@@ -137,9 +137,7 @@ func TestLedgerUnderFaults(t *testing.T) {
 		moveLeases(time.Second)
 		awaitCommits(t, stores)
 		launch(t, node.Command...)
-		require.Eventually(t, func() bool {
-			return exec.Command(binary, "status", "--endpoints", node.Address).Run() == nil
-		}, longestWait, 200*time.Millisecond)
+		awaitHealth(t, node.Address)
 	}
 	var results []ledger.Result
 	for _, each := range traffic {

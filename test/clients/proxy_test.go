@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,6 +25,8 @@ type network struct {
 	// detour, if set, is where new connections go in place of their nodes.
 	detour atomic.Pointer[string]
 	links  sync.Map
+	// closed counts the connections that a client has ended after it had waited slowPatience for an answer over HTTP.
+	closed atomic.Int32
 }
 
 // link is one connection.
@@ -33,6 +37,8 @@ type link struct {
 	answered atomic.Int64
 	// kept leaves the node's end open when the client's closes.
 	kept atomic.Bool
+	// asked is when an HTTP request was posted, until JSON has come back.
+	asked atomic.Pointer[time.Time]
 }
 
 func (l *link) cut() {
@@ -86,7 +92,15 @@ func (n *network) pass(l *link, request bool, from, to net.Conn) {
 	for buffer := make([]byte, 64<<10); ; {
 		size, err := from.Read(buffer)
 		if err != nil {
+			if asked := l.asked.Load(); request && asked != nil && time.Since(*asked) > slowPatience-slowPatience/10 {
+				n.closed.Add(1)
+			}
 			return
+		}
+		if request && bytes.HasPrefix(buffer[:size], []byte("POST")) {
+			l.asked.Store(new(time.Now()))
+		} else if !request && bytes.IndexByte(buffer[:size], '}') >= 0 {
+			l.asked.Store(nil)
 		}
 		if !request {
 			l.answered.Add(int64(size))

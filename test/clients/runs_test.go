@@ -4,6 +4,7 @@ package clients
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -130,4 +131,102 @@ func cancelledCommit(s *stage) {
 		return r.Put(s.key("a"), marked)
 	}))
 	require.Len(s, s.versions("a"), 1)
+}
+
+// Bug 1380.
+func lateFunction(s *stage) {
+	s.hurry()
+	var sent atomic.Bool
+	s.net.setFilter(func(_ *link, request bool, data []byte) bool {
+		if request && isMarked(data) {
+			sent.Store(true)
+		}
+		return true
+	})
+	err := s.once(func(r *run) error {
+		time.Sleep(impatient)
+		return r.Put(s.key("a"), marked)
+	})
+	require.Equal(s, "unavailable", codeOf(err), err)
+	require.False(s, sent.Load())
+	s.requireNoRows()
+}
+
+func thrownError(s *stage) {
+	require.Equal(s, "thrown", codeOf(s.once(func(r *run) error {
+		_ = r.Put(s.key("a"), marked)
+		_, err := r.read("get", s.key("z"))
+		return errors.Join(err, errThrow)
+	})))
+	s.requireNoRows()
+}
+
+// conflict changes what the first run has read. The run learns of that at a read, whose error it catches, or at its commit.
+func conflict(atRead bool) func(*stage) {
+	return func(s *stage) {
+		change := sync.OnceFunc(func() {
+			s.store("a", marked)
+			s.store("z", marked)
+		})
+		at, err := s.transact("update", func(r *run) error {
+			value, err := r.read("get", s.key("a"))
+			change()
+			var got []string
+			if err == nil && atRead {
+				_ = r.Put(s.key("b"), nil)
+				got, err = r.ask("try", "lock", s.key("z"))
+			}
+			if err != nil || slices.Contains(got, "caught") {
+				return err
+			}
+			return r.Put(s.key("b"), value)
+		})
+		require.NoError(s, err)
+		require.Equal(s, []uint64{at}, s.versions("b"))
+		require.Equal(s, marked, s.stored("b"))
+	}
+}
+
+func lostRead(s *stage) {
+	var lost atomic.Bool
+	s.net.setFilter(func(l *link, request bool, data []byte) bool {
+		if !request || !isMarked(data) || lost.Swap(true) {
+			return true
+		}
+		l.cut()
+		return false
+	})
+	at, err := s.transact("update", func(r *run) error {
+		_ = r.Put(s.key("a"), nil)
+		_, err := r.ask("try", "get", s.markedKey())
+		return err
+	})
+	require.NoError(s, err)
+	require.True(s, lost.Load())
+	require.Equal(s, []uint64{at}, s.versions("a"))
+}
+
+func refusedCommit(s *stage) {
+	require.Equal(s, "invalid", codeOf(s.once(func(r *run) error {
+		return errors.Join(r.Put(s.key("a"), nil), r.Put(s.key("z"), make([]byte, 1<<20+1)))
+	})))
+	s.requireNoRows()
+}
+
+// The answer is lost, and no node can be reached until the time is up.
+func lastingDoubt(s *stage) {
+	patientOne := s.client
+	s.hurry()
+	var sent atomic.Bool
+	s.net.setFilter(func(_ *link, request bool, data []byte) bool {
+		return !sent.Load() && (!request || !isMarked(data) || !sent.Swap(true))
+	})
+	err := s.once(func(r *run) error { return r.Put(s.key("a"), marked) })
+	require.Equal(s, "outcome_unknown", codeOf(err), err)
+	require.Eventually(s, func() bool { return s.stored("a") != nil }, patient, time.Millisecond)
+	s.net.heal()
+	s.net.cutAll()
+	unknown, _ := errors.AsType[*failure](err)
+	s.client = patientOne
+	require.Equal(s, []uint64{number(s.ok("status", unknown.txnID)[1])}, s.versions("a"))
 }

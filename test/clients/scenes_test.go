@@ -41,21 +41,21 @@ type stage struct {
 }
 
 func TestScenes(t *testing.T) {
-	playScenes(t, languages, map[string]func(*stage){
+	playScenes(t, languages, time.Second, map[string]func(*stage){
 		"reads": reads, "own IDs": ownIDs, "transactions": transactions, "own error": ownError, "busy key": busyKey,
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
 		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
 		"cut scan": cutScan, "cut feed": cutFeed, "follower's outage": followerOutage, "feed out of time": feedOutOfTime,
-		"shared buffers": sharedBuffers,
+		"shared buffers": sharedBuffers, "silent feed": silentFeed,
 	})
 }
 
 // TestLongScenes has those that mostly wait, so that they do that beside the others.
 func TestLongScenes(t *testing.T) {
-	playScenes(t, languages, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
+	playScenes(t, languages, time.Second, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
 }
 
-func playScenes(t *testing.T, languages []language, scenes map[string]func(*stage)) {
+func playScenes(t *testing.T, languages []language, nodeTimeout time.Duration, scenes map[string]func(*stage)) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	eachLanguage(t, languages, func(t *testing.T, d *driver) {
@@ -63,8 +63,8 @@ func playScenes(t *testing.T, languages []language, scenes map[string]func(*stag
 			t.Run(name, func(t *testing.T) {
 				s := &stage{T: t, net: startNetwork(t, c.addresses(d)), cluster: c, prefix: t.Name() + "/"}
 				command(t, "range", "split", string(s.key("m")), "--endpoints", c.Endpoints[0])
-				s.client = d.open(t, s.net.endpoints, patient, time.Second, "")
-				s.ok("count", s.key(""))
+				s.client = client{driver: d}
+				s.patience(nodeTimeout)
 				scene(s)
 			})
 		}
@@ -75,9 +75,19 @@ func (s *stage) key(name string) []byte { return []byte(s.prefix + name) }
 
 func (s *stage) span() waybill.Span { return waybill.Prefix(s.prefix) }
 
+// patience gives the scene a client that lets a node be silent for so long.
+func (s *stage) patience(nodeTimeout time.Duration) {
+	s.client = s.driver.open(s.T, s.net.endpoints, patient, nodeTimeout, "")
+	s.ok("count", s.key(""))
+}
+
 func (s *stage) hurry() {
 	s.client = s.driver.open(s.T, s.net.endpoints, impatient, time.Second, "")
-	// Only the scene's fault is to use up its time.
+	s.awaitService()
+}
+
+// awaitService lets a client connect, so that only the scene's fault uses up its time.
+func (s *stage) awaitService() {
 	require.Eventually(s, func() bool { _, err := s.call("count", s.key("")); return err == nil }, patient, time.Millisecond)
 }
 

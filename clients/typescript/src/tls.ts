@@ -17,6 +17,8 @@ function certsIn(dir: string): () => SecureContext {
   let last: { files: string; context: SecureContext } | undefined;
   return () => {
     const [ca, cert, key] = ["ca.crt", "client.crt", "client.key"].map((name) => readFileSync(join(dir, name), "utf8"));
+    // Without its key, a connection would show no certificate, and its calls would be refused for good.
+    if (!ca || !cert || !key) throw new Error("one of the certificate files is empty");
     const files = [ca, cert, key].join();
     if (last?.files !== files) last = { files, context: createSecureContext({ ca, cert, key }) };
     return last.context;

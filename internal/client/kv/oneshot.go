@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		}
 		resp, err := db.commit(ctx, req.Id, c, db.holdsUpOthers(txn))
 		if err == nil {
-			return db.results(ctx, db.shownID(req.Id, c.Id), txn, resp)
+			return db.results(ctx, db.shownID(req.Id, c.Id), c, resp)
 		}
 		if owner != nil && api.HasCode(err, api.Code_CONFLICT) {
 			// With a claim, that may be a guess. The caller takes a conflict as proof that no copy can commit (X4).
@@ -82,7 +83,11 @@ func (db *DB) identify(ctx context.Context, name string, txn *wire.Txn) (*wire.C
 		return nil, errEmpty
 	}
 	if name == "" {
-		return &wire.Commit{Id: db.newID(anchor), Txn: txn}, nil
+		c := &wire.Commit{Id: db.newID(anchor), Txn: txn}
+		if len(txn.Gets) > 0 || slices.ContainsFunc(txn.Writes, func(w *wire.Write) bool { return w.Kind == wire.Write_ADD }) {
+			c.Digest = binary.BigEndian.AppendUint64(nil, nonce())
+		}
+		return c, nil
 	}
 	id, err := ownID(name)
 	if err == nil {
@@ -115,7 +120,8 @@ func (db *DB) anchorOf(txn *wire.Txn) []byte {
 }
 
 // results returns what a committed transaction got and counted.
-func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.Response) (*api.TxnResponse, error) {
+func (db *DB) results(ctx context.Context, id string, c *wire.Commit, resp *wire.Response) (*api.TxnResponse, error) {
+	txn := c.Txn
 	named := slices.Clone(txn.Gets)
 	for _, w := range txn.Writes {
 		if w.Kind == wire.Write_ADD {
@@ -125,7 +131,7 @@ func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.
 	rows := resp.Rows
 	if len(rows) != len(named) {
 		var err error
-		if rows, err = db.recoverRows(ctx, named, len(txn.Gets), resp.Timestamp); err != nil {
+		if rows, err = db.recoverRows(ctx, c, named, resp.Timestamp); err != nil {
 			// Any other code would tell the caller that nothing was applied.
 			return nil, &UnknownOutcome{id: id, cause: api.Errorf(api.Code_OUTCOME_UNKNOWN,
 				"the transaction committed at %d, but its results could not be read back: %v", resp.Timestamp, err)}
@@ -143,10 +149,15 @@ func (db *DB) results(ctx context.Context, id string, txn *wire.Txn, resp *wire.
 	return &api.TxnResponse{Id: id, Timestamp: resp.Timestamp, Gets: public[:n:n], Counters: public[n:]}, nil
 }
 
-// recoverRows reads the results of a commit whose reply was lost, and whose ID was generated, from
-// history: the gets just below its timestamp, and the counters at it.
-func (db *DB) recoverRows(ctx context.Context, named [][]byte, gets int, committed hlc.Timestamp) ([]*wire.Row, error) {
+// recoverRows gets the results of a commit whose reply was lost, and whose ID was generated. Those that are not stored
+// with its outcome come from history: the gets just below its timestamp, and the counters at it.
+func (db *DB) recoverRows(ctx context.Context, c *wire.Commit, named [][]byte, committed hlc.Timestamp) ([]*wire.Row, error) {
 	resultsRecovered.Hit()
+	kept, err := db.router.Do(ctx, &wire.Request{Key: c.Id.Anchor, Settle: &wire.Settle{Id: c.Id, Digest: c.Digest}})
+	if err == nil && len(kept.Rows) == len(named) {
+		return kept.Rows, nil
+	}
+	gets := len(c.Txn.Gets)
 	before, _, err := db.readAll(ctx, named[:gets], committed-1, true)
 	if err != nil {
 		return nil, err

@@ -175,8 +175,26 @@ func (a *attempt) decide() orders {
 		if err := txn.CheckResults(a.commit.Txn, commit.Results); err != nil {
 			return a.report(err)
 		}
+	} else if len(commit.Digest) > 0 {
+		commit.Results, commit.Places = a.rowsBesideAnchor()
 	}
 	return a.askAnchor(&p.exchange, &wire.Request{Commit: commit}, (*attempt).decided)
+}
+
+// rowsBesideAnchor returns the other parts' rows in order, and where the anchor's go. It returns neither if the rows cannot be kept.
+func (a *attempt) rowsBesideAnchor() (rows []*wire.Row, places []uint32) {
+	others := a.cutting
+	others.anchor = &part{}
+	others.anchor.resp = &wire.Response{}
+	rows, err := others.merge()
+	rows = slices.DeleteFunc(rows, func(row *wire.Row) bool { return row == nil })
+	if err != nil || !wire.MayKeep(rows) {
+		return nil, nil
+	}
+	for _, place := range a.anchor.places {
+		places = append(places, uint32(place))
+	}
+	return rows, places
 }
 
 func (a *attempt) decided() orders {

@@ -232,7 +232,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
 func isRead(req *wire.Request) bool {
-	return req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Lookup != nil
+	return req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Lookup != nil || len(req.Settle.GetDigest()) > 0
 }
 
 func (st *stream) putOff(req *wire.Request) {

@@ -86,7 +86,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
-			outcome.Results = req.Results
+			outcome.Results = req.KeptRows(results)
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Author: req.Txn.Author, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
@@ -160,6 +160,9 @@ func answerTo(req *wire.Commit, outcome *command.Outcome, err error) *wire.Respo
 	case outcome.Refusal != nil:
 		commitBarred.Hit()
 		return &wire.Response{Error: outcome.Refusal}
+	case req.Id.Born != 0: // Its rows may need more room than it has, so its client asks for them.
+		commitRepeated.Hit()
+		return &wire.Response{Timestamp: outcome.Timestamp, Repeated: true}
 	default:
 		commitRepeated.Hit()
 		return &wire.Response{Timestamp: outcome.Timestamp, Rows: outcome.Results, Repeated: true}
@@ -216,6 +219,10 @@ func (h *committer) findOrBar(c *Call) verdict {
 		case outcome.Refusal != nil:
 			return refuse(h.withKnown(outcome.Refusal, req.Id, now))
 		}
-		return respond(&wire.Response{Timestamp: outcome.Timestamp})
+		resp := &wire.Response{Timestamp: outcome.Timestamp}
+		if len(req.Digest) > 0 && req.Id.Born != 0 && bytes.Equal(req.Digest, outcome.Digest) {
+			resp.Rows = outcome.Results
+		}
+		return respond(resp)
 	})
 }

@@ -7,6 +7,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from waybill import _fork
 from waybill._api import batch_pb2
 from waybill._data import start_of
 from waybill._endpoint import Endpoint
@@ -62,30 +63,43 @@ class Nodes:
         self._id_space = ""
         self._choosing = threading.Lock()
         self._half_since: float | None = None
-        self._closed = threading.Event()
+        self._closed = ""
+        _fork.register(self)
+
+    def connect(self) -> None:
+        self._stop = threading.Event()
         self._keeper = threading.Thread(target=self._keep, name="waybill", daemon=True)
         self._keeper.start()
 
-    def close(self) -> None:
-        self._closed.set()
+    def hang_up(self) -> None:
+        self._stop.set()
         self._keeper.join()
+
+    def disown(self) -> None:
+        self._closed = "the client was made before a fork; make a new one"
+
+    def close(self) -> None:
+        self._closed = "the client is closed"
+        _fork.unregister(self)
 
     def _keep(self) -> None:
         while True:
             for endpoint in self._endpoints:
                 endpoint.tend(self._cluster)
             streams = [stream for endpoint in self._endpoints for stream in endpoint.streams]
-            if self._closed.wait(_TICK):
+            if self._stop.wait(_TICK):
                 break
             one_is_fit = any(s.fit and s.cluster == self._cluster for s in streams)
             for stream in streams:
                 stream.judge(_TICK, self._node_timeout, one_is_fit)
         for stream in streams:
-            stream.close(no_answer("the client was closed"))
+            stream.close(no_answer(self._closed or "the program has forked"))
             stream.join()
 
     def pick(self, key: bytes | None, failed: Stream | None, id_space: str = "") -> Stream:
         """Returns the stream to the key's holder, unless another is in better standing. It avoids one that has just failed."""
+        if self._closed:
+            raise invalid(self._closed)
         holder = self.hints.node_of(key) if key is not None and failed is None and self.several else 0
         if (held := self._by_node.get(holder)) and held.trusted and not held.beat.retired:
             return held
@@ -105,8 +119,8 @@ class Nodes:
         return self._id_space if own or not spaces or self._id_space in spaces else spaces[0]
 
     def _usable(self) -> list[Stream]:
-        if self._closed.is_set():
-            raise invalid("the client is closed")
+        if self._closed:
+            raise invalid(self._closed)
         greeted = [stream for endpoint in self._endpoints if (stream := endpoint.current())]
         cluster = self._cluster or self._choose(greeted)
         usable = [s for s in greeted if s.cluster == cluster]

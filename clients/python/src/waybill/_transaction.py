@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from typing import TypeVar
 
 from waybill import _data as data
+from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._calls import Calls, go_on, to_milliseconds
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
@@ -190,7 +191,8 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
         while True:
             run = Run(session)
             try:
-                return await run.commit(await function(run))
+                with _fork.staying_connected():
+                    return await run.commit(await function(run))
             except Exception:
                 failure = run.failure
                 if isinstance(failure, _Again):

@@ -1,0 +1,61 @@
+"""Scenes of test/clients that need a process of their own. The arguments are a scene and a prefix for its keys."""
+
+import multiprocessing
+import sys
+import threading
+
+from waybill import Client, Code, Span, Transaction, Version, WaybillError
+
+PREFIX = sys.argv[2]
+
+
+def follower() -> None:
+    """Bug 1378."""
+
+    def follow() -> None:
+        threading.main_thread().join()
+        with Client() as db:
+            since = db.put(PREFIX + "first", "")
+            db.put(PREFIX + "second", "")
+            next(change for change in db.changes(Span.prefix(PREFIX), since=since, follow=True) if isinstance(change, Version))
+        print("done")
+
+    threading.Thread(target=follow).start()
+
+
+def in_child(inherited: Client | None = None) -> int | None:
+    """Returns 0 if the child could write, and 3 if it was refused."""
+
+    def child() -> None:
+        try:
+            with inherited or Client() as db:
+                db.put(PREFIX + "child", "")
+        except WaybillError as error:
+            sys.exit(3 if error.code is Code.INVALID else str(error))
+
+    process = multiprocessing.get_context("fork").Process(target=child)
+    process.start()
+    process.join()
+    return process.exitcode
+
+
+def fork() -> None:
+    """Bug 1374."""
+
+    def forking(tx: Transaction) -> int | None:
+        tx.get(PREFIX + "parent")
+        return in_child()
+
+    with Client() as db:
+        feed = db.changes(Span.prefix(PREFIX + "parent"), since=db.put(PREFIX + "parent", "before"), follow=True)
+        next(feed)
+        assert [in_child() for _ in range(3)] == [0, 0, 0]
+        assert in_child(db) == 3
+        assert db.update(forking).value == 3
+        db.put(PREFIX + "parent", "after")
+        assert next(change for change in feed if isinstance(change, Version)).value == b"after"
+    assert in_child() == 0
+    print("done")
+
+
+{"follower": follower, "fork": fork}[sys.argv[1]]()

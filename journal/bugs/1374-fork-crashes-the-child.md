@@ -1,0 +1,16 @@
+# 1374. A new Python client after a fork crashed the child
+
+**Found by** the tester of the Python and Java clients.
+
+**How it showed.** Children of `multiprocessing` died of SIGSEGV or SIGABRT, or hung, if their parent had a client.
+
+**Cause.** gRPC's core cannot be used in a child if it ran in the parent at the fork, and a client keeps it running.
+
+**Fix.** Before a fork all clients hang up, and the fork waits for gRPC's threads to end. The parent's clients then connect again. Where gRPC is still in use, a client in the child is refused, with advice. So is a client that the child has inherited.
+A fork inside a transaction's function does not hang up, or no run could ever commit.
+
+**Tests.** The scene `fork` of `TestPythonsHabits`.
+
+**Cost.** A fork takes at least 10 ms, and the transactions of the parent's other threads run again.
+
+**Not done.** Only closing the channels: gRPC stops a moment later, and 10 of 25 children hung. `GRPC_ENABLE_FORK_SUPPORT` did not help, with either value.
