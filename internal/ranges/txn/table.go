@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 const anyTime = hlc.Max
@@ -229,10 +230,21 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 		return blocker != nil && (t.parts == 0 || p.large())
 	})
 	if blocker == nil && len(p.Adds) > 0 && t.parts >= wire.MaxSharers {
-		// The sum of a written part is known, so it cannot overflow the counter. As a blocker it would mean a conflict.
-		return t.near(&Plan{Writes: p.Adds}, func(in *Intent) bool { return in.Part != nil && !in.Written() && shareKey(in.Writes, p.Adds) })
+		return t.lastSharer(p.Adds)
 	}
 	return blocker
+}
+
+// lastSharer returns the part for which an add waits while the range is full, or nil. Those who wait then try again once
+// the line is through, and not after each of its parts. A written part does not count: its sum is known, so it cannot overflow.
+func (t *Table) lastSharer(adds []*command.Version) (last *Intent) {
+	t.near(&Plan{Writes: adds}, func(in *Intent) bool {
+		if in.Part != nil && !in.Written() && (last == nil || in.position() > last.position()) && shareKey(in.Writes, adds) {
+			last = in
+		}
+		return false
+	})
+	return last
 }
 
 // Before returns a part that must be decided or resolved before a committed one is written, or nil. It writes

@@ -47,14 +47,15 @@ func (p Pending) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) 
 }
 
 // PreparedWriter is Writer for parts alone. Unlike a commit in flight, a part may belong to a
-// transaction that was already acknowledged.
+// transaction that was already acknowledged. Of several it returns the last. A read that waited for the first of a
+// counter's thousands would look at them all again after each, under the lock that they need to be written.
 func (p Pending) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Intent) {
 	if p.table.parts == 0 {
 		return nil
 	}
 	p.table.writers(start, end, func(in *Intent) {
-		if in.Part != nil && in.Timestamp <= ts && !in.writtenBy(p.past) {
-			part, ts = in, in.Timestamp
+		if in.Part != nil && in.Timestamp <= ts && !in.writtenBy(p.past) && (part == nil || in.position() > part.position()) {
+			part = in
 		}
 	})
 	return part
