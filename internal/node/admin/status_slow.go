@@ -8,7 +8,7 @@ import (
 )
 
 // slowParts names the part of a node that each cause lies in.
-var slowParts = map[slowness.Cause]string{slowness.CPU: "CPU", slowness.Writes: "disk", slowness.Reads: "disk", slowness.Link: "network"}
+var slowParts = map[slowness.Cause]string{slowness.CPU: "CPU", slowness.Writes: "disk", slowness.Reads: "disk", slowness.Link: "network", slowness.Stalls: "network"}
 
 // slowPart takes a node that names no cause to have a slow disk, as one with a faulty disk does.
 func slowPart(cause string) string { return slowParts[cmp.Or(slowness.Cause(cause), slowness.Writes)] }
@@ -20,6 +20,9 @@ func (f findings) judgeSlow(r report, n *api.Node) {
 		r.note("Node %d keeps failing, so it counts as slow, and gets no leases until it has stayed up for a while. See its log and its machine's.", n.Id)
 	case n.OnProbation:
 		r.note("Node %d's %s was slow a moment ago. It takes leases again once it has stayed well for a while.", n.Id, slowPart(n.SlowCause))
+	case slowness.Cause(n.SlowCause) == slowness.Stalls:
+		r.problem("Node %d has given its leases away, since its heartbeats reached other nodes but its writes did not. "+
+			"Check that they can open connections to it, and that large packets pass.", n.Id)
 	case f.farZone(n.Zone):
 		r.note("Node %d counts as slow and holds no leases, since all of zone %q is much further from the others than they are from each other.", n.Id, n.Zone)
 	default:

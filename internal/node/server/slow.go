@@ -31,7 +31,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		inc.heedHangs(disk)
 		write, pulses := inc.liveness.Pulses()
 		now := slowness.Reading{Write: write, Read: read, Late: took - wait, Cores: (admin.CPUSeconds() - cpu) / took.Seconds()}
-		now.Stolen = theft.Look(took, now.Cores)
+		now.Stolen, now.Stalls = theft.Look(took, now.Cores), inc.store.Stalls()
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
 		inc.liveness.SetSlow(verdict.Slow())
 		inc.liveness.Tell(vitals)

@@ -27,6 +27,7 @@ const (
 	Reads    Cause = "reads"
 	Link     Cause = "link"
 	Relapses Cause = "relapses"
+	Stalls   Cause = "stalls"
 )
 
 // Reading is what a node measures of itself at one look.
@@ -40,6 +41,8 @@ type Reading struct {
 	Cores float64
 	// Stolen is for how long in a second each core of the machine has waited for its host, since the last look.
 	Stolen time.Duration
+	// Stalls counts the leases that it has given up since its start, because their entries reached no follower.
+	Stalls uint64
 }
 
 // Peer is a store that shares ranges with this one.
@@ -72,6 +75,8 @@ const (
 	fullScore = 96
 	// firstProbation is how long the node then stays without leases.
 	firstProbation = 5 * time.Second
+	// stallMemory is long, since only another stall can show that the fault is still there.
+	stallMemory = time.Minute
 )
 
 // Judge judges one node. It is not safe for concurrent use.
@@ -82,6 +87,9 @@ type Judge struct {
 	recent   window
 	lastRead time.Duration
 	lapses   lapses
+	// The last of so many stalls counts for stalledFor more.
+	stalls     uint64
+	stalledFor time.Duration
 
 	scores    map[Cause]score
 	probation Probation
@@ -107,6 +115,9 @@ func (j *Judge) Look(now Reading, peers []Peer) (Verdict, *wire.Vitals) {
 	if now.Read != 0 {
 		j.lastRead = now.Read
 	}
+	if j.stalledFor = max(j.stalledFor-Look, 0); now.Stalls != j.stalls {
+		j.stalls, j.stalledFor = now.Stalls, stallMemory
+	}
 	j.recent.add(now)
 	mean := j.recent.means()
 	j.lapses = j.lapses.next(peers)
@@ -114,7 +125,7 @@ func (j *Judge) Look(now Reading, peers []Peer) (Verdict, *wire.Vitals) {
 		ReadTime: int64(j.lastRead), RoundTrip: int64(nearest(peers)), Lateness: int64(mean.Late), Cores: float32(mean.Cores),
 		Stolen: int64(mean.Stolen), Relapsed: j.lapses.relapsed(), Relapsing: namedByMost(j.self, peers),
 	}
-	j.conclude(evidence{now: now, own: own, peers: peers, wasSlow: j.verdict.Slow()})
+	j.conclude(evidence{now: now, own: own, peers: peers, wasSlow: j.verdict.Slow(), stalled: j.stalledFor > 0})
 	own.Slow = j.verdict.Slow()
 	return j.verdict, own
 }

@@ -45,7 +45,7 @@ const (
 var symptoms = []struct {
 	cause Cause
 	step  func(evidence) int
-}{{CPU, evidence.cpu}, {Writes, evidence.writes}, {Reads, evidence.reads}, {Link, evidence.link}, {Relapses, evidence.relapses}}
+}{{CPU, evidence.cpu}, {Writes, evidence.writes}, {Reads, evidence.reads}, {Link, evidence.link}, {Relapses, evidence.relapses}, {Stalls, evidence.stalls}}
 
 // evidence is all that is known at one look.
 type evidence struct {
@@ -53,6 +53,7 @@ type evidence struct {
 	own     *wire.Vitals
 	peers   []Peer
 	wasSlow bool
+	stalled bool
 }
 
 // slow is the rule for every time. theirs gives a peer's, and whether that may be compared.
@@ -132,6 +133,13 @@ func (e evidence) relapses() int {
 		return well
 	}
 	return inMoments
+}
+
+func (e evidence) stalls() int {
+	if !e.stalled || most(e.peers, func(p Peer) bool { return p.Vitals.GetSlow() }) {
+		return well
+	}
+	return fullScore
 }
 
 // nearest returns the shortest round trip to a peer in another zone or, if there is no such peer, to any. A commit waits

@@ -149,6 +149,13 @@ func (h *Holder) Waiting() bool {
 	return h.core.log.first != nil
 }
 
+// WaitingBytes returns the size of those proposals.
+func (h *Holder) WaitingBytes() int {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	return h.core.log.bytes
+}
+
 // Abandon answers the calls whose commands a stopped holder has not seen apply. If lost is true they
 // are known never to apply.
 func (h *Holder) Abandon(lost bool, route *wire.Route) {

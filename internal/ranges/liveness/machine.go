@@ -95,12 +95,13 @@ type peer struct {
 	wentBack, lostKnowing hlc.Timestamp
 	unheard               []wire.StoreID
 
-	wanted      bool
-	wantedUntil time.Duration // the peer wants this store until then
-	lastAsked   time.Duration
-	unanswered  time.Duration // when the first request went since the peer was last heard, or zero
-	askDue      bool          // ask after the next write
-	probed      bool          // the last request was a probe
+	wanted       bool
+	wantedUntil  time.Duration // the peer wants this store until then
+	lastAsked    time.Duration
+	forgoneUntil time.Duration // nothing is asked of the peer until then
+	unanswered   time.Duration // when the first request went since the peer was last heard, or zero
+	askDue       bool          // ask after the next write
+	probed       bool          // the last request was a probe
 }
 
 // A session is the dealings between this incarnation and the peer's that was last seen.

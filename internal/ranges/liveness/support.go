@@ -28,7 +28,19 @@ func (m *machine) ask(now instant, p *peer) {
 	m.request(now, p)
 }
 
+// Forgo lets a peer's support lapse, unless it is doing so already. That frees the peer from all of this store's leases, and takes no message (L10).
+func (t *Table) Forgo(id wire.StoreID) {
+	t.step(func(now instant) {
+		if p := t.machine.peer(id); now.mono >= p.forgoneUntil {
+			p.forgoneUntil = now.mono + Period + Tick
+		}
+	})
+}
+
 func (m *machine) request(now instant, p *peer) {
+	if now.mono < p.forgoneUntil {
+		return
+	}
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WriteTime = int64(m.vitals.writeTime)

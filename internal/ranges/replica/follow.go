@@ -51,6 +51,8 @@ type election struct {
 	successorEpoch uint64
 	// releases paces the release of that term.
 	releases repeat
+	// releasedBy, if not zero, is when that must have had its effect.
+	releasedBy time.Duration
 	// backed is the leader that was backed last.
 	backed *wire.Replica
 	// auditDue is when to doubt that the replica is still a member, or zero.
@@ -157,7 +159,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 		return
 	}
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
-	r.election.successor = 0
+	r.election.successor, r.election.releasedBy = 0, 0
 	r.turn.end()
 	r.setHint(id)
 	if r.Unsound() {
@@ -247,7 +249,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 			e.releases.sent(now)
 			r.release()
 		}
-		due = min(due, e.releases.due)
+		due = min(due, e.releases.due, r.enforceRelease(now))
 	}
 	r.auditIfLonely(now)
 	if due = min(due, e.auditDue); now < e.due {

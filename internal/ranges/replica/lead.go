@@ -364,6 +364,9 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	probeDue := r.awaitFollowers(now)
 	due = min(due, probeDue)
 	switch {
+	case h != nil && r.cannotCommit(now):
+		r.giveUp(now)
+		return now
 	case probeDue <= now || lead.deadline != 0 || poll:
 		return now
 	case !r.group.OwesCommit():
@@ -389,6 +392,9 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 		if !known.caughtUp && f.Match > known.match && f.Match < lead.last && now >= known.retained+lagTime {
 			known.retained = now
 			r.env.Host.Retain(raftlog.Want{Group: r.id, Above: f.Match})
+		}
+		if f.Match > known.match {
+			lead.stall.gained = now
 		}
 		known.match = f.Match
 	})

@@ -50,6 +50,8 @@ type Env struct {
 	Recalls        Turns
 	Repeats        Turns
 	Syncs          Syncs
+	// Stalls counts the leases that were given up because nothing committed.
+	Stalls atomic.Uint64
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }

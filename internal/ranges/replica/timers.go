@@ -46,8 +46,8 @@ func (r *Replica) Excuse(lost time.Duration) {
 			}
 		}
 	}
-	putOff(&r.election.due, &r.election.releases.due, &r.election.auditDue)
+	putOff(&r.election.due, &r.election.releases.due, &r.election.releasedBy, &r.election.auditDue)
 	if lead := r.lead; lead != nil {
-		putOff(&lead.deadline, &lead.claims.due, &lead.probes.due)
+		putOff(&lead.deadline, &lead.claims.due, &lead.probes.due, &lead.stall.gained)
 	}
 }

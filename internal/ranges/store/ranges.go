@@ -44,3 +44,6 @@ func (s *Store) EachRange() iter.Seq[RangeInfo] {
 		})
 	}
 }
+
+// Stalls counts the leases that the store has given up because their entries reached no follower.
+func (s *Store) Stalls() uint64 { return s.env.Stalls.Load() }
