@@ -1,0 +1,83 @@
+package slips
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/programs/dev"
+)
+
+// These scenes follow the runbook's "Awaited node" and "Lost node", which give nothing up.
+
+func wrongNodeAbandoned(r *run) {
+	absent, back := r.lost[0], slices.Concat(r.survivors, r.lost[1:])
+	for _, n := range r.Nodes {
+		n.Kill()
+	}
+	r.start(back...)
+	r.awaitStatus(back[0], fmt.Sprint("waybill node abandon ", absent.ID))
+	r.refused("node", "abandon", fmt.Sprint(back[0].ID), "--endpoints", back[0].Address, "--timeout", "1m")
+	for range 2 {
+		r.await("node", "abandon", fmt.Sprint(absent.ID))
+	}
+	r.awaitWrites()
+	r.start(absent)
+	r.await("status")
+}
+
+// swap exchanges a stopped node's store with another directory.
+func (r *run) swap(n *dev.Node, other string) {
+	for _, move := range [][2]string{{n.Store, other + ".swap"}, {other, n.Store}, {other + ".swap", other}} {
+		require.NoError(r.t, os.Rename(move[0], move[1]))
+	}
+}
+
+// startOnWrongDisk has a sound node run on another directory for a while, when one has just lost its disk.
+func (r *run) startOnWrongDisk(wrong string) {
+	dead, sound := r.lost[0], r.lost[1]
+	dead.Kill()
+	r.stop(sound)
+	r.swap(sound, wrong)
+	r.start(sound)
+	r.pauseUpTo(8 * time.Second)
+	r.stop(sound)
+	r.swap(sound, wrong)
+	r.start(sound)
+	r.swap(dead, r.t.TempDir())
+	r.start(dead)
+	r.until("the cluster is healthy", func() bool {
+		printed, healthy := r.try("status")
+		if advice := fmt.Sprint("node abandon ", dead.ID); strings.Contains(printed, advice) {
+			r.try(strings.Fields(advice)...)
+		}
+		return healthy
+	})
+}
+
+func wrongVolumeUnmounted(r *run) { r.startOnWrongDisk(r.t.TempDir()) }
+
+// The disk is that of the node's earlier life.
+func oldDiskMounted(r *run) {
+	n, old := r.lost[1], r.t.TempDir()
+	r.stop(n)
+	r.swap(n, old)
+	r.start(n)
+	require.NoError(r.t, n.AwaitReady(r.ctx))
+	r.await("status")
+	r.startOnWrongDisk(old)
+}
+
+// The operator names a running node in place of the dead one, interrupts that, and takes it back if it is not over.
+func wrongNodeDecommissioned(r *run) {
+	dead, wrong := r.lost[0], fmt.Sprint(r.lost[1].ID)
+	r.stop(dead)
+	r.try("node", "decommission", wrong, "--timeout", fmt.Sprint(1+r.dice.IntN(4), "s"))
+	r.try("node", "undrain", wrong)
+	r.start(dead)
+	r.await("status")
+}
