@@ -60,28 +60,35 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 			return err
 		}
 		defer conn.Close()
-		var reached peer.Peer
-		resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew}, grpc.Peer(&reached))
-		cluster = resp.GetCluster()
-		switch {
-		case !api.HasCode(err, api.Code_UNAVAILABLE) || reached.Addr == nil:
-		case conn.GetState() == connectivity.Ready && pace.InTime(ctx):
-			next-- // The node is there, and says what it waits for.
-			reason = err
-		default:
-			unanswered = err
+		call := func(dryRun bool) error {
+			var reached peer.Peer
+			resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew, DryRun: dryRun}, grpc.Peer(&reached))
+			cluster = resp.GetCluster()
+			switch {
+			case !api.HasCode(err, api.Code_UNAVAILABLE) || reached.Addr == nil:
+			case conn.GetState() == connectivity.Ready && pace.InTime(ctx):
+				next-- // The node is there, and says what it waits for.
+				reason = err
+			case !dryRun:
+				unanswered = err
+			}
+			return err
 		}
-		return err
+		// A wait ends by cutting a call short, so it is made of calls that can found nothing. A node from before protocol 6 may all the same.
+		if reason != nil {
+			if err := call(true); err != nil || cluster != "" {
+				return err
+			}
+		}
+		return call(false)
 	})
 	switch {
-	case !api.HasCode(err, api.Code_UNAVAILABLE):
-		return cluster, err
-	case reason != nil:
+	case err != nil && unanswered != nil:
+		return "", api.Errorf(api.Code_OUTCOME_UNKNOWN, "a cluster may or may not have been founded, which 'waybill status' tells: %v", api.AsError(err))
+	case api.HasCode(err, api.Code_UNAVAILABLE) && reason != nil:
 		return "", reason
-	case unanswered != nil:
-		return "", api.Errorf(api.Code_OUTCOME_UNKNOWN, "a cluster may or may not have been founded, which 'waybill status' tells: %v", api.AsError(unanswered))
 	}
-	return "", err
+	return cluster, err
 }
 
 // whileUnavailable repeats a call until it gets an answer or ctx ends.

@@ -74,7 +74,9 @@ func (OrderNodeRequest_Order) EnumDescriptor() ([]byte, []int) {
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller knows that none of the nodes has ever had a cluster, so those that do not answer are not waited for.
-	AssumeNew     bool `protobuf:"varint,1,opt,name=assume_new,json=assumeNew,proto3" json:"assume_new,omitempty"`
+	AssumeNew bool `protobuf:"varint,1,opt,name=assume_new,json=assumeNew,proto3" json:"assume_new,omitempty"`
+	// Fail as the call would, but found nothing. The response then names no cluster.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (*InitRequest) Descriptor() ([]byte, []int) {
 func (x *InitRequest) GetAssumeNew() bool {
 	if x != nil {
 		return x.AssumeNew
+	}
+	return false
+}
+
+func (x *InitRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
 	}
 	return false
 }
@@ -221,6 +230,8 @@ type Node struct {
 	AwaitedAddresses []string `protobuf:"bytes,60,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
 	// The earlier stores that it has set aside, if they take more of its disk than is left.
 	AsidesInTheWay []string `protobuf:"bytes,61,rep,name=asides_in_the_way,json=asidesInTheWay,proto3" json:"asides_in_the_way,omitempty"`
+	// The paths of its earlier stores that may hold writes which no node has.
+	AsidesToKeep []string `protobuf:"bytes,62,rep,name=asides_to_keep,json=asidesToKeep,proto3" json:"asides_to_keep,omitempty"`
 	// Its join list names no other node.
 	Unlisted      bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -491,6 +502,13 @@ func (x *Node) GetAwaitedAddresses() []string {
 func (x *Node) GetAsidesInTheWay() []string {
 	if x != nil {
 		return x.AsidesInTheWay
+	}
+	return nil
+}
+
+func (x *Node) GetAsidesToKeep() []string {
+	if x != nil {
+		return x.AsidesToKeep
 	}
 	return nil
 }
@@ -1677,12 +1695,14 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\n" +
-	"waybill.v1\",\n" +
+	"waybill.v1\"E\n" +
 	"\vInitRequest\x12\x1d\n" +
 	"\n" +
-	"assume_new\x18\x01 \x01(\bR\tassumeNew\"(\n" +
+	"assume_new\x18\x01 \x01(\bR\tassumeNew\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xea\t\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x90\n" +
+	"\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1721,7 +1741,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"disk_fault\x182 \x01(\tR\tdiskFault\x12\x1b\n" +
 	"\tgiving_up\x183 \x01(\bR\bgivingUp\x12+\n" +
 	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
-	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12\x1a\n" +
+	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12$\n" +
+	"\x0easides_to_keep\x18> \x03(\tR\fasidesToKeep\x12\x1a\n" +
 	"\bunlisted\x18F \x01(\bR\bunlisted\x1ao\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +

@@ -681,7 +681,8 @@ type Gossip struct {
 	// The store whose table it is.
 	From uint32 `protobuf:"varint,7,opt,name=from,proto3" json:"from,omitempty"`
 	// In order, the stores that recoveries have given up. So are their nodes' earlier lives.
-	GivenUp       []uint32 `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp       []uint32     `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Jumps         []*ClockJump `protobuf:"bytes,9,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +766,66 @@ func (x *Gossip) GetGivenUp() []uint32 {
 	return nil
 }
 
+func (x *Gossip) GetJumps() []*ClockJump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+// ClockJump is a period that most clocks passed over while the nodes ran.
+type ClockJump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockJump) Reset() {
+	*x = ClockJump{}
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockJump) ProtoMessage() {}
+
+func (x *ClockJump) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockJump.ProtoReflect.Descriptor instead.
+func (*ClockJump) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClockJump) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ClockJump) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Roll is what the survivors of a recovery compare before any of them carries out its share.
 type Roll struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -784,7 +845,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +857,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +870,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roll) GetCluster() uint64 {
@@ -871,7 +932,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +944,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +957,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IdentifyRequest) GetRoll() *Roll {
@@ -925,14 +986,16 @@ type IdentifyResponse struct {
 	// The node's wall clock.
 	Wall uint64 `protobuf:"fixed64,8,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Set if the node runs a store, or waits to begin a recovery.
-	Roll          *Roll `protobuf:"bytes,9,opt,name=roll,proto3" json:"roll,omitempty"`
+	Roll *Roll `protobuf:"bytes,9,opt,name=roll,proto3" json:"roll,omitempty"`
+	// Why the node runs no store, if it does not.
+	WhyNotServing string `protobuf:"bytes,10,opt,name=why_not_serving,json=whyNotServing,proto3" json:"why_not_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1007,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1020,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdentifyResponse) GetCluster() uint64 {
@@ -1023,6 +1086,13 @@ func (x *IdentifyResponse) GetRoll() *Roll {
 	return nil
 }
 
+func (x *IdentifyResponse) GetWhyNotServing() string {
+	if x != nil {
+		return x.WhyNotServing
+	}
+	return ""
+}
+
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest protocol version that the node's program speaks.
@@ -1039,7 +1109,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1121,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1134,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetProtocol() uint32 {
@@ -1115,7 +1185,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1197,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1210,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResponse) GetStore() uint32 {
@@ -1178,7 +1248,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1260,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1273,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Registration) GetVersion() uint32 {
@@ -1245,6 +1315,8 @@ type Identity struct {
 	Displaced bool `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// If not zero, aside-N holds this node's last life, which had no write that the other nodes lacked.
 	SpareAside uint32 `protobuf:"varint,5,opt,name=spare_aside,json=spareAside,proto3" json:"spare_aside,omitempty"`
+	// If not zero, when the store was first started by a program that has all nodes store receipts.
+	ReceiptsFrom uint64 `protobuf:"fixed64,6,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"`
 	// While the store is being migrated, the format that it has reached.
 	MigratingFrom uint32 `protobuf:"varint,10,opt,name=migrating_from,json=migratingFrom,proto3" json:"migrating_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1253,7 +1325,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_wire_member_proto_msgTypes[12]
+	mi := &file_api_wire_member_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1337,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[12]
+	mi := &file_api_wire_member_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1350,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1312,6 +1384,13 @@ func (x *Identity) GetDisplaced() bool {
 func (x *Identity) GetSpareAside() uint32 {
 	if x != nil {
 		return x.SpareAside
+	}
+	return 0
+}
+
+func (x *Identity) GetReceiptsFrom() uint64 {
+	if x != nil {
+		return x.ReceiptsFrom
 	}
 	return 0
 }
@@ -1390,7 +1469,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xeb\x01\n" +
+	"\bDRAINING\x10\x01\"\x9a\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
@@ -1398,7 +1477,11 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12,\n" +
 	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\x12\x12\n" +
 	"\x04from\x18\a \x01(\rR\x04from\x12\x19\n" +
-	"\bgiven_up\x18\b \x03(\rR\agivenUpJ\x04\b\x03\x10\x04\"\xb9\x01\n" +
+	"\bgiven_up\x18\b \x03(\rR\agivenUp\x12-\n" +
+	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumpsJ\x04\b\x03\x10\x04\"/\n" +
+	"\tClockJump\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\"\xb9\x01\n" +
 	"\x04Roll\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x12\n" +
@@ -1409,7 +1492,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\vcarried_out\x18\a \x01(\bR\n" +
 	"carriedOut\"9\n" +
 	"\x0fIdentifyRequest\x12&\n" +
-	"\x04roll\x18\x01 \x01(\v2\x12.waybill.wire.RollR\x04roll\"\x8a\x02\n" +
+	"\x04roll\x18\x01 \x01(\v2\x12.waybill.wire.RollR\x04roll\"\xb2\x02\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -1419,7 +1502,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\tobjection\x18\x06 \x01(\tR\tobjection\x12\x1c\n" +
 	"\tlistening\x18\a \x01(\bR\tlistening\x12\x12\n" +
 	"\x04wall\x18\b \x01(\x06R\x04wall\x12&\n" +
-	"\x04roll\x18\t \x01(\v2\x12.waybill.wire.RollR\x04roll\"\x95\x01\n" +
+	"\x04roll\x18\t \x01(\v2\x12.waybill.wire.RollR\x04roll\x12&\n" +
+	"\x0fwhy_not_serving\x18\n" +
+	" \x01(\tR\rwhyNotServing\"\x95\x01\n" +
 	"\vJoinRequest\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x1a\n" +
@@ -1434,14 +1519,15 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xba\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xdf\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\bR\tdisplaced\x12\x1f\n" +
 	"\vspare_aside\x18\x05 \x01(\rR\n" +
-	"spareAside\x12%\n" +
+	"spareAside\x12#\n" +
+	"\rreceipts_from\x18\x06 \x01(\x06R\freceiptsFrom\x12%\n" +
 	"\x0emigrating_from\x18\n" +
 	" \x01(\rR\rmigratingFrom2A\n" +
 	"\aMembers\x126\n" +
@@ -1465,7 +1551,7 @@ func file_api_wire_member_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_member_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_wire_member_proto_goTypes = []any{
 	(Order_Kind)(0),          // 0: waybill.wire.Order.Kind
 	(Member_State)(0),        // 1: waybill.wire.Member.State
@@ -1475,44 +1561,46 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Order)(nil),            // 5: waybill.wire.Order
 	(*Member)(nil),           // 6: waybill.wire.Member
 	(*Gossip)(nil),           // 7: waybill.wire.Gossip
-	(*Roll)(nil),             // 8: waybill.wire.Roll
-	(*IdentifyRequest)(nil),  // 9: waybill.wire.IdentifyRequest
-	(*IdentifyResponse)(nil), // 10: waybill.wire.IdentifyResponse
-	(*JoinRequest)(nil),      // 11: waybill.wire.JoinRequest
-	(*JoinResponse)(nil),     // 12: waybill.wire.JoinResponse
-	(*Registration)(nil),     // 13: waybill.wire.Registration
-	(*Identity)(nil),         // 14: waybill.wire.Identity
-	nil,                      // 15: waybill.wire.Policy.SettingsEntry
-	(*api.Revocation)(nil),   // 16: waybill.v1.Revocation
-	(*StandbyPolicy)(nil),    // 17: waybill.wire.StandbyPolicy
-	(*LogPosition)(nil),      // 18: waybill.wire.LogPosition
+	(*ClockJump)(nil),        // 8: waybill.wire.ClockJump
+	(*Roll)(nil),             // 9: waybill.wire.Roll
+	(*IdentifyRequest)(nil),  // 10: waybill.wire.IdentifyRequest
+	(*IdentifyResponse)(nil), // 11: waybill.wire.IdentifyResponse
+	(*JoinRequest)(nil),      // 12: waybill.wire.JoinRequest
+	(*JoinResponse)(nil),     // 13: waybill.wire.JoinResponse
+	(*Registration)(nil),     // 14: waybill.wire.Registration
+	(*Identity)(nil),         // 15: waybill.wire.Identity
+	nil,                      // 16: waybill.wire.Policy.SettingsEntry
+	(*api.Revocation)(nil),   // 17: waybill.v1.Revocation
+	(*StandbyPolicy)(nil),    // 18: waybill.wire.StandbyPolicy
+	(*LogPosition)(nil),      // 19: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
-	15, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
+	16, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
-	16, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
-	17, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
+	17, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
+	18, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
 	0,  // 4: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
 	1,  // 5: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	18, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	19, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
 	6,  // 7: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
 	4,  // 8: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	8,  // 9: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	8,  // 10: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 11: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 12: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	9,  // 13: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	11, // 14: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 15: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 16: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	10, // 17: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	12, // 18: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 19: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 9: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
+	9,  // 10: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	9,  // 11: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 12: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 13: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	10, // 14: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	12, // 15: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 16: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 17: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	11, // 18: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	13, // 19: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 20: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1528,7 +1616,7 @@ func file_api_wire_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_member_proto_rawDesc), len(file_api_wire_member_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

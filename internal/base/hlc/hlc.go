@@ -38,6 +38,8 @@ func Format(t Timestamp) string { return Time(min(t, Max)).Format("2006-01-02T15
 type Clock struct {
 	// SteadyTime bounds how far back Steady looks. It may be changed before the clock is used.
 	SteadyTime time.Duration
+	// Jumps has those that this clock has seen or been told of. It may be set to nil before the clock is used, which then keeps none.
+	Jumps *Jumps
 
 	wall            func() time.Time
 	observed, limit atomic.Uint64
@@ -46,7 +48,7 @@ type Clock struct {
 
 // NewClock returns a clock over the given wall clock, usually time.Now.
 func NewClock(wall func() time.Time) *Clock {
-	c := &Clock{SteadyTime: DefaultSteadyTime, wall: wall, past: past{began: time.Now()}}
+	c := &Clock{SteadyTime: DefaultSteadyTime, Jumps: &Jumps{}, wall: wall, past: past{began: time.Now()}}
 	c.limit.Store(Max)
 	c.past.reached.Store(Max)
 	return c

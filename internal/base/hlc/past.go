@@ -41,7 +41,9 @@ type past struct {
 	wall int64
 	// confirmed is the offset of the confirmed time.
 	confirmed int64
-	peak      Timestamp
+	// shared is the wall clock's offset when it last agreed with the confirmed time, or zero.
+	shared int64
+	peak   Timestamp
 	// lows rise in offset and in time. Each is the lowest since the end of the one before.
 	lows []low
 }
@@ -58,6 +60,7 @@ func (c *Clock) Agree(a Agreement) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, wall := c.noteStepBack()
+	c.noteJump(a.Confirmed, wall)
 	p.agreed.Store(int64(a.Time) - int64(now))
 	p.fresh.Store(!a.Stale)
 	p.confirmed = int64(a.Confirmed) - int64(now)
@@ -82,7 +85,7 @@ func (c *Clock) Agree(a Agreement) {
 
 // Steady returns the time by which to judge whether something has reached an age, if it is then deleted. That is the lowest
 // reading over that age or SteadyTime, whichever is less, carried forward on the monotonic clock. So clocks that jump
-// ahead for less than that make nothing old (T4). It is zero until the clock has run for so long.
+// ahead for less than that make nothing old (T4), and nor do its Jumps. It is zero until the clock has run for so long.
 func (c *Clock) Steady(age time.Duration) Timestamp {
 	p := &c.past
 	p.mu.Lock()
@@ -99,7 +102,7 @@ func (c *Clock) Steady(age time.Duration) Timestamp {
 	for len(lows) > 1 && lows[0].until < from {
 		lows = lows[1:]
 	}
-	return min(Timestamp(max(lows[0].offset+int64(now), 0)), c.Now())
+	return min(Timestamp(max(lows[0].offset+int64(now), 0)), c.Now(), Add(c.Jumps.Before(c.Now(), age), age))
 }
 
 // Trusted is Now, or the agreed time while this clock is far from that. It is what a node tells its clients, and

@@ -23,6 +23,13 @@ var requestFields = map[protoreflect.FullName]uint32{
 
 	"waybill.v1.ImportFormat.header_line": V6,
 	"waybill.v1.ImportFormat.keep_marks":  V6,
+	"waybill.v1.ImportSpec.revert":        V6,
+	"waybill.v1.ImportSpec.Revert.keys":   V6,
+	"waybill.v1.ImportSpec.Revert.to":     V6,
+	"waybill.v1.ImportSpec.resends":       0,
+
+	// An earlier node founds the cluster at once, as the caller would have it do next.
+	"waybill.v1.InitRequest.dry_run": 0,
 }
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.

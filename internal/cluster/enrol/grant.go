@@ -3,6 +3,7 @@ package enrol
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -34,17 +35,12 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	if err := g.check(ctx, req); err != nil {
 		return nil, err
 	}
-	spare := false
-	var unheard []wire.StoreID
+	var t terms
 	for _, m := range g.Members.Members() {
 		if m.Store == req.Previous || m.Address == req.Address && req.Previous == 0 {
-			silent, err := g.CheckReplaceable(ctx, m.Store)
-			if err != nil {
-				return nil, cmp.Or(g.checkGone(ctx, &wire.Registration{Store: m.Store}, req.Address), err)
-			}
-			// A life that has never spoken helped no range, so the terms on which the one before was given up stand.
-			if spare, unheard = m.Store == req.Previous, silent; m.Version == 0 && wire.LifeOf(m.Store) > 0 {
-				unheard = member.Unexcused(m)
+			// This comes first, so that the asker learns what it waits for even while the table of nodes is not served.
+			if err := g.weigh(ctx, req, m.Store, &t); err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -53,11 +49,7 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	var store wire.StoreID
-	_, err := g.DB.Update(ctx, func(tx *kv.Tx) (err error) {
-		store, err = g.grant(ctx, registry{tx}, req)
-		return err
-	})
+	store, err := g.commit(ctx, req, &t)
 	if err != nil {
 		return nil, err
 	}
@@ -65,12 +57,53 @@ func (g Granter) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRes
 		g.Ending(ctx, old.Store)
 	}
 	// Ranges that went on because the store was abandoned may lack writes that it has.
-	spare = spare && !g.Members.Superseded(req.Previous)
+	spare := t.spare && !g.Members.Superseded(req.Previous)
 	// The record ends the previous life everywhere. It stays silent until the node speaks for itself.
 	g.Members.Merge(&wire.Gossip{Members: []*wire.Member{{
-		Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32, LostKnowing: member.LastPutBack(g.Members.Everyone()), Unheard: unheard,
+		Store: store, Address: req.Address, Protocol: req.Protocol, AgeMs: math.MaxUint32, LostKnowing: member.LastPutBack(g.Members.Everyone()), Unheard: t.unheard,
 	}}})
 	return &wire.JoinResponse{Store: store, Table: g.Members.Since(0), PreviousSpare: spare}, nil
+}
+
+// terms are those on which a node's store is given up.
+type terms struct {
+	// checked are the stores that all ranges can do without, and unheard those that did not say how far they had come.
+	checked, unheard []wire.StoreID
+	spare            bool
+}
+
+// weigh adds to the terms, or fails if the store must not be given up.
+func (g Granter) weigh(ctx context.Context, req *wire.JoinRequest, store wire.StoreID, t *terms) (err error) {
+	if t.unheard, err = g.CheckReplaceable(ctx, store); err != nil {
+		return cmp.Or(g.checkGone(ctx, &wire.Registration{Store: store}, req.Address), err)
+	}
+	t.checked, t.spare = append(t.checked, store), store == req.Previous
+	// A life that has never spoken helped no range, so the terms on which the one before was given up stand.
+	if m := g.Members.Node(wire.NodeOf(store)); m.GetVersion() == 0 && wire.LifeOf(m.GetStore()) > 0 {
+		t.unheard = member.Unexcused(m)
+	}
+	return nil
+}
+
+// uncheckedError names a store that a grant would end, and that has not been weighed.
+type uncheckedError struct{ store wire.StoreID }
+
+func (uncheckedError) Error() string { return "ranges may need the node's present store" }
+
+// commit records the grant. Only the table of nodes says which store that ends: the asker's disk may be of an earlier life.
+func (g Granter) commit(ctx context.Context, req *wire.JoinRequest, t *terms) (store wire.StoreID, err error) {
+	for err == nil {
+		_, err = g.DB.Update(ctx, func(tx *kv.Tx) (err error) {
+			store, err = g.grant(ctx, registry{tx}, req, t.checked)
+			return err
+		})
+		unchecked, again := errors.AsType[uncheckedError](err)
+		if !again {
+			break
+		}
+		err = g.weigh(ctx, req, unchecked.store, t)
+	}
+	return store, err
 }
 
 func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
@@ -89,7 +122,8 @@ func (g Granter) check(ctx context.Context, req *wire.JoinRequest) error {
 	return nil
 }
 
-func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (store wire.StoreID, err error) {
+// grant ends no store but those that ranges are known to do without, or their nodes' earlier ones (U6).
+func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest, checked []wire.StoreID) (store wire.StoreID, err error) {
 	p, err := policy.ReadIn(r.tx, g.Members)
 	if err != nil {
 		return 0, err
@@ -107,6 +141,9 @@ func (g Granter) grant(ctx context.Context, r registry, req *wire.JoinRequest) (
 	default:
 		if store, err = nextLife(known, req); err == nil {
 			err = g.checkGone(ctx, known, req.Address)
+		}
+		if err == nil && !member.Among(checked, known.Store) {
+			err = uncheckedError{known.Store}
 		}
 	}
 	if err != nil {

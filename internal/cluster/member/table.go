@@ -35,6 +35,8 @@ const never = math.MaxUint32 * time.Millisecond
 type Table struct {
 	// Now reads the node's clock. It may be replaced before the table is used.
 	Now func() hlc.Timestamp
+	// Jumps, if set before then, travel and are saved with the table, so that a node which restarts or joins knows them too (T4).
+	Jumps *hlc.Jumps
 
 	cluster    uint64
 	self       wire.StoreID
@@ -250,6 +252,9 @@ func (t *Table) Merge(news *wire.Gossip) {
 	if !t.heeds(news) {
 		return
 	}
+	for _, j := range news.Jumps {
+		t.Jumps.Add(hlc.Jump{From: j.From, To: j.To})
+	}
 	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
@@ -296,6 +301,9 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 	news := &wire.Gossip{Cluster: t.cluster, From: t.self, GivenUp: t.givenUp, Session: t.session, Sequence: t.sequence}
 	if t.policySequence > sequence {
 		news.Policy = t.policy
+	}
+	for _, j := range t.Jumps.All() {
+		news.Jumps = append(news.Jumps, &wire.ClockJump{From: j.From, To: j.To})
 	}
 	now := time.Now()
 	for _, e := range t.ordered {

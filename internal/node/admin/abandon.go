@@ -138,6 +138,9 @@ func (f findings) judgeAwaited(r report) {
 		return
 	}
 	awaited := awaitedBy(f.nodes)
+	if f.orAbandon(awaited...) != "" {
+		r.note("Do not abandon a node on which 'waybill recover' has given these nodes up: all that they then write is set aside when it starts.")
+	}
 	for _, node := range awaited[:min(len(awaited), maxExamples)] {
 		if slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == node && n.Live && n.Life > 0 }) {
 			r.problem("Ranges wait for node %d, which is running. Unless it has just started or is cut off, they wait for its earlier disk, because "+

@@ -91,11 +91,11 @@ func (all roster) doubtful(r *wire.Route) bool {
 	return r.Holder != 0 && !all.sound(r) && (len(all.lagging(r)) > 0 || all.apart(all.current(r)) != nil)
 }
 
-// needs reports whether a range would stop without a node, though it has enough voters to spare one.
+// needs reports whether a range would stop without a node that is not its only voter.
 func (all roster) needs(r *wire.Route, node uint32) bool {
 	others := slices.DeleteFunc(all.current(r), func(store wire.StoreID) bool { return wire.NodeOf(store) == node })
 	size := len(voters(r.Range))
-	return r.Holder != 0 && size > 2 && (2*len(others) <= size || all.apart(others) != nil)
+	return r.Holder != 0 && size > 1 && (2*len(others) <= size || all.apart(others) != nil)
 }
 
 // resolveDoubts asks the doubtful ranges again for a moment, so that ordinary changes do not make the status flap.

@@ -25,10 +25,13 @@ type departure struct {
 	left, unavailable, leaseStuck, replicaStuck []*wire.Descriptor
 	// exposed is the ranges that would stop if the node were taken away after its drain.
 	exposed []*wire.Descriptor
+	// members counts the cluster's nodes.
+	members int
 }
 
 func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind wire.Order_Kind) (*departure, error) {
 	d, nodes := &departure{node: node, kind: kind}, s.nodes(ctx)
+	d.members = len(nodes)
 	for _, n := range nodes {
 		stopping := n.Draining && s.cfg.Members.Node(n.Id).State == wire.Member_DRAINING
 		if p.OrderFor(n.Id).GetKind() == wire.Order_DECOMMISSION {
@@ -119,6 +122,8 @@ func (d *departure) obstacle() string {
 	case len(d.replicaStuck) > 0:
 		return fmt.Sprintf("no other node can take its replica of %s (%s): add a node, bring one back, undrain one, or free some disk space",
 			count(len(d.replicaStuck), "range"), examples(d.replicaStuck))
+	case d.kind == wire.Order_DRAIN && d.members == 2:
+		return "a cluster of two nodes stops with either, drained or not: add a third first"
 	}
 	return ""
 }

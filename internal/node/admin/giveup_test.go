@@ -22,3 +22,13 @@ func TestLearnerDoesNotKeepADamagedVoter(t *testing.T) {
 	require.Contains(t, keeps(wire.Replica_LEARNER, wire.Replica_LEARNER, 2, 3, 4), "too few")
 	require.Contains(t, keeps(wire.Replica_OUTGOING, wire.Replica_INCOMING, 2, 3, 4), "changing its replicas")
 }
+
+// R11
+func TestRangeOfTwoVotersNeedsBoth(t *testing.T) {
+	all := rosterOf([]*api.Node{{Id: 1, Live: true}, {Id: 2, Live: true}, {Id: 3, Live: true}})
+	replicas := []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3, Role: wire.Replica_LEARNER}}
+	route := &wire.Route{Range: &wire.Descriptor{Replicas: replicas}, Holder: 1, Current: []wire.StoreID{1, 2, 3}}
+	require.True(t, all.needs(route, 2))
+	replicas[2].Role = wire.Replica_VOTER
+	require.False(t, all.needs(route, 2))
+}

@@ -33,6 +33,8 @@ type findings struct {
 	now        hlc.Timestamp
 	settings   policy.Values
 	placement  func() *balance.Cluster
+	// instead says, by node, what runs at the address of a member whose store does not answer.
+	instead map[uint32]string
 }
 
 // Status implements api.Admin.
@@ -44,7 +46,10 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	defer leave()
 	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
 	var wg sync.WaitGroup
-	wg.Go(func() { f.nodes = s.nodes(ctx) })
+	wg.Go(func() {
+		f.nodes = s.nodes(ctx)
+		f.instead = s.findInstead(ctx, f.nodes)
+	})
 	wg.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		defer cancel()
@@ -119,6 +124,8 @@ func (f findings) judgeSilence(r report) {
 		silentNeighbour := func(other *api.Node) bool { return other != n && !other.Live && other.Zone == n.Zone }
 		switch {
 		case n.Live:
+		case f.instead[n.Id] != "":
+			r.problem("Node %d at %s %s.", n.Id, n.Address, f.instead[n.Id])
 		case slices.Contains(lost, n.Zone) && slices.ContainsFunc(f.nodes, silentNeighbour):
 			inZones = append(inZones, n)
 		default:
@@ -165,9 +172,12 @@ func (f findings) judgeNodes(r report) {
 			f.judgeSlow(r, n)
 		}
 		if len(n.AsidesInTheWay) > 0 {
-			r.note("Node %d has less room left than its earlier stores take, and may be unable to fill up again: %s. Move them to "+
-				"another disk, or remove them. After 'node abandon' or 'recover' they may hold writes that no node has.",
+			r.note("Node %d has less room left than its earlier stores take, and may be unable to fill up again: %s. Move them to another disk.",
 				n.Id, strings.Join(n.AsidesInTheWay, ", "))
+		}
+		if len(n.AsidesToKeep) > 0 {
+			r.note("Node %d has earlier stores that may hold writes that no node has, as after 'node abandon' or 'recover': %s. "+
+				"Move them elsewhere, and keep them until you know that nothing is missing.", n.Id, strings.Join(n.AsidesToKeep, ", "))
 		}
 		if n.ClockBad {
 			r.problem("Node %d's clock is too far from the others', so it does not serve. Bring it within %v.", n.Id, hlc.MaxOffset)
@@ -186,7 +196,9 @@ func (f findings) judgeNodes(r report) {
 // judgeUnguarded names the nodes that an earlier release let into a larger cluster without a join list (U7).
 func (f findings) judgeUnguarded(r report) {
 	for _, n := range f.nodes {
-		if n.Unlisted && len(f.nodes) > 1 {
+		// Nodes that a recovery has given up are listed in a later life, and their addresses would keep the survivor waiting.
+		peer := func(other *api.Node) bool { return other != n && (other.Live || other.Life == 0) }
+		if n.Unlisted && slices.ContainsFunc(f.nodes, peer) {
 			r.note("Node %d has no --join list that names another node. Give it one, or this release will refuse to start there.", n.Id)
 		}
 	}

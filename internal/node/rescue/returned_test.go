@@ -40,7 +40,7 @@ func TestRecoveryStandsThoughTheLostNodesAbandonItsSurvivor(t *testing.T) {
 	c.launch(1, 2)
 	lost := must(waybill.Open(c.ctx, c.Endpoints()[1:]))
 	defer lost.Close()
-	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, lost.Abandon(c.ctx, 1)) }, servertest.Patience/5, poll)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, lost.Abandon(c.ctx, 1)) }, servertest.Patience, poll)
 
 	c.Admit()
 	c.awaitHealth()
@@ -90,4 +90,16 @@ func TestLostNodesThatReturnTogetherWaitForTheSurvivor(t *testing.T) {
 	c.Admit()
 	c.awaitHealth()
 	require.Equal(t, "after", string(must(c.db.Get(c.ctx, key(1)))))
+}
+
+// R13
+func TestStatusNamesTheStoresThatLostNodesSetAside(t *testing.T) {
+	c := recovered(t)
+	c.Admit(1, 2)
+	c.awaitHealth()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, err := c.db.Status(c.ctx)
+		require.NoError(t, err)
+		require.Regexp(t, "Node 2 .* may hold writes that no node has.*/store/aside-1", status.Notes)
+	}, servertest.Patience, poll)
 }

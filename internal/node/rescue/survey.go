@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/node/rewind"
@@ -35,6 +36,8 @@ type Survey struct {
 	Retired bool `json:",omitempty"`
 	// ClusterVersion is the highest that it has heard of.
 	ClusterVersion uint32
+	// ReceiptsFrom, unless zero, is a time before which its cluster may have run a release that stored no receipts.
+	ReceiptsFrom hlc.Timestamp `json:",string"`
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
 	Members, Removed []wire.StoreID
 	// Addresses are where it last knew the members to be, by number.
@@ -110,6 +113,10 @@ func take(store share.Store) (*Survey, error) {
 		return nil, err
 	}
 	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
+	s.ReceiptsFrom = store.Identity.ReceiptsFrom
+	if known.Policy.GetClusterVersion() < protocol.V5 {
+		s.ReceiptsFrom = hlc.Max
+	}
 	if s.Loss, err = loadLoss(store); err != nil {
 		return nil, err
 	}

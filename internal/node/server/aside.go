@@ -18,6 +18,8 @@ type asides struct {
 	inc      *incarnation
 	dir      *datadir.Dir
 	inTheWay atomic.Pointer[[]string]
+	// toKeep has those that are not spare, whether or not they are in the way.
+	toKeep atomic.Pointer[[]string]
 }
 
 func (a *asides) watch(ctx context.Context) {
@@ -32,6 +34,8 @@ func (a *asides) watch(ctx context.Context) {
 		for _, aside := range all {
 			paths, bytes = append(paths, aside.Path), bytes+aside.Bytes
 		}
+		spare, isSpare := a.dir.Spare(a.inc.identity)
+		a.toKeep.Store(new(slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return isSpare && path == spare })))
 		if a.inc.disk.Fits(bytes) {
 			paths = nil
 		}
@@ -60,8 +64,8 @@ func (a *asides) deleteSpare(ctx context.Context) {
 	}
 }
 
-func (a *asides) paths() []string {
-	if paths := a.inTheWay.Load(); paths != nil {
+func pathsIn(list *atomic.Pointer[[]string]) []string {
+	if paths := list.Load(); paths != nil {
 		return *paths
 	}
 	return nil

@@ -42,6 +42,8 @@ type Config struct {
 	Advertise string
 	// Join names nodes through which to find the cluster. It may include this one.
 	Join []string
+	// LocalStores, if set, is a directory in which the nodes on loopback note where their stores are, so that none founds a second cluster (U5).
+	LocalStores string
 	// Zone spreads each range's replicas over zones, so that the loss of one costs no majority: in journal/measurements/fleet-traffic.md,
 	// ranges served again within 5 s after a zone was cut off. It is unset because a node cannot know its zone. Set it wherever
 	// nodes can fail together.
@@ -89,7 +91,8 @@ type Limits struct {
 	// SplitBytes and DeadAfter replace the defaults of the settings range_size and dead_after.
 	SplitBytes uint64
 	DeadAfter  time.Duration
-	// SteadyTime goes to the clock, and OutcomeTime to the store.
+	// SteadyTime, if set, is when a jump of the clocks counts as time that has passed, so that tests can skip days.
+	// OutcomeTime goes to the store.
 	SteadyTime, OutcomeTime time.Duration
 	// NoLevelling keeps the node from moving replicas for the sake of their counts, so that they stay where a test has put them.
 	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.

@@ -72,6 +72,9 @@ func (n *Node) identify(roll *wire.Roll) *wire.IdentifyResponse {
 		Cluster: s.identity.GetCluster(), Nonce: s.nonce, Founding: s.founding, Addresses: n.cfg.Join, Listening: time.Since(s.since) < listenTime,
 		Wall: n.clock.Wall(),
 	}
+	if s.incarnation == nil {
+		answer.WhyNotServing = s.whyNotServing().Error()
+	}
 	switch call := n.lastCall.Load(); {
 	case s.incarnation != nil:
 		answer.Store, answer.Addresses = s.identity.Store, s.incarnation.otherAddresses()
@@ -99,9 +102,9 @@ func (n *Node) found(call initRequest) (err error) {
 		pace.Sleep(call.ctx, listenTime-time.Since(n.standing.Load().since))
 	}
 	// Saying so before looking means that of two nodes that are initialised at once, one sees the other.
-	n.update(func(s *standing) { s.founding = true })
+	n.update(func(s *standing) { s.founding = !call.dryRun })
 	listed, refusal := n.mayFound(call)
-	if refusal == nil {
+	if refusal == nil && !call.dryRun {
 		// The founder is the only member, so its newest version is one that all speak (U3).
 		table := &wire.Gossip{Policy: member.WithVersion(nil, n.cfg.Protocol.Newest)}
 		err = n.adopt(&wire.Identity{Cluster: rand.Uint64() | 1, Store: enrol.Founder}, table)

@@ -103,7 +103,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		return nil, err
 	}
 	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
-	inc.members.Now = n.clock.Trusted
+	inc.members.Now, inc.members.Jumps = n.clock.Trusted, n.clock.Jumps
 	inc.members.Merge(saved)
 	if inc.members.Removed(identity.Store) {
 		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))

@@ -24,6 +24,8 @@ func (s *standing) whyNotServing() error {
 	switch {
 	case s.muster != nil:
 		return s.muster.explain()
+	case s.unusable != nil && s.cannotJoin != nil:
+		return api.Errorf(api.Code_UNAVAILABLE, "the node is waiting to rejoin its cluster, because %v; it cannot yet: %v", s.unusable, s.cannotJoin)
 	case s.unusable != nil:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node is waiting to rejoin its cluster, because %v", s.unusable)
 	case s.identity != nil || s.founding:
@@ -122,8 +124,10 @@ func (n *Node) adopt(identity *wire.Identity, table *wire.Gossip) error {
 	}); err != nil {
 		return fmt.Errorf("creating a store in %s: %w", n.cfg.Dir, err)
 	}
-	if aside != "" {
+	if _, spare := n.dir.Spare(identity); spare {
 		n.cfg.Logger.Warn("set the old store aside; remove it once 'waybill status' is healthy", "path", aside)
+	} else if aside != "" {
+		n.cfg.Logger.Warn("set the old store aside; keep it, since it may hold acknowledged writes that no node has", "path", aside)
 	}
 	n.diskCurrent = true
 	return run(func() error { return n.beginIncarnation(identity) })

@@ -129,7 +129,7 @@ func (n *Node) awaitSurvivors(m *muster) error {
 func (n *Node) carryOut(own *share.Share) error {
 	identity := n.standing.Load().identity
 	if identity.Retired {
-		if err := n.dir.Reinstate(identity); err != nil {
+		if err := n.dir.Amend(&wire.Identity{Cluster: identity.Cluster, Store: identity.Store}); err != nil {
 			return err
 		}
 	}

@@ -1,21 +1,70 @@
 package server
 
 import (
+	"maps"
+	"net/url"
+	"path/filepath"
+	"slices"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/statefile"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
-// checkNeighbours stands in for a join list (U5). The nodes of a cluster on one machine usually have their directories side by
-// side, and one that is off still says on its disk who its peers are. It changes nothing there, and passes over what it cannot read.
+const noteVersion = 1
+
+// noteStore leaves word of where the store is, outside of it. That is only a hint, so the node runs on without it.
+func (n *Node) noteStore() {
+	disk, notes := n.cfg.FS, n.cfg.LocalStores
+	if notes == "" || !onLoopback(n.cfg.Advertise) {
+		return
+	}
+	dir, err := filepath.Abs(n.cfg.Dir)
+	if err == nil {
+		err = statefile.MakeDir(disk, notes, 0o700)
+	}
+	if err == nil {
+		err = statefile.Write(disk, disk.PathJoin(notes, url.QueryEscape(n.cfg.Advertise)), noteVersion, []byte(dir))
+	}
+	if err != nil {
+		n.cfg.Logger.Debug("cannot note where the store is", "error", err)
+	}
+	for note, dir := range n.notedStores() {
+		if !exists(disk, dir) {
+			_ = disk.Remove(note) // Another node may have done so.
+		}
+	}
+}
+
+// notedStores returns the directory in each note, by the note's path.
+func (n *Node) notedStores() map[string]string {
+	disk, dirs := n.cfg.FS, map[string]string{}
+	if n.cfg.LocalStores == "" {
+		return nil
+	}
+	names, _ := disk.List(n.cfg.LocalStores)
+	for _, name := range names {
+		note := disk.PathJoin(n.cfg.LocalStores, name)
+		if dir, err := statefile.Read(disk, note, noteVersion); err == nil {
+			dirs[note] = string(dir)
+		}
+	}
+	return dirs
+}
+
+// checkNeighbours stands in for a join list (U5). A node on this machine that is off still says on its disk who its peers are. Its
+// directory is noted, or lies beside this one's. The check changes nothing there, and passes over what it cannot read.
 func (n *Node) checkNeighbours() error {
-	disk := n.cfg.FS
+	disk, dirs := n.cfg.FS, slices.Sorted(maps.Values(n.notedStores()))
 	parent := disk.PathJoin(n.cfg.Dir, "..")
 	names, _ := disk.List(parent)
 	for _, name := range names {
-		dir := disk.PathJoin(parent, name)
+		dirs = append(dirs, disk.PathJoin(parent, name))
+	}
+	for _, dir := range dirs {
 		identity, paths := datadir.Peek(disk, dir)
 		if identity == nil {
 			continue

@@ -97,7 +97,9 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, clock: hlc.NewClock(cfg.Wall), done: make(chan struct{}), inits: make(chan initRequest)}
 	n.cfg.Logger = slog.New(slog.NewMultiHandler(cfg.Logger.Handler(), slog.NewTextHandler(&n.lastLines, nil)))
 	n.events = eventlog.New(n.clock.Trusted, n.cfg.Logger)
-	n.clock.SteadyTime = cmp.Or(cfg.Limits.SteadyTime, n.clock.SteadyTime)
+	if cfg.Limits.SteadyTime != 0 {
+		n.clock.SteadyTime, n.clock.Jumps = cfg.Limits.SteadyTime, nil
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	files := newDescriptors(cfg.Logger)
 	n.reads = &diskhealth.Reads{FS: cfg.FS}
@@ -191,6 +193,7 @@ func (n *Node) beginIncarnation(identity *wire.Identity) error {
 	}
 	n.update(func(s *standing) { s.incarnation, s.unusable = inc, nil })
 	n.shared.handTo(inc.server, false)
+	n.noteStore()
 	inc.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
 	return nil
 }

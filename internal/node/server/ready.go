@@ -44,7 +44,8 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 func (inc *incarnation) describe(node *api.Node) {
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
 	awaited := inc.inquiry.awaited()
-	node.AsidesInTheWay, node.AwaitedAddresses = inc.asides.paths(), awaited.listed
+	node.AsidesInTheWay, node.AsidesToKeep = pathsIn(&inc.asides.inTheWay), pathsIn(&inc.asides.toKeep)
+	node.AwaitedAddresses = awaited.listed
 	for _, store := range awaited.members {
 		if !slices.Contains(node.AwaitedNodes, wire.NodeOf(store)) {
 			node.AwaitedNodes = append(node.AwaitedNodes, wire.NodeOf(store))

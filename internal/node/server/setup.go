@@ -44,6 +44,7 @@ func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 type initRequest struct {
 	ctx       context.Context
 	assumeNew bool
+	dryRun    bool
 	reply     chan initReply
 }
 
@@ -55,7 +56,7 @@ type initReply struct {
 
 // Init implements api.Setup.
 func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitResponse, error) {
-	call := initRequest{ctx, req.AssumeNew, make(chan initReply, 1)}
+	call := initRequest{ctx, req.AssumeNew, req.DryRun, make(chan initReply, 1)}
 	select {
 	case s.n.inits <- call:
 	case <-ctx.Done():
@@ -64,6 +65,9 @@ func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitRespons
 	founded := <-call.reply
 	if founded.err != nil {
 		return nil, founded.err
+	}
+	if req.DryRun {
+		return &api.InitResponse{}, nil
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc

@@ -48,6 +48,12 @@ func (n *Node) upgrade(identity *wire.Identity) error {
 				"release %s; the store is unchanged", err, protocol.LastRelease)
 		}
 	}
+	if version < protocol.V5 && len(saved.Members) > 0 {
+		identity.ReceiptsFrom = n.clock.Wall()
+		if err := n.dir.Amend(identity); err != nil {
+			return err
+		}
+	}
 	if version < protocol.Oldest {
 		// This program uses all of its oldest version unasked, so older ones must be shut out before it runs (U3).
 		saved.Policy = member.WithVersion(saved.Policy, protocol.Oldest)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -115,6 +116,9 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	if cfg.Cluster, err = a.expectedCluster(); err != nil {
 		return cfg, err
 	}
+	if cache, err := os.UserCacheDir(); err == nil {
+		cfg.LocalStores = filepath.Join(cache, "waybill", "stores")
+	}
 	cfg.Fatal = func(err error) {
 		cfg.Logger.Error(whyStopping(err), "error", err)
 		os.Exit(exitFailed)
@@ -147,7 +151,8 @@ func whyStopping(err error) string {
 	case fromDisk:
 		return "the store cannot be written, so the node stops; free space or mend the disk, and start it again"
 	default:
-		return "the node stops because it cannot go on safely; start it again, with an empty store if this recurs"
+		return "the node stops because it cannot go on safely; start it again and, if this recurs while the other nodes serve every range, " +
+			"move its store away and start it with an empty store"
 	}
 }
 

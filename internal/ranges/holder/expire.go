@@ -73,7 +73,7 @@ func (h *collector) expireOwnIDs(ctx context.Context, ask Ask, horizon hlc.Times
 		rest.Start = page.Resume
 		removal := &wire.Txn{ReadTimestamp: page.Timestamp}
 		for _, row := range page.Rows {
-			if hlc.Add(row.Timestamp, wire.OwnIDTime) < horizon {
+			if row.Timestamp < h.env.Clock.Jumps.Before(horizon, wire.OwnIDTime) {
 				removal.Reads = append(removal.Reads, &wire.Span{Start: row.Key})
 				removal.Writes = append(removal.Writes, &wire.Write{Key: row.Key, Kind: wire.Write_DELETE})
 			}

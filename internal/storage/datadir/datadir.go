@@ -153,14 +153,12 @@ func (d *Dir) writeIdentity(store Paths, id *wire.Identity) error {
 	return statefile.Write(d.fs, store.Identity, Format, data)
 }
 
+// Amend durably replaces the current store's identity with another of the same store.
+func (d *Dir) Amend(id *wire.Identity) error { return d.writeIdentity(d.Store(), id) }
+
 // Retire durably marks the current store as one that must never run again.
 func (d *Dir) Retire(id *wire.Identity) error {
 	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true})
-}
-
-// Reinstate takes Retire back, for a recovery that has no other store to go on from.
-func (d *Dir) Reinstate(id *wire.Identity) error {
-	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store})
 }
 
 // Displace is Retire for a store of which another copy runs as its node.

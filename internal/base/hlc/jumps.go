@@ -1,0 +1,80 @@
+package hlc
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// leastJump is above any correction of a clock that was merely drifting.
+	leastJump = 10 * time.Second
+	maxJumps  = 16
+)
+
+// Jump is a period that most clocks of a cluster passed over while its nodes ran.
+type Jump struct{ From, To Timestamp }
+
+// Jumps is a set of those, which count for no age (T4). It is safe for concurrent use. A nil set stays empty.
+type Jumps struct {
+	mu sync.Mutex
+	// all are in order, and do not overlap. The slice is replaced, never changed.
+	all []Jump
+}
+
+// All returns the periods in order. They must not be changed.
+func (j *Jumps) All() []Jump {
+	if j == nil {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.all
+}
+
+// Add joins a period to the set, so that one which many nodes saw counts once. If there are too many, the shortest goes.
+func (j *Jumps) Add(jump Jump) {
+	if j == nil || jump.From >= jump.To {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var all []Jump
+	for _, other := range j.all {
+		if other.To < jump.From || jump.To < other.From {
+			all = append(all, other)
+		} else {
+			jump = Jump{min(jump.From, other.From), max(jump.To, other.To)}
+		}
+	}
+	all = append(all, jump)
+	slices.SortFunc(all, func(a, b Jump) int { return cmp.Or(cmp.Compare(b.To-b.From, a.To-a.From), cmp.Compare(b.To, a.To)) })
+	all = all[:min(len(all), maxJumps)]
+	slices.SortFunc(all, func(a, b Jump) int { return cmp.Compare(a.From, b.From) })
+	j.all = all
+}
+
+// Before returns what the clocks showed when an age had yet to really pass until t.
+func (j *Jumps) Before(t Timestamp, age time.Duration) Timestamp {
+	then := Add(t, -age)
+	for _, jump := range slices.Backward(j.All()) {
+		if then <= jump.To && jump.From < t {
+			then -= min(min(jump.To, t)-jump.From, then)
+		}
+	}
+	return then
+}
+
+// noteJump compares the moments at which this clock agrees with a majority, so a minority's jump leaves nothing (T3).
+// The caller holds past.mu.
+func (c *Clock) noteJump(confirmed, wall Timestamp) {
+	if confirmed < Add(wall, -farOff) || confirmed > Add(wall, farOff) {
+		return
+	}
+	p := &c.past
+	if by := time.Duration(p.wall - p.shared); p.shared != 0 && by >= leastJump {
+		c.Jumps.Add(Jump{Add(wall, -by), wall})
+	}
+	p.shared = p.wall
+}

@@ -1,0 +1,14 @@
+# 1329. After `recover`, a repeat applied twice if the commit was from before protocol 5
+
+**Found by** the tester of the operator's tools. The runbook had stated it as a limit.
+
+**How it showed.** A node of protocol 4 was stopped for its upgrade. Payments committed under own IDs, and the two other replicas of their outcomes were lost. After the recovery each repeat paid again.
+
+**Cause.** A recovery finds lost outcomes by their receipts, which that release did not store. The plan did not count those commits among the unmarked ones ([1010](1010-restored-outcomes-had-no-receipts.md)).
+
+**Fix.** A survey says from when its store knows of receipts: never, if it is still of protocol 4, or else from its first start by a later program. If the own IDs' survivor has not come that far,
+the whole time is its floor, and `--keep-partial` needs `--allow-repeats`.
+
+**Limit.** Release `c0f6c2cb` did not note that first start. A store that heard of version 5 under it, and whose own IDs never caught up afterwards, is not recognised.
+
+**Test.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`.

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+)
+
+// T4: the jump outlasts the hour for which clocks are doubted anyway, and a restart of each node.
+func TestLastingJumpOfAllClocksMakesNothingOld(t *testing.T) {
+	onStage(t, 1, func(s stage) {
+		payment := waybill.NewTxn().WithID("payment").Put([]byte("r/live"), nil)
+		paid, err := s.db.Exec(s.within(patience), payment)
+		require.NoError(t, err)
+		purge := waybill.PurgeSchedule{Span: waybill.Prefix("r/"), OlderThan: 80 * time.Minute, Every: 5 * time.Minute}
+		require.NoError(t, s.db.SetPurgeSchedule(s.within(patience), purge))
+		time.Sleep(10 * time.Second)
+		s.node(1).skew.Add(int64(30 * day))
+		time.Sleep(time.Minute)
+		s.powerCut()
+
+		time.Sleep(75 * time.Minute)
+		_, err = s.db.Get(s.within(patience), []byte("r/live"))
+		require.NoError(t, err)
+		repeat, err := s.db.Exec(s.within(patience), payment)
+		require.NoError(t, err)
+		require.Equal(t, paid.Timestamp, repeat.Timestamp)
+
+		time.Sleep(15 * time.Minute)
+		_, err = s.db.Get(s.within(patience), []byte("r/live"))
+		require.ErrorIs(t, err, waybill.ErrNotFound, "that much time has really passed")
+	})
+}
