@@ -67,7 +67,7 @@ func (r *Replica) Admitted() bool {
 }
 
 // Current reports whether the replica is vouched for, and no earlier run can have known a range that has yet to split off it.
-func (r *Replica) Current() bool { return r.Vouched() && r.machine.Progress.Index >= r.trust.since }
+func (r *Replica) Current() bool { return r.sure() && r.machine.Progress.Index >= r.trust.since }
 
 // sure is Vouched, after a look at what the store has learnt meanwhile.
 func (r *Replica) sure() bool {

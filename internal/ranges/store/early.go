@@ -101,7 +101,7 @@ type earlyEvent struct {
 const maxEarlyMessages, maxEarlyClaims = 256, 8192
 
 func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage, live *liveness.Table) {
-	if m.SizeVT() > 1<<10 {
+	if m.SizeVT()-len(m.Context) > 1<<10 { // A claim's context is a key.
 		return
 	}
 	e.mu.Lock()
