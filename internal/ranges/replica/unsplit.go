@@ -17,7 +17,7 @@ const SplitPatience = 30 * time.Second
 type unsplit struct {
 	// The leader waits until repeat, and sends no copy before until.
 	repeat, until time.Duration
-	epoch uint64
+	epoch         uint64
 }
 
 // noteUnsplit takes a store's word on whether the split may yet create its replica, and reports whether the leader waits for that.
