@@ -4,8 +4,10 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/span"
 	goclient "github.com/tallowmere/waybill/internal/programs/workload/driver"
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
@@ -27,6 +30,8 @@ type store struct {
 	callers chan struct{}
 	commits *atomic.Int64
 	t       *testing.T
+	// settler is set if the client has so short a timeout that its calls may fail.
+	settler *waybill.DB
 }
 
 func (s store) Go(ctx context.Context, request func(context.Context)) error {
@@ -42,9 +47,9 @@ func (s store) Go(ctx context.Context, request func(context.Context)) error {
 	return nil
 }
 
-// checked fails the test at any failed call, since a majority of the nodes is always up.
+// checked fails the test at any failed call that had enough time, since a majority of the nodes is always up.
 func (s store) checked(err error) error {
-	if err != nil {
+	if err != nil && (s.settler == nil || !slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "conflict", "aborted"}, codeOf(err))) {
 		s.t.Errorf("%s: %v", s.driver.name, err)
 	}
 	return err
@@ -76,8 +81,24 @@ func (s store) Scan(_ context.Context, from, to []byte, visit func(ledger.Row)) 
 
 func (s store) Update(_ context.Context, body func(ledger.Txn) error) (uint64, error) {
 	at, err := s.transact("update", func(r *run) error { return body(r) })
-	s.commits.Add(1)
+	if err == nil {
+		s.commits.Add(1)
+	}
+	if f, ok := errors.AsType[*failure](err); ok && f.code == "outcome_unknown" && s.settler != nil {
+		return 0, &ledger.Unknown{Settle: func(ctx context.Context) (bool, uint64, error) { return s.settle(ctx, f.txnID) }}
+	}
 	return at, s.checked(err)
+}
+
+func (s store) settle(ctx context.Context, id string) (committed bool, at uint64, _ error) {
+	if s.driver.http { // Only another use of its ID makes sure that the commit is not still to come.
+		_, err := s.settler.Exec(ctx, waybill.NewTxn().WithID(id).Put([]byte("settled"), nil))
+		if !errors.Is(err, waybill.ErrIDReused) {
+			return false, 0, err
+		}
+	}
+	outcome, err := s.settler.TxnStatus(ctx, id)
+	return outcome.State == waybill.TxnCommitted, uint64(outcome.Timestamp), err
 }
 
 // awaitCommits requires every client to go on while a node is away. The bound on callers would otherwise hide one that waits for it.
@@ -104,6 +125,7 @@ func (c *cluster) load(t *testing.T, l *ledger.Ledger) (splits []string) {
 }
 
 // The ledger's checker judges every answer, while leases move and each node in turn is paused and then killed.
+// Each language has a patient client, and one whose timeout is shorter than a failover.
 func TestLedgerUnderFaults(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -112,9 +134,14 @@ func TestLedgerUnderFaults(t *testing.T) {
 	var splits []string
 	for _, language := range languages {
 		d := startDriver(t, language)
-		s := store{d.open(t, c.addresses(d), patient, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t}
-		l, own := c.loadLedger(t, d.name, s, 200, 8)
-		stores, ledgers, splits = append(stores, s), append(ledgers, l), append(splits, own...)
+		for timeout, settler := range map[time.Duration]*waybill.DB{patient: nil, time.Second: c.db} {
+			s := store{d.open(t, c.addresses(d), timeout, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t, settler}
+			if settler != nil {
+				s.callers = make(chan struct{}, 4) // They share the driver with the others.
+			}
+			l, own := c.loadLedger(t, d.name+timeout.String(), s, 200, 8)
+			stores, ledgers, splits = append(stores, s), append(ledgers, l), append(splits, own...)
+		}
 	}
 	var traffic []*ledger.Traffic
 	for _, l := range ledgers {
@@ -145,11 +172,13 @@ func TestLedgerUnderFaults(t *testing.T) {
 	}
 	for i, l := range ledgers {
 		result := results[i]
+		doubts, err := l.Settle(t.Context())
+		require.NoError(t, err)
 		audited, err := l.Audit(t.Context())
 		require.NoError(t, err)
 		count, findings := l.Violations()
-		require.Zero(t, count, "%s: %v", languages[i].name, findings)
-		t.Log(languages[i].name, result.Calm.Requests, "requests,", audited, "rows audited")
+		require.Zero(t, count, "%s: %v", stores[i].driver.name, findings)
+		t.Log(stores[i].driver.name, result.Calm.Requests, "requests,", doubts, "in doubt,", audited, "rows audited")
 		require.Positive(t, result.Calm.Requests)
 	}
 }

@@ -5,6 +5,7 @@ package clients
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -145,9 +146,14 @@ func TestCutOffNodeIsLeft(t *testing.T) {
 	t.Cleanup(nodes.Close)
 	var hurried, calm []client
 	for _, l := range allLanguages {
-		d, addresses := startDriver(t, l), nodes.Endpoints()
-		for i := 0; d.http && i < len(addresses); i++ {
-			addresses[i] = nodes.Nodes[i].HTTP
+		d := startDriver(t, l)
+		var addresses []string
+		for _, node := range nodes.Nodes {
+			address := node.Command[slices.Index(node.Command, "--listen")+1] // The one that it advertises is its proxy's.
+			if d.http {
+				address = node.HTTP
+			}
+			addresses = append(addresses, address)
 		}
 		hurried, calm = append(hurried, d.open(t, addresses, time.Second, 5*time.Second, "")), append(calm, d.open(t, addresses, patient, 5*time.Second, ""))
 	}
