@@ -19,6 +19,9 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	if slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool { return p.surveys[store].Retired }) {
 		say("these stores were given up as outdated or damaged: any other disk or backup of the cluster may have later writes")
 	}
+	if to := p.unfinishedRevert(); to != 0 && !p.reverts {
+		say("an earlier recovery has begun to revert all keys to %s, so any later write may be undone", show(to))
+	}
 	empty := p.leavesEmpty()
 	if p.Whole == 0 {
 		if empty {

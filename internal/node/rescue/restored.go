@@ -13,11 +13,15 @@ import (
 // to refuse. So the whole time is before those rows, and keeping them takes the operator's word (X7).
 
 // ChoosePartial refuses to keep all that has survived if repeats could then apply twice, unless the operator allows that.
+// It also refuses to leave a revert halfway that can be finished.
 func (p *Plan) ChoosePartial(allowRepeats bool) error {
+	if to := p.unfinishedRevert(); to != 0 && p.checkWhole() == nil {
+		return refuse("an earlier recovery has begun to revert all keys to %s, and may have undone any part of the later writes: choose --whole to finish that", hlc.Format(to))
+	}
 	if !p.unmarked || allowRepeats {
 		return nil
 	}
-	return refuse("rows from a backup, or from before an upgrade, would lack their outcomes under callers' own IDs, so repeats could apply twice: " +
+	return refuse("rows from a backup, or from before an upgrade or a revert, would lack their outcomes under callers' own IDs, so repeats could apply twice: " +
 		"choose --whole, or restore a backup into a new cluster, or add --allow-repeats if no caller will repeat an ID from before the loss")
 }
 

@@ -11,6 +11,12 @@ import (
 
 // ChooseWhole has the survivors revert to the plan's whole time before they serve. It refuses if there is no such time.
 func (p *Plan) ChooseWhole() error {
+	err := p.checkWhole()
+	p.reverts = err == nil
+	return err
+}
+
+func (p *Plan) checkWhole() error {
 	const otherwise = "restore a backup into a new cluster, or choose --keep-partial"
 	switch {
 	case p.following:
@@ -20,7 +26,6 @@ func (p *Plan) ChooseWhole() error {
 	case p.Aged:
 		return refuse("the history no longer reaches back to %s, when all transactions were whole: %s", hlc.Format(p.Whole), otherwise)
 	}
-	p.reverts = true
 	return nil
 }
 
@@ -68,6 +73,7 @@ func (p *Plan) order() (order rewind.Order) {
 func (p *Plan) avoidEarlierRevert() {
 	if last := p.lastOrder(); last.To != 0 && (last.Done == 0 || p.Whole != 0 && p.Whole < last.Done) {
 		p.lowerWhole(last.To)
+		p.unmarked = true // It removes outcomes and writes at different times.
 	}
 }
 
@@ -84,4 +90,12 @@ func (p *Plan) lastOrder() (last rewind.Order) {
 
 func compareOrders(a, b rewind.Order) int {
 	return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Stopped, b.Stopped))
+}
+
+// unfinishedRevert returns the time to which an earlier recovery has begun to revert, or zero.
+func (p *Plan) unfinishedRevert() hlc.Timestamp {
+	if last := p.lastOrder(); last.Done == 0 {
+		return last.To
+	}
+	return 0
 }

@@ -25,6 +25,8 @@ var (
 	tries     = retry.Policy{First: 50 * time.Millisecond, Max: time.Second}
 
 	errNotOwner = errors.New("another node is reverting")
+	// errNoRoom replaces the usual advice, since no node can be added meanwhile.
+	errNoRoom = errors.New("a disk that 'waybill status' names is full: free some space there, or stop its node and move the store to a larger disk")
 )
 
 // record is the one row by which the survivors agree on an order, and on who carries it out.
@@ -119,6 +121,9 @@ func (g *Gate) Run(ctx context.Context, n Node) {
 		if err == nil {
 			g.refusal.Store(nil)
 			return
+		}
+		if api.HasCode(err, api.Code_DISK_FULL) {
+			err = errNoRoom
 		}
 		if !errors.Is(err, errNotOwner) && ctx.Err() == nil {
 			g.closeFor(err.Error())

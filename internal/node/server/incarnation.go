@@ -170,7 +170,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
-		DiskFull:  func(store wire.StoreID) bool { return inc.diskFull(store) || network.DiskFull(store) },
+		DiskFull:  inc.refusesWrites,
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc},
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
