@@ -230,3 +230,15 @@ func lastingDoubt(s *stage) {
 	s.client = patientOne
 	require.Equal(s, []uint64{number(s.ok("status", unknown.txnID)[1])}, s.versions("a"))
 }
+
+// Bug 1545: only a key's last value counts towards the limit on a transaction.
+func rewrittenKey(s *stage) {
+	_, err := s.transact("update", func(r *run) error {
+		for range 50 {
+			_ = r.Put(s.key("a"), make([]byte, 1<<20))
+		}
+		return r.Put(s.key("a"), marked)
+	})
+	require.NoError(s, err)
+	require.Equal(s, marked, s.stored("a"))
+}

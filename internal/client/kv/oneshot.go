@@ -48,7 +48,11 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		}
 		resp, err := db.commit(ctx, req.Id, c, db.holdsUpOthers(txn))
 		if err == nil {
-			return db.results(ctx, db.shownID(req.Id, c.Id), c, resp)
+			done, err := db.results(ctx, db.shownID(req.Id, c.Id), c, resp)
+			if err != nil && len(c.Digest) == 0 && backOff(ctx, tries, err) == nil {
+				continue // It has written nothing, so its results were not kept.
+			}
+			return done, err
 		}
 		if owner != nil && api.HasCode(err, api.Code_CONFLICT) {
 			// With a claim, that may be a guess. The caller takes a conflict as proof that no copy can commit (X4).
@@ -84,7 +88,7 @@ func (db *DB) identify(ctx context.Context, name string, txn *wire.Txn) (*wire.C
 	}
 	if name == "" {
 		c := &wire.Commit{Id: db.newID(anchor), Txn: txn}
-		if len(txn.Gets) > 0 || slices.ContainsFunc(txn.Writes, func(w *wire.Write) bool { return w.Kind == wire.Write_ADD }) {
+		if slices.ContainsFunc(txn.Writes, func(w *wire.Write) bool { return len(txn.Gets) > 0 || w.Kind == wire.Write_ADD }) {
 			c.Digest = binary.BigEndian.AppendUint64(nil, nonce())
 		}
 		return c, nil

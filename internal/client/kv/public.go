@@ -53,19 +53,42 @@ func taggedTxn(req *api.TxnRequest) (txn *wire.Txn, err error) {
 	return txn, nil
 }
 
+func taggedWrite(w *api.TxnRequest_Write) (*wire.Write, error) {
+	tagged := &wire.Write{Key: keys.User(w.Key)}
+	switch w.Kind {
+	case api.TxnRequest_Write_PUT:
+		tagged.Value = w.Value
+	case api.TxnRequest_Write_DELETE:
+		tagged.Kind = wire.Write_DELETE
+	case api.TxnRequest_Write_ADD:
+		tagged.Kind, tagged.Delta = wire.Write_ADD, w.Delta
+	default:
+		return nil, api.Errorf(api.Code_INVALID, "the write to key %.64q is of unknown kind %d", w.Key, w.Kind)
+	}
+	if len(tagged.Value) != len(w.Value) || tagged.Delta != w.Delta {
+		return nil, api.Errorf(api.Code_INVALID, "the write to key %.64q is of the kind %s; only a PUT takes a value, and only an ADD a delta", w.Key, w.Kind)
+	}
+	return tagged, nil
+}
+
+// Apply makes a user's write.
+func (tx *Tx) Apply(w *api.TxnRequest_Write) error {
+	tagged, err := taggedWrite(w)
+	switch {
+	case err != nil:
+		return err
+	case tagged.Kind == wire.Write_ADD:
+		return tx.Add(tagged.Key, tagged.Delta)
+	}
+	return tx.write(tagged)
+}
+
 func taggedWrites(writes []*api.TxnRequest_Write) ([]*wire.Write, error) {
 	var set writeSet
 	for _, w := range writes {
-		tagged := &wire.Write{Key: keys.User(w.Key)}
-		switch w.Kind {
-		case api.TxnRequest_Write_PUT:
-			tagged.Value = w.Value
-		case api.TxnRequest_Write_DELETE:
-			tagged.Kind = wire.Write_DELETE
-		case api.TxnRequest_Write_ADD:
-			tagged.Kind, tagged.Delta = wire.Write_ADD, w.Delta
-		default:
-			return nil, api.Errorf(api.Code_INVALID, "the write to key %.64q is of unknown kind %d", w.Key, w.Kind)
+		tagged, err := taggedWrite(w)
+		if err != nil {
+			return nil, err
 		}
 		if i := set.find(tagged.Key); i >= 0 && (tagged.Kind == wire.Write_ADD || set.list[i].Kind == wire.Write_ADD) {
 			return nil, api.Errorf(api.Code_INVALID, "an add must be the transaction's only write to key %.64q", w.Key)

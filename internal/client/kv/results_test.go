@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,13 +22,18 @@ func TestLostResultsOutliveTheHistory(t *testing.T) {
 			a, b, n, z := []byte("a"), []byte("b"), []byte("n"), []byte("z")
 			_, err := db.Exec(f.ctx, waybill.NewTxn().Put(a, []byte("first")).Put(z, []byte("last")))
 			require.NoError(t, err)
+			txn, large := waybill.NewTxn().Get(z).Get(n).Get(a).Add(n, 1).Add(b, 2), strings.Repeat("x", waybill.MaxValueBytes)
+			for _, key := range []string{"c", "d", "x", "y"} {
+				f.put(key, large)
+				txn.Get([]byte(key))
+			}
 			f.shown(db.GetMany(f.ctx, [][]byte{a, n, z})) // It can look up no routes while it is deaf.
 
 			network.deaf.Store(true)
 			var result waybill.Result
 			var call errgroup.Group
 			call.Go(func() (err error) {
-				result, err = db.Exec(f.ctx, waybill.NewTxn().Get(z).Get(n).Get(a).Add(n, 1).Add(b, 2))
+				result, err = db.Exec(f.ctx, txn)
 				return err
 			})
 			f.awaitValue("n", "1")
@@ -42,7 +48,10 @@ func TestLostResultsOutliveTheHistory(t *testing.T) {
 			network.deaf.Store(false)
 
 			require.NoError(t, call.Wait())
-			require.Equal(t, []string{"z=last", "n", "a=first", "n=1", "b=2"}, f.shown(append(result.Gets, result.Counters...), nil))
+			for _, row := range result.Gets[3:] {
+				require.Len(t, row.Value, len(large))
+			}
+			require.Equal(t, []string{"z=last", "n", "a=first", "n=1", "b=2"}, f.shown(append(result.Gets[:3], result.Counters...), nil))
 		})
 	}
 }

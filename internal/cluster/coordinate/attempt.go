@@ -181,14 +181,14 @@ func (a *attempt) decide() orders {
 	return a.askAnchor(&p.exchange, &wire.Request{Commit: commit}, (*attempt).decided)
 }
 
-// rowsBesideAnchor returns the other parts' rows in order, and where the anchor's go. It returns neither if the rows cannot be kept.
+// rowsBesideAnchor returns the other parts' rows in order, and where the anchor's go. It returns neither if a part's are missing.
 func (a *attempt) rowsBesideAnchor() (rows []*wire.Row, places []uint32) {
 	others := a.cutting
 	others.anchor = &part{}
 	others.anchor.resp = &wire.Response{}
 	rows, err := others.merge()
 	rows = slices.DeleteFunc(rows, func(row *wire.Row) bool { return row == nil })
-	if err != nil || !wire.MayKeep(rows) {
+	if err != nil {
 		return nil, nil
 	}
 	for _, place := range a.anchor.places {

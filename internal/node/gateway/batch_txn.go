@@ -179,7 +179,7 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 		return nil, errStepShape
 	}
 	for _, w := range s.Writes {
-		if err := write(tx, w); err != nil {
+		if err := tx.Apply(w); err != nil {
 			return nil, err
 		}
 	}
@@ -225,18 +225,6 @@ func (t *transaction) keep(tx *kv.Tx, s *api.Step) error {
 		}
 	}
 	return nil
-}
-
-func write(tx *kv.Tx, w *api.TxnRequest_Write) error {
-	switch key := keys.User(w.Key); w.Kind {
-	case api.TxnRequest_Write_PUT:
-		return tx.Put(key, w.Value)
-	case api.TxnRequest_Write_DELETE:
-		return tx.Delete(key)
-	case api.TxnRequest_Write_ADD:
-		return tx.Add(key, w.Delta)
-	}
-	return api.Errorf(api.Code_INVALID, "the write to key %.64q is of unknown kind %d", w.Key, w.Kind)
 }
 
 func (t *transaction) get(tx *kv.Tx, s *api.Step, h *holding, answer *api.Answer) error {

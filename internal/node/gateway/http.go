@@ -71,6 +71,9 @@ func (s *service) serveAdmitted(w http.ResponseWriter, r *http.Request, handle h
 	defer h.release()
 	defer h.releaseRoom()
 	s.budget.AwaitCollector(callCost)
+	if r.URL.RawQuery != "" {
+		return api.Errorf(api.Code_INVALID, "the URL has a query; put all fields in the JSON of the body")
+	}
 	if err := checkIDSpace(r); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ class Run:
         self._session = session
         self._txn_id = ""
         self._lock = threading.RLock()  # for all below
-        self._unsent: list[kv_pb2.TxnRequest.Write] = []
+        self._unsent: dict[bytes, list[kv_pb2.TxnRequest.Write]] = {}
         self._first_written: bytes | None = None
         self._under_way, self._ended = 0, False
         # Whatever the function makes of a failure, the run cannot commit after it. Only a failure that is noted here can
@@ -110,13 +110,16 @@ class Run:
                 raise invalid("a key cannot be empty")
             with self._lock:
                 self._first_written = self._first_written or message.key
-                self._unsent.append(message)
+                if isinstance(write, data.Add):
+                    self._unsent.setdefault(message.key, []).append(message)
+                else:
+                    self._unsent[message.key] = [message]
 
     async def _step(self, step: batch_pb2.Step, key: bytes | None) -> batch_pb2.Answer:
         self._check()
         if not step.name:
             with self._lock:
-                step.writes.extend(self._unsent)
+                step.writes.extend(write for writes in self._unsent.values() for write in writes)
                 self._unsent.clear()
         answer = await self._session.step(step, key)
         if answer.again:

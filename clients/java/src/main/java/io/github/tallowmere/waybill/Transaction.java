@@ -2,7 +2,9 @@ package io.github.tallowmere.waybill;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -22,7 +24,7 @@ public final class Transaction extends Writer<Transaction> {
   volatile boolean again;
 
   private final Session session;
-  private final List<Kv.TxnRequest.Write> unsent = new ArrayList<>();
+  private final Map<ByteString, List<Kv.TxnRequest.Write>> unsent = new LinkedHashMap<>();
   private final AtomicInteger underWay = new AtomicInteger();
   private ByteString firstWritten;
   private String id = "";
@@ -88,7 +90,11 @@ public final class Transaction extends Writer<Transaction> {
       if (session.readOnly || write.getKey().isEmpty()) {
         throw WaybillException.invalid(session.readOnly ? "the transaction is read-only; use update to write" : "a key cannot be empty");
       }
-      unsent.add(write);
+      var ofKey = unsent.computeIfAbsent(write.getKey(), key -> new ArrayList<>(1));
+      if (write.getKind() != Kv.TxnRequest.Write.Kind.ADD) {
+        ofKey.clear();
+      }
+      ofKey.add(write);
       firstWritten = Objects.requireNonNullElse(firstWritten, write.getKey());
       return this;
     });
@@ -124,7 +130,7 @@ public final class Transaction extends Writer<Transaction> {
 
   private Answer step(Step.Builder step, ByteString key) {
     if (step.getName().isEmpty()) {
-      step.addAllWrites(unsent);
+      unsent.values().forEach(step::addAllWrites);
       unsent.clear();
     }
     Answer answer = session.step(step, key);
