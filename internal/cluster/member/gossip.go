@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,7 +30,8 @@ const (
 	exchangeTimeout = 2 * time.Second
 	savePause       = 250 * time.Millisecond
 	// saveEvery is how much a crash can make a node forget of how far the others had come (F4).
-	saveEvery = 5 * time.Second
+	saveEvery  = 5 * time.Second
+	toldAtOnce = 32
 )
 
 // Config is what gossip needs.
@@ -49,6 +51,10 @@ type Gossip struct {
 	wire.UnimplementedMembersServer
 	cfg Config
 
+	// saving has a token while the table is being written.
+	saving           chan struct{}
+	savedRevocations atomic.Int64
+
 	mu     sync.Mutex
 	called map[string]bool
 	// warnings spaces out the reports of nodes that refuse to gossip.
@@ -57,7 +63,7 @@ type Gossip struct {
 
 // NewGossip returns gossip that answers at once, and calls others once it runs.
 func NewGossip(cfg Config) *Gossip {
-	return &Gossip{cfg: cfg, called: map[string]bool{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Gossip{cfg: cfg, saving: make(chan struct{}, 1), called: map[string]bool{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Run gossips and saves the table until ctx ends.
@@ -81,6 +87,8 @@ func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, e
 		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
 	}
 	t.Merge(news)
+	// A node whose disk has failed must still be heard, and keepSaved reports that.
+	_ = g.saveRevocations()
 	if news.Session != t.session {
 		return t.Since(0), nil
 	}
@@ -197,33 +205,6 @@ func (p *partner) exchange(ctx context.Context) error {
 	p.session, p.given, p.received = reply.Session, given, reply.Sequence
 	p.table.Merge(reply)
 	return nil
-}
-
-// keepSaved ends with a save, so that a node which stops forgets no news.
-func (g *Gossip) keepSaved(ctx context.Context) {
-	for last := false; !last; {
-		last = ctx.Err() != nil
-		changed := g.cfg.Table.Changed()
-		saved := g.cfg.Table.Since(0)
-		if err := Save(g.cfg.FS, g.cfg.Path, saved); err != nil {
-			g.cfg.Logger.Warn("cannot save the member table", "error", err)
-		}
-		g.pauseSaves(ctx, saved)
-		wait(ctx, saveEvery, changed)
-	}
-}
-
-// pauseSaves lets changes gather, unless a member has come or moved. A recovery must know where to ask whether it is lost.
-func (g *Gossip) pauseSaves(ctx context.Context, saved *wire.Gossip) {
-	ctx, cancel := context.WithTimeout(ctx, savePause)
-	defer cancel()
-	for t := g.cfg.Table; ctx.Err() == nil; {
-		changed := t.Changed()
-		if !sameMembers(saved, &wire.Gossip{Members: t.Everyone(), Policy: t.Policy()}) {
-			return
-		}
-		wait(ctx, savePause, changed)
-	}
 }
 
 // wait returns after d, or sooner when ctx ends or early is closed.

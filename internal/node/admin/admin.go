@@ -59,6 +59,9 @@ type Config struct {
 // Service serves api.Admin.
 type Service struct {
 	api.UnimplementedAdminServer
+	// SpreadRevocations, which is set before any call, returns once all live nodes have saved them.
+	SpreadRevocations func(context.Context) error
+
 	cfg      Config
 	router   *route.Router
 	caughtUp atomic.Bool

@@ -127,6 +127,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	gossip := member.NewGossip(member.Config{
 		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
 	})
+	inc.admin.SpreadRevocations = gossip.SpreadRevocations
 	wire.RegisterMembersServer(inc.server, gossip)
 	wire.RegisterClocksServer(inc.server, clockServer{inc: inc})
 	wire.RegisterSealsServer(inc.server, sealServer{inc: inc})

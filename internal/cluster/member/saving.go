@@ -1,0 +1,78 @@
+package member
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/waybill/api/wire"
+)
+
+// keepSaved ends with a save, so that a node which stops forgets no news.
+func (g *Gossip) keepSaved(ctx context.Context) {
+	for last := false; !last; {
+		last = ctx.Err() != nil
+		changed := g.cfg.Table.Changed()
+		saved, err := g.save()
+		if err != nil {
+			g.cfg.Logger.Warn("cannot save the member table", "error", err)
+		}
+		g.pauseSaves(ctx, saved)
+		wait(ctx, saveEvery, changed)
+	}
+}
+
+// pauseSaves lets changes gather, unless a member has come or moved. A recovery must know where to ask whether it is lost.
+func (g *Gossip) pauseSaves(ctx context.Context, saved *wire.Gossip) {
+	ctx, cancel := context.WithTimeout(ctx, savePause)
+	defer cancel()
+	for t := g.cfg.Table; ctx.Err() == nil; {
+		changed := t.Changed()
+		if !sameMembers(saved, &wire.Gossip{Members: t.Everyone(), Policy: t.Policy()}) {
+			return
+		}
+		wait(ctx, savePause, changed)
+	}
+}
+
+func (g *Gossip) save() (*wire.Gossip, error) {
+	g.saving <- struct{}{}
+	defer func() { <-g.saving }()
+	table := g.cfg.Table.Since(0)
+	err := Save(g.cfg.FS, g.cfg.Path, table)
+	if err == nil {
+		g.savedRevocations.Store(int64(len(table.Policy.GetRevocations())))
+	}
+	return table, err
+}
+
+// saveRevocations returns once those that this node knows of are durable. Their list only grows.
+func (g *Gossip) saveRevocations() (err error) {
+	if int64(len(g.cfg.Table.Policy().GetRevocations())) > g.savedRevocations.Load() {
+		_, err = g.save()
+	}
+	return err
+}
+
+// SpreadRevocations returns once every live member has saved those that this node knows of (W4).
+func (g *Gossip) SpreadRevocations(ctx context.Context) error {
+	var telling errgroup.Group
+	telling.SetLimit(toldAtOnce)
+	telling.Go(g.saveRevocations)
+	live, _ := g.addresses()
+	for _, address := range live {
+		telling.Go(func() error {
+			conn, err := g.cfg.Dial(address)
+			if err == nil {
+				defer conn.Close()
+				err = (&partner{table: g.cfg.Table, client: wire.NewMembersClient(conn)}).exchange(ctx)
+			}
+			if err != nil {
+				return fmt.Errorf("the node at %s: %w", address, err)
+			}
+			return nil
+		})
+	}
+	return telling.Wait()
+}
