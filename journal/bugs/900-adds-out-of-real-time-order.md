@@ -11,4 +11,4 @@ The check allows just that pair, and is narrower by that much. A one-shot add, a
 
 To give the order would take away what counters are for. See [the decision](../decisions/counters.md#adds-are-not-in-real-time-order).
 
-**Tests.** `TestOnlyAddsThatLearnNothingMayLieInEitherOrder`.
+That verdict was [later overturned](K19-adds-out-of-order.md), and the order is now given.

@@ -24,16 +24,12 @@ Two anchors could pick one timestamp, and a key has one version at each. We coul
 A part could refuse a timestamp, but only after the decision. So the anchor rounds up to a class of timestamps that the part knows beforehand, by 16 µs at most.
 More slots would mean fewer parts that must wait for each other, but one anchor commits once for each round of the slots: 60,000 times a second now.
 
-## Adds are not in real-time order
+## Adds are in real-time order
 
-A commit is acknowledged before its parts are resolved, so a later add whose anchor has a slower clock may lie below it ([900](../bugs/900-adds-out-of-real-time-order.md)). Every sum is still right.
+A commit is acknowledged before its parts are resolved, so a later add whose anchor had a slower clock could lie below it ([900](../bugs/900-adds-out-of-real-time-order.md)).
+It is now acknowledged only once its counters' holders know its timestamp ([K19](../bugs/K19-adds-out-of-order.md)).
 
-**Not chosen.** Both ways to give the order take away what counters are for. Neither was built.
-
-| Way | Cost |
-|---|---|
-| A vote waits for the decisions of the parts that voted before it came | One stranded part stops every add, and two counters make a circle of waits (X12) |
-| A commit is acknowledged only once its counters' holders know its timestamp | A round trip for each commit, and the same wait in repeats and in `txn status` |
+**Not chosen.** A vote could wait for the decisions of the parts that voted before it came. But one stranded part would then stop every add, and two counters would make a circle of waits (X12).
 
 ## A wrong guess
 

@@ -185,12 +185,13 @@ func TestBadClocksExcuseOnlyWhatNeedsThem(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 }
 
-func TestOnlyAddsThatLearnNothingMayLieInEitherOrder(t *testing.T) {
+func TestAddsMayLieInEitherOrderOnlyWhileClocksAreWrong(t *testing.T) {
+	var badClocks []Period
 	add := Write{Verb: Add, Key: "n", Delta: 1, Commutes: true}
 	oneShot := Write{Verb: Add, Key: "n", Delta: 1}
 	// Each is acknowledged before the next begins, but the first has the highest timestamp.
 	check := func(reads []Read, writes ...Write) []string {
-		r := &Record{}
+		r := &Record{BadClocks: badClocks}
 		for i, w := range writes {
 			call := time.Duration(10 * (i + 1))
 			r.Ops = append(r.Ops, &Op{ID: i, Kind: Txn, Call: call, Return: call + 1, Reply: at(uint64(call)), Writes: []Write{w}})
@@ -198,6 +199,8 @@ func TestOnlyAddsThatLearnNothingMayLieInEitherOrder(t *testing.T) {
 		r.Ops[0].Timestamp, r.Ops[1].Reads = 100, reads
 		return findings(r)
 	}
+	require.Contains(t, check(nil, add, add, add), "P5 write-order")
+	badClocks = []Period{{From: 0, To: time.Second}}
 	require.Empty(t, check(nil, add, add, add))
 	require.Contains(t, check(nil, oneShot, add), "P5 write-order")
 	require.Contains(t, check(nil, add, oneShot, add), "P5 write-order")

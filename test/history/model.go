@@ -190,7 +190,7 @@ func (c *checker) write(op *Op, key, value string, live bool) {
 		v.lastCalled = last
 	}
 	for i := len(t) - 1; i >= 0 && t[i].lastCalled.Call > op.Return; i-- {
-		if below := t[i].op; below.Call > op.Return && (!op.onlyAddsTo(key) || !below.onlyAddsTo(key)) {
+		if below := t[i].op; below.Call > op.Return && (!op.onlyAddsTo(key) || !below.onlyAddsTo(key) || c.goodClocks(op) && c.goodClocks(below)) {
 			c.violate("P5", "write-order", evidence(op, below), "a write of %q went below one that was acknowledged before it began", key)
 			break
 		}
@@ -198,8 +198,8 @@ func (c *checker) write(op *Op, key, value string, live bool) {
 	c.model.timelines[key] = append(t, v)
 }
 
-// onlyAddsTo reports whether op adds to a counter and learns nothing of its value. Two such adds may lie in either
-// order: the upper version includes the lower add, so neither is hidden from a later read.
+// onlyAddsTo reports whether op adds to a counter and learns nothing of its value. The order of two such adds can
+// rest on the clocks' bound (X17).
 func (op *Op) onlyAddsTo(key string) bool {
 	return slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Key == key && w.Commutes }) &&
 		!slices.ContainsFunc(op.Reads, func(r Read) bool { return r.Contains(key) })

@@ -40,16 +40,19 @@ func (t *transaction) send(all []*exchange) {
 
 // try sends one copy of a request the cheapest way, and reports whether there was any.
 func (t *transaction) try(x *exchange) bool {
-	req, holder := x.req, x.route.Holder
+	req := x.req
 	if req.Prepare != nil && t.wanted.Before(t.deadline) {
 		req.TimeoutMs = route.TimeoutUntil(t.wanted)
 	} else if !t.resolving {
 		req.TimeoutMs = route.TimeoutUntil(t.deadline)
 	}
-	fromStore := func(resp *wire.Response) {
-		served, doubt := t.router.Conclude(resp)
-		t.tried(x, served, doubt)
-	}
+	return t.tryAt(x.route, req, func(served *wire.Response, doubt bool) { t.tried(x, served, doubt) })
+}
+
+// tryAt is try for a request that belongs to no exchange.
+func (t *transaction) tryAt(to *wire.Route, req *wire.Request, done func(served *wire.Response, doubt bool)) bool {
+	holder := to.Holder
+	fromStore := func(resp *wire.Response) { done(t.router.Conclude(resp)) }
 	// A get's answer may be large.
 	small := t.small && (req.Resolve != nil || req.Prepare != nil && len(req.Prepare.Txn.Gets) == 0)
 	switch {
@@ -61,7 +64,7 @@ func (t *transaction) try(x *exchange) bool {
 	case small && t.store.AskPeer(holder, req, fromStore):
 		return true
 	}
-	return t.router.Try(x.route, req, func(served *wire.Response, doubt bool) { t.tried(x, served, doubt) })
+	return t.router.Try(to, req, done)
 }
 
 func (t *transaction) tried(x *exchange, served *wire.Response, doubt bool) {

@@ -223,6 +223,10 @@ func (t *transaction) answer(resp *wire.Response) {
 	}
 	done := t.done
 	t.done, resp.HotKey, resp.QueuedUs = nil, t.hot, uint32(max(t.turn.Sub(t.came), 0).Microseconds())
+	if t.shares && resp.Error == nil && resp.Timestamp != 0 {
+		t.onceOrdered(resp.Timestamp, func() { done(resp) })
+		return
+	}
 	done(resp)
 }
 

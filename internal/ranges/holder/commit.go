@@ -54,6 +54,9 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	if earlier != nil {
 		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict {
 			h.dequeue(req.Id, false)
+			if v := h.awaitOrder(c, req.Id, earlier.Timestamp); v.stops() {
+				return v
+			}
 			return respond(earlier)
 		})
 	}
@@ -218,6 +221,9 @@ func (h *committer) findOrBar(c *Call) verdict {
 			return h.store(c, req.Id, cmd, nil, h.withKnown(errBarred, req.Id, now))
 		case outcome.Refusal != nil:
 			return refuse(h.withKnown(outcome.Refusal, req.Id, now))
+		}
+		if v := h.awaitOrder(c, req.Id, outcome.Timestamp); v.stops() && req.Attempt == nil {
+			return v
 		}
 		resp := &wire.Response{Timestamp: outcome.Timestamp}
 		if len(req.Digest) > 0 && req.Id.Born != 0 && bytes.Equal(req.Digest, outcome.Digest) {

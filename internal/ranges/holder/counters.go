@@ -58,3 +58,13 @@ func (h *committer) sum(in *txn.Intent, found *counters) bool {
 	*found = counters{in, h.txns.Intents.Resolved(in), h.state, h.version.Load()}
 	return false
 }
+
+// awaitOrder keeps a commit from a caller who does not hear of it from its coordinator, until every clock has passed it. If it lies
+// in its anchor's slot it may share counters, whose holders may not have heard of it (X17).
+func (h *core) awaitOrder(c *Call, id *wire.TxnID, committed hlc.Timestamp) verdict {
+	passed, wall := hlc.Add(committed, hlc.MaxOffset), h.env.Clock.Wall()
+	if txn.InSlot(id.Anchor, committed) != committed || wall > passed || h.env.Mono() > c.Began+txn.OrderTime {
+		return verdict{}
+	}
+	return waitFor(waitForClock(wall, passed+1))
+}

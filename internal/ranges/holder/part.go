@@ -189,6 +189,7 @@ func (h *committer) resolve(c *Call, counters *counters) verdict {
 		if v := h.adopt(max(req.Timestamp, req.Divided)); v.stops() {
 			return v
 		}
+		h.highWater.Record(req.Timestamp) // X17
 		return respond(&wire.Response{})
 	}
 	if in.Resolving {

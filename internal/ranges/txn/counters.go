@@ -20,6 +20,9 @@ func slotOf(anchor []byte) hlc.Timestamp { return hlc.Timestamp(wire.KeyHash(anc
 // InSlot returns the first timestamp from ts on that lies in an anchor's slot. It is 16 µs later at most.
 func InSlot(anchor []byte, ts hlc.Timestamp) hlc.Timestamp { return ts + (slotOf(anchor)-ts)%slots }
 
+// OrderTime is how long after a commit every clock has passed it: its timestamp may be ahead of its anchor's clock, and that of another.
+const OrderTime = 2 * hlc.MaxOffset
+
 // Share has the plan share those of its counters that it may.
 func (p *Plan) Share() {
 	p.Adds = nil
