@@ -101,24 +101,51 @@ func (a *Archive) planFeed(s *Span, o FeedOptions) (*archiveFeed, error) {
 	}
 	f.at.Since = f.periods[0][0].Since // It may have been Latest.
 	if o.Cursor == "" && f.at.Since == end.AsOf {
-		return f, nil
+		return f, f.proveStart()
 	}
-	return f, cmp.Or(a.catalog.CheckPosition(f.at.Since, max(f.at.Since, f.at.Until), f.at.PastLoss), f.checkProof())
+	if err := cmp.Or(a.catalog.CheckPosition(f.at.Since, max(f.at.Since, f.at.Until), f.at.PastLoss), f.checkProof()); err != nil {
+		return nil, err
+	}
+	return f, f.proveStart()
 }
 
 // checkProof fails if the links that cover the cursor's time were made from disks that had lost its history (F6).
 func (f *archiveFeed) checkProof() error {
-	var later, ends cursor.Proof
-	for _, p := range f.periods[0] {
-		reached, _ := cursor.DecodeProof(p.Link.CursorProof) // The link of an earlier release has none.
-		later.Add(reached...)
-		for _, end := range p.Link.RunEnds {
-			ends.Add(&wire.Reached{Store: end.Store, Incarnation: end.Incarnation, Position: end.Position})
-		}
-	}
-	if f.proof.LostBy(later, ends) {
+	if f.proof.LostBy(disksOf(f.periods[0]...), max(f.at.Since, f.at.Until)) {
 		return api.Errorf(api.Code_NOT_COVERED, "disks were put back after the cursor was given, and the backup may lack writes that "+
 			"the consumer has: build it again from a scan")
+	}
+	return nil
+}
+
+// disksOf returns what the links of some periods say of the disks that they were made from.
+func disksOf(periods ...chain.Period) (disks cursor.Link) {
+	for _, p := range periods {
+		reached, _ := cursor.DecodeProof(p.Link.CursorProof) // The link of an earlier release has none.
+		disks.Reached.Add(reached.HeardAt(p.Link.End)...)
+		for _, end := range p.Link.RunEnds {
+			disks.Ends.Add(&wire.Reached{Store: end.Store, Incarnation: end.Incarnation, Position: end.Position})
+		}
+		disks.End = max(disks.End, p.Link.End)
+	}
+	return disks
+}
+
+// proveStart settles the proof that the feed carries along.
+func (f *archiveFeed) proveStart() error {
+	// What the cursor got from the link that gave it, the next link's proof covers too.
+	for _, l := range f.catalog.Links() {
+		if l.End == f.at.Since && len(f.periods[0][0].Link.CursorProof) > 0 {
+			f.proof = f.proof.Beyond(disksOf(chain.Period{Link: l.Manifest}))
+		}
+	}
+	// A base that release c0f6c2cb made has no proof. That of the link after it covers its history too.
+	if base := f.periods[0][0].Link; len(base.Replaces) > 0 && base.Format != 0 && len(base.CursorProof)+len(f.proof) == 0 {
+		links := f.catalog.Find(base.Chain).Links
+		if len(links) < 2 {
+			return api.Errorf(api.Code_REFUSED, "an earlier release made this base, which can give no cursor until a link follows it: make another backup")
+		}
+		f.proof = disksOf(chain.Period{Link: links[1].Manifest}).Reached
 	}
 	return nil
 }
@@ -126,6 +153,7 @@ func (f *archiveFeed) checkProof() error {
 // give yields the rest of a period, and then its end.
 func (f *archiveFeed) give(ctx context.Context, links []chain.Period, yield func(Event, error) bool) bool {
 	until := links[len(links)-1].AsOf
+	f.proof = f.proof.Beyond(disksOf(links...))
 	var spacer cursor.Spacer
 	for v, err := range archive.ChangesAcross(ctx, f.store, links) {
 		if err != nil {
@@ -149,11 +177,12 @@ func (f *archiveFeed) give(ctx context.Context, links []chain.Period, yield func
 	return yield(Event{Resolved: Timestamp(until), Cursor: f.cursorAt(links, f.at)}, nil)
 }
 
-// cursorAt returns a cursor of a period. It keeps the proof that the feed started with, since the cluster may know of a loss that no link shows.
+// cursorAt returns a cursor of a period. It keeps what no link has proved of the one that the feed started with, since the
+// cluster may know of a loss that no link shows.
 func (f *archiveFeed) cursorAt(links []chain.Period, at cursor.Position) Cursor {
-	last := links[len(links)-1].Link
-	proof, _ := cursor.DecodeProof(last.CursorProof) // The link of an earlier release has none.
+	last := links[len(links)-1]
+	proof := disksOf(last).Reached
 	proof.Add(f.proof...)
-	at.PastLoss = last.LostUntil
+	at.PastLoss = last.Link.LostUntil
 	return Cursor(f.scope.Encode(at, proof))
 }

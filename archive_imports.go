@@ -40,21 +40,19 @@ type ArchivedImport struct {
 }
 
 // Imports returns the imports that the backup knows, in order of their decisions, and then the others. One is listed
-// more than once if the cluster lost its commit or its abort.
+// more than once if the cluster lost its commit or its abort. If a manifest is lost or spoilt, it returns those that the
+// others show, whose states may be out of date, and [ErrDamaged].
 func (a *Archive) Imports() ([]ArchivedImport, error) {
-	if len(a.catalog) == 0 {
-		return nil, chain.NoBackup()
-	}
-	if err := a.catalog.CutShort(); err != nil {
-		return nil, err
-	}
+	chains, missing := a.catalog.Records()
 	byJob, listedUntil := map[JobID][]ArchivedImport{}, map[JobID]Timestamp{}
-	for _, c := range a.catalog {
-		if len(c.Links) == 0 {
-			continue
-		}
-		statuses, end := chain.StatusesOf(c.Links), Timestamp(c.Last().End)
-		read := max(end, Timestamp(c.Last().LedgerAsOf))
+	// An outcome is recorded some time after its timestamp. recordedBy has the first reading of the status table that shows each.
+	recordedBy := map[decision]Timestamp{}
+	for _, links := range chains {
+		newest := links[len(links)-1]
+		statuses, end := chain.StatusesOf(links), Timestamp(newest.End)
+		read := max(end, Timestamp(newest.LedgerAsOf))
+		// The older chain may have gone on while this one's full backup was made.
+		tooEarlyFor := func(imp ArchivedImport) bool { return imp.Timestamp > end || recordedBy[imp.decision()] > read }
 		for job, known := range byJob {
 			// A chain lists every import but those that are retired.
 			_, listed := slices.BinarySearchFunc(statuses, uint64(job), func(o *chainpb.Outcome, id uint64) int { return cmp.Compare(o.Import, id) })
@@ -62,14 +60,20 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 			switch alive := cmp.Or(last.Timestamp, listedUntil[job]); {
 			case listed || end.Time().Sub(alive.Time()) >= api.JobsKeptFor:
 			case last.showed():
-				byJob[job] = withOutcome(known, ArchivedImport{Job: job, State: ImportUndecided, Restore: last.Restore}, end)
+				byJob[job] = withOutcome(known, ArchivedImport{Job: job, State: ImportUndecided, Restore: last.Restore}, tooEarlyFor)
 			case last.State == ImportUndecided && alive < read:
 				known[len(known)-1].State = ImportLost
 			}
 		}
 		for _, o := range statuses {
-			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), end)
+			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), tooEarlyFor)
 			listedUntil[JobID(o.Import)] = read
+		}
+		for _, l := range links {
+			for _, o := range l.Ledger {
+				d := archivedImport(o).decision()
+				recordedBy[d] = min(cmp.Or(recordedBy[d], Latest), Timestamp(max(l.LedgerAsOf, l.End)))
+			}
 		}
 	}
 	var imports []ArchivedImport
@@ -79,8 +83,16 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 	slices.SortStableFunc(imports, func(a, b ArchivedImport) int {
 		return cmp.Compare(cmp.Or(a.Timestamp, Latest), cmp.Or(b.Timestamp, Latest))
 	})
-	return imports, nil
+	return imports, missing
 }
+
+// decision is one outcome of an import.
+type decision struct {
+	job JobID
+	at  Timestamp
+}
+
+func (imp ArchivedImport) decision() decision { return decision{imp.Job, imp.Timestamp} }
 
 func archivedImport(o *chainpb.Outcome) ArchivedImport {
 	return ArchivedImport{Job: JobID(o.Import), State: ImportState(o.State()), Timestamp: Timestamp(o.Decided()), Rows: o.Rows, Restore: o.Restore}
@@ -90,9 +102,9 @@ func (imp ArchivedImport) showed() bool {
 	return imp.State == ImportCommitted || imp.State == ImportPartial
 }
 
-// withOutcome adds what a chain with some end says of an import to what older chains say. No commit is ever dropped,
+// withOutcome adds what a chain says of an import to what older chains say. No commit is ever dropped,
 // and an abort only for another.
-func withOutcome(known []ArchivedImport, next ArchivedImport, end Timestamp) []ArchivedImport {
+func withOutcome(known []ArchivedImport, next ArchivedImport, tooEarlyFor func(ArchivedImport) bool) []ArchivedImport {
 	showed := slices.ContainsFunc(known, ArchivedImport.showed)
 	known = slices.DeleteFunc(known, func(imp ArchivedImport) bool {
 		if imp.State == ImportAborted {
@@ -100,8 +112,8 @@ func withOutcome(known []ArchivedImport, next ArchivedImport, end Timestamp) []A
 		}
 		return !imp.showed() || imp.State == next.State && imp.Timestamp == next.Timestamp
 	})
-	if len(known) > 0 && !next.showed() && next.State != ImportAborted && known[len(known)-1].Timestamp > end {
-		return known // The older chain went on while this one's full backup was made.
+	if len(known) > 0 && !next.showed() && next.State != ImportAborted && tooEarlyFor(known[len(known)-1]) {
+		return known
 	}
 	if showed && !next.showed() {
 		next.State = ImportLost

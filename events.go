@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // ClusterEvent is an operator's order, a job's start or end, a refusal of access, or a node's fault.
@@ -43,18 +42,14 @@ func (db *DB) Events(ctx context.Context, since Timestamp) (events []ClusterEven
 	return events, err
 }
 
-// Events returns the events after a time that the backup holds, oldest first.
+// Events returns the events after a time that the backup holds, oldest first. If a manifest is lost or spoilt, it returns
+// those that can be read, and [ErrDamaged].
 func (a *Archive) Events(since Timestamp) (events []ClusterEvent, _ error) {
-	if len(a.catalog) == 0 {
-		return nil, chain.NoBackup()
-	}
-	if err := a.catalog.CutShort(); err != nil {
-		return nil, err
-	}
-	for _, e := range a.catalog.Events() {
+	all, missing := a.catalog.Events()
+	for _, e := range all {
 		if Timestamp(e.Timestamp) > since {
 			events = append(events, ClusterEvent{Timestamp(e.Timestamp), e.Kind, e.Author, e.Message, int(e.Node)})
 		}
 	}
-	return events, nil
+	return events, missing
 }

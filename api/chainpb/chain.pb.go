@@ -187,10 +187,12 @@ type Manifest struct {
 	// The runs of the link's stores that have ended since the link before. Link 0 has all that were known.
 	RunEnds []*RunEnd `protobuf:"bytes,63,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"`
 	// The cluster's events that were stored since the link before, and when the last of those was. Link 0 has all, and a base none.
-	Events        []*Event `protobuf:"bytes,80,rep,name=events,proto3" json:"events,omitempty"`
-	EventsUntil   uint64   `protobuf:"fixed64,81,opt,name=events_until,json=eventsUntil,proto3" json:"events_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Events      []*Event `protobuf:"bytes,80,rep,name=events,proto3" json:"events,omitempty"`
+	EventsUntil uint64   `protobuf:"fixed64,81,opt,name=events_until,json=eventsUntil,proto3" json:"events_until,omitempty"`
+	// If not zero, key also signs the marker of each expired chain from this number on.
+	MarkersSignedFrom uint32 `protobuf:"varint,82,opt,name=markers_signed_from,json=markersSignedFrom,proto3" json:"markers_signed_from,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -464,6 +466,13 @@ func (x *Manifest) GetEvents() []*Event {
 func (x *Manifest) GetEventsUntil() uint64 {
 	if x != nil {
 		return x.EventsUntil
+	}
+	return 0
+}
+
+func (x *Manifest) GetMarkersSignedFrom() uint32 {
+	if x != nil {
+		return x.MarkersSignedFrom
 	}
 	return 0
 }
@@ -1145,7 +1154,9 @@ type Expired struct {
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	FullEnd uint64 `protobuf:"fixed64,4,opt,name=full_end,json=fullEnd,proto3" json:"full_end,omitempty"`
 	// Those two are unknown, because it had lost its first manifest.
-	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// As in a Manifest.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1217,13 @@ func (x *Expired) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Expired) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 // Flaw notes damage that somebody has met in a link's objects.
@@ -1933,7 +1951,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xde\b\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x8e\t\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -1976,7 +1994,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05setup\x18> \x01(\v2\x14.waybill.chain.SetupR\x05setup\x120\n" +
 	"\brun_ends\x18? \x03(\v2\x15.waybill.chain.RunEndR\arunEnds\x12,\n" +
 	"\x06events\x18P \x03(\v2\x14.waybill.chain.EventR\x06events\x12!\n" +
-	"\fevents_until\x18Q \x01(\x06R\veventsUntil\"\x7f\n" +
+	"\fevents_until\x18Q \x01(\x06R\veventsUntil\x12.\n" +
+	"\x13markers_signed_from\x18R \x01(\rR\x11markersSignedFrom\"\x7f\n" +
 	"\x05Event\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2029,14 +2048,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\awriters\x18\b \x03(\tR\awriters\x12\x1c\n" +
 	"\tsignature\x18\t \x01(\fR\tsignature\x12\x16\n" +
 	"\x06format\x18\n" +
-	" \x01(\rR\x06format\"r\n" +
+	" \x01(\rR\x06format\"\x90\x01\n" +
 	"\aExpired\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x06R\x04jobs\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x19\n" +
 	"\bfull_end\x18\x04 \x01(\x06R\afullEnd\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\x9e\x01\n" +
+	"incomplete\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\x9e\x01\n" +
 	"\x04Flaw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12'\n" +
 	"\x04span\x18\x02 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x18\n" +

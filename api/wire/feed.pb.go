@@ -280,7 +280,9 @@ type Reached struct {
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position    uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// It was the range's only voter.
-	Sole          bool `protobuf:"varint,4,opt,name=sole,proto3" json:"sole,omitempty"`
+	Sole bool `protobuf:"varint,4,opt,name=sole,proto3" json:"sole,omitempty"`
+	// If not zero, a time by which the run had begun.
+	HeardAt       uint64 `protobuf:"fixed64,5,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *Reached) GetSole() bool {
 	return false
 }
 
+func (x *Reached) GetHeardAt() uint64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
 // Cursor is what a feed's cursor holds. Consumers store it, so every later release must read it.
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +368,11 @@ type Cursor struct {
 	At       uint64 `protobuf:"fixed64,8,opt,name=at,proto3" json:"at,omitempty"`
 	PastLoss uint64 `protobuf:"fixed64,9,opt,name=past_loss,json=pastLoss,proto3" json:"past_loss,omitempty"`
 	// An encoded cursor.Proof.
-	Proof         []byte `protobuf:"bytes,10,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,10,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The latest Reached.heard_at of the proof's runs.
+	HeardAt uint64 `protobuf:"fixed64,11,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	// The proof had more runs than fit.
+	ProofCut      bool `protobuf:"varint,12,opt,name=proof_cut,json=proofCut,proto3" json:"proof_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +475,20 @@ func (x *Cursor) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Cursor) GetHeardAt() uint64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+func (x *Cursor) GetProofCut() bool {
+	if x != nil {
+		return x.ProofCut
+	}
+	return false
 }
 
 // PositionRecordsRequest is how a feed of protocol version 4 has its positions recorded and looked up. It ends if it gets no answer.
@@ -694,12 +721,13 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x04Peer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x17\n" +
-	"\aseen_in\x18\x03 \x01(\x06R\x06seenIn\"q\n" +
+	"\aseen_in\x18\x03 \x01(\x06R\x06seenIn\"\x8c\x01\n" +
 	"\aReached\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04sole\x18\x04 \x01(\bR\x04sole\"\xe1\x01\n" +
+	"\x04sole\x18\x04 \x01(\bR\x04sole\x12\x19\n" +
+	"\bheard_at\x18\x05 \x01(\x06R\aheardAt\"\x99\x02\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x06R\x04span\x12\x12\n" +
@@ -711,7 +739,9 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x02at\x18\b \x01(\x06R\x02at\x12\x1b\n" +
 	"\tpast_loss\x18\t \x01(\x06R\bpastLoss\x12\x14\n" +
 	"\x05proof\x18\n" +
-	" \x01(\fR\x05proof\"\x18\n" +
+	" \x01(\fR\x05proof\x12\x19\n" +
+	"\bheard_at\x18\v \x01(\x06R\aheardAt\x12\x1b\n" +
+	"\tproof_cut\x18\f \x01(\bR\bproofCut\"\x18\n" +
 	"\x16PositionRecordsRequest\"3\n" +
 	"\x17PositionRecordsResponse\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired2I\n" +

@@ -1491,7 +1491,9 @@ type Scan struct {
 	// The rows need no values.
 	KeysOnly bool `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// If not zero, the rows are left out, and those committed at or before this are counted.
-	CountUpTo     uint64 `protobuf:"fixed64,21,opt,name=count_up_to,json=countUpTo,proto3" json:"count_up_to,omitempty"`
+	CountUpTo uint64 `protobuf:"fixed64,21,opt,name=count_up_to,json=countUpTo,proto3" json:"count_up_to,omitempty"`
+	// The scan's caller named no time: timestamp is only that of the present at which it began.
+	OfPresent     bool `protobuf:"varint,22,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,6 +1589,13 @@ func (x *Scan) GetCountUpTo() uint64 {
 		return x.CountUpTo
 	}
 	return 0
+}
+
+func (x *Scan) GetOfPresent() bool {
+	if x != nil {
+		return x.OfPresent
+	}
+	return false
 }
 
 // Observe returns a timestamp at or above every commit acknowledged in the span.
@@ -2696,6 +2705,10 @@ type Export struct {
 	MaxScanned uint32 `protobuf:"varint,6,opt,name=max_scanned,json=maxScanned,proto3" json:"max_scanned,omitempty"`
 	// The holder introduces nothing by itself. Clients may send such an export.
 	ChangesOnly bool `protobuf:"varint,20,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// Start and end only cut up a period whose own ends have been served. Nobody has read at them.
+	WithinPeriod bool `protobuf:"varint,22,opt,name=within_period,json=withinPeriod,proto3" json:"within_period,omitempty"`
+	// Start came with no cursor, and so with no proof of the history that it is from.
+	BareStart bool `protobuf:"varint,23,opt,name=bare_start,json=bareStart,proto3" json:"bare_start,omitempty"`
 	// The page is for a link that the range must have witnessed.
 	Witnessed bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The versions come with their authors. A reader of protocol 4 could not parse those.
@@ -2783,6 +2796,20 @@ func (x *Export) GetChangesOnly() bool {
 	return false
 }
 
+func (x *Export) GetWithinPeriod() bool {
+	if x != nil {
+		return x.WithinPeriod
+	}
+	return false
+}
+
+func (x *Export) GetBareStart() bool {
+	if x != nil {
+		return x.BareStart
+	}
+	return false
+}
+
 func (x *Export) GetWitnessed() bool {
 	if x != nil {
 		return x.Witnessed
@@ -2810,7 +2837,9 @@ type Witness struct {
 	// No URL that the cluster still backs up to needs a record that ends before this.
 	UnneededBefore uint64 `protobuf:"fixed64,5,opt,name=unneeded_before,json=unneededBefore,proto3" json:"unneeded_before,omitempty"`
 	// If not zero, a link of this URL that ends at or after this may yet be published, or have been since the parent was chosen.
-	RacingSince   uint64 `protobuf:"fixed64,6,opt,name=racing_since,json=racingSince,proto3" json:"racing_since,omitempty"`
+	RacingSince uint64 `protobuf:"fixed64,6,opt,name=racing_since,json=racingSince,proto3" json:"racing_since,omitempty"`
+	// The backup has found that the cluster has lost history, at some time before end.
+	LossFound     bool `protobuf:"varint,7,opt,name=loss_found,json=lossFound,proto3" json:"loss_found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2887,6 +2916,13 @@ func (x *Witness) GetRacingSince() uint64 {
 	return 0
 }
 
+func (x *Witness) GetLossFound() bool {
+	if x != nil {
+		return x.LossFound
+	}
+	return false
+}
+
 // ImportStep takes a span one step through an import. A step may be sent only once the one before it has
 // covered the import's whole span: BEGIN, INGEST, DELETE, RECONCILE, PROMISE, COMMIT, COUNT and CLEAR or, from
 // anywhere before COMMIT, FENCE and CLEAR.
@@ -2921,7 +2957,10 @@ type ImportStep struct {
 	Created  uint64 `protobuf:"fixed64,40,opt,name=created,proto3" json:"created,omitempty"`
 	Complete uint64 `protobuf:"fixed64,41,opt,name=complete,proto3" json:"complete,omitempty"`
 	// For RELEASE: where the cluster's own times begin.
-	OwnFrom       uint64 `protobuf:"fixed64,42,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	OwnFrom uint64 `protobuf:"fixed64,42,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	// For RELEASE: the keys that the backup had, and the time from which it had them all.
+	Mirrored      []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
+	MirroredFrom  uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3050,6 +3089,20 @@ func (x *ImportStep) GetComplete() uint64 {
 func (x *ImportStep) GetOwnFrom() uint64 {
 	if x != nil {
 		return x.OwnFrom
+	}
+	return 0
+}
+
+func (x *ImportStep) GetMirrored() []*Span {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
+}
+
+func (x *ImportStep) GetMirroredFrom() uint64 {
+	if x != nil {
+		return x.MirroredFrom
 	}
 	return 0
 }
@@ -3726,7 +3779,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\x9c\x02\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xbb\x02\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -3737,7 +3790,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05claim\x18\x06 \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x16\n" +
 	"\x06survey\x18\a \x01(\bR\x06survey\x12\x1b\n" +
 	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnly\x12\x1e\n" +
-	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\"\t\n" +
+	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\x12\x1d\n" +
+	"\n" +
+	"of_present\x18\x16 \x01(\bR\tofPresent\"\t\n" +
 	"\aObserve\"-\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
@@ -3828,7 +3883,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
 	"\n" +
 	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x16\n" +
-	"\x06digest\x18\x14 \x01(\fR\x06digest\"\xfd\x01\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\"\xc1\x02\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -3837,16 +3892,21 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_scanned\x18\x06 \x01(\rR\n" +
 	"maxScanned\x12!\n" +
-	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12\x1c\n" +
+	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12#\n" +
+	"\rwithin_period\x18\x16 \x01(\bR\fwithinPeriod\x12\x1d\n" +
+	"\n" +
+	"bare_start\x18\x17 \x01(\bR\tbareStart\x12\x1c\n" +
 	"\twitnessed\x18\x0f \x01(\bR\twitnessed\x12\x18\n" +
-	"\aauthors\x18\x15 \x01(\bR\aauthors\"\xa7\x01\n" +
+	"\aauthors\x18\x15 \x01(\bR\aauthors\"\xc6\x01\n" +
 	"\aWitness\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x06R\x03end\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\rR\x05chain\x12'\n" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
-	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\"\xce\x06\n" +
+	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
+	"\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xa3\a\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -3865,7 +3925,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05offer\x18\x0f \x01(\v2\x13.waybill.wire.OfferR\x05offer\x12\x18\n" +
 	"\acreated\x18( \x01(\x06R\acreated\x12\x1a\n" +
 	"\bcomplete\x18) \x01(\x06R\bcomplete\x12\x19\n" +
-	"\bown_from\x18* \x01(\x06R\aownFrom\"\xd1\x01\n" +
+	"\bown_from\x18* \x01(\x06R\aownFrom\x12.\n" +
+	"\bmirrored\x18+ \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
+	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\"\xd1\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -4066,14 +4128,15 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	1,  // 48: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
 	3,  // 49: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	30, // 50: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	4,  // 51: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	43, // 52: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	38, // 53: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	42, // 51: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	4,  // 52: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	43, // 53: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	38, // 54: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

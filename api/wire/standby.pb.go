@@ -149,7 +149,9 @@ type StandbyCheckpoint struct {
 	// Set with promoting: where the cluster's own times begin.
 	OwnFrom uint64 `protobuf:"fixed64,11,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	// Set with promoting: the order whose terms were met.
-	Obeyed        *api.PromoteStandbyRequest `protobuf:"bytes,20,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
+	Obeyed *api.PromoteStandbyRequest `protobuf:"bytes,20,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
+	// The time from which it has all of scope, if that has grown.
+	ScopeFrom     uint64 `protobuf:"fixed64,21,opt,name=scope_from,json=scopeFrom,proto3" json:"scope_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *StandbyCheckpoint) GetObeyed() *api.PromoteStandbyRequest {
 	return nil
 }
 
+func (x *StandbyCheckpoint) GetScopeFrom() uint64 {
+	if x != nil {
+		return x.ScopeFrom
+	}
+	return 0
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +345,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
 	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
-	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\x99\x03\n" +
+	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\xb8\x03\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -350,7 +359,9 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\aproblem\x18\n" +
 	" \x01(\v2\x11.waybill.v1.ErrorR\aproblem\x12\x19\n" +
 	"\bown_from\x18\v \x01(\x06R\aownFrom\x129\n" +
-	"\x06obeyed\x18\x14 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"S\n" +
+	"\x06obeyed\x18\x14 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\x12\x1d\n" +
+	"\n" +
+	"scope_from\x18\x15 \x01(\x06R\tscopeFrom\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +

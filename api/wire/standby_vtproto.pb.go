@@ -81,6 +81,7 @@ func (m *StandbyCheckpoint) CloneVT() *StandbyCheckpoint {
 	r.Cluster = m.Cluster
 	r.Promoting = m.Promoting
 	r.OwnFrom = m.OwnFrom
+	r.ScopeFrom = m.ScopeFrom
 	if rhs := m.Scope; rhs != nil {
 		tmpContainer := make([]*chainpb.Span, len(rhs))
 		for k, v := range rhs {
@@ -318,6 +319,14 @@ func (m *StandbyCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScopeFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ScopeFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.Obeyed != nil {
 		if vtmsg, ok := interface{}(m.Obeyed).(interface {
@@ -656,6 +665,9 @@ func (m *StandbyCheckpoint) SizeVT() (n int) {
 			l = proto.Size(m.Obeyed)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScopeFrom != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1306,6 +1318,16 @@ func (m *StandbyCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScopeFrom", wireType)
+			}
+			m.ScopeFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScopeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2060,6 +2082,16 @@ func (m *StandbyCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScopeFrom", wireType)
+			}
+			m.ScopeFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScopeFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

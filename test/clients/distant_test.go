@@ -39,7 +39,7 @@ func (s *stage) distant(lockTime time.Duration) []string {
 	}})
 	require.NoError(s, err)
 	s.Cleanup(router.Close)
-	handler := gateway.Handler(kv.New(router), admission.NewController(admission.Cost{}), nil)
+	handler := gateway.Handler(kv.New(router), admission.NewController(admission.Cost{}), gateway.Local{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/lock" {
 			ctx, cancel := context.WithTimeout(r.Context(), lockTime)

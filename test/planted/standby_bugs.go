@@ -110,12 +110,12 @@ var standbyBugs = []bug{
 	},
 	{
 		"S8", "a promoted standby trusts reads from the period that it lacks",
-		[]edit{{"internal/ranges/command/lost.go", " || s.Standby.GaveUp(ts)", ""}},
+		[]edit{{"internal/ranges/command/eras.go", "WhileEmpty, LeftWithPrimary, Unmirrored}", "WhileEmpty, Unmirrored}"}},
 		"./test/sim", standbyLoss,
 	},
 	{
 		"S8", "a promoted standby is read as of a time that it lacks",
-		[]edit{{"internal/ranges/holder/track.go", "h.state.Standby.GaveUp(r.at)", "false"}},
+		[]edit{{"internal/ranges/command/eras.go", "{WhileEmpty, LeftWithPrimary}", "{WhileEmpty}"}},
 		"./test/sim", standbyLoss,
 	},
 	{
@@ -140,12 +140,12 @@ var standbyBugs = []bug{
 	},
 	{
 		"X1", "a recovered range trusts a read from before its recovery",
-		[]edit{{"internal/ranges/holder/track.go", "from < to && state.MayLack(from)", "false"}},
+		[]edit{{"internal/ranges/holder/track.go", "from < to && state.Refuses(command.WriteOn, from, s.Span()) != command.Own", "false"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
 	},
 	{
 		"I12", "an import takes keys for unchanged whose writes were lost",
-		[]edit{{"internal/ranges/holder/unchanged.go", "r.state.MayLack(imp.UnchangedSince)", "false"}},
+		[]edit{{"internal/ranges/holder/unchanged.go", "imp.UnchangedSince, r.span); err != nil", "imp.UnchangedSince, r.span); false"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
 	},
 }

@@ -24,8 +24,9 @@ type Expiry struct {
 	Apply bool
 	// Known is how far the cluster knows the chains to have come.
 	Known []*chainpb.Tip
-	// Held may be nil.
-	Held Held
+	// Held and Signer may be nil.
+	Held   Held
+	Signer chain.Signer
 	// GivingUp, unless nil, is called before a chain is marked.
 	GivingUp func(chain.Chain) error
 	// Settled reports whether all that a job will ever refer to shows in kept, the chains that stay.
@@ -212,41 +213,17 @@ func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Cata
 				return nil, nil, err
 			}
 		}
-		if err := hide(ctx, store, *catalog.Find(number)); err != nil {
+		if err := x.hide(ctx, store, *catalog.Find(number)); err != nil {
 			return nil, nil, err
 		}
 	}
 	return givenUp, spared, nil
 }
 
-// hide takes a chain's times out of the windows. On storage that is full, its marker can only follow its objects. Deleting the
-// manifests that it may start with needs no room, and until the marker is stored readers take it for damaged.
-func hide(ctx context.Context, store blob.Store, c chain.Chain) error {
-	if err := writeExpiredMarker(ctx, store, c); !api.HasCode(err, api.Code_DISK_FULL) {
-		return err
-	}
-	bases, err := listFiles(ctx, store, chain.BasesPrefix)
-	if err != nil {
-		return err
-	}
-	names := []string{chain.ID{Chain: c.Number}.ManifestName()}
-	for _, base := range bases {
-		if base.Chain == c.Number {
-			names = append(names, base.Name())
-		}
-	}
-	return store.Delete(ctx, names...)
-}
-
 // hasGrown reports whether a chain has got a link since it was read.
 func hasGrown(ctx context.Context, store blob.Store, c chain.Chain) (bool, error) {
 	files, err := listFiles(ctx, store, chain.LinksPrefix, chain.HeadsPrefix)
 	return slices.ContainsFunc(files, func(f chain.File) bool { return f.Chain == c.Number && f.Last > c.Reach }), err
-}
-
-func writeExpiredMarker(ctx context.Context, store blob.Store, c chain.Chain) error {
-	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Encode(markerOf(c)))
-	return err
 }
 
 // remove deletes the files of expired chains, and those that bases have replaced.
@@ -307,7 +284,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 	// No manifest goes before its chain's marker is stored.
 	for _, number := range gone {
 		if c := catalog.Find(number); c != nil && x.Apply && err == nil {
-			err = writeExpiredMarker(ctx, store, *c)
+			err = x.mark(ctx, store, *c)
 		}
 	}
 	aborts := abortsListedBy(catalog, gone)

@@ -19,6 +19,46 @@ func markerOf(c chain.Chain) *chainpb.Expired {
 	return marker
 }
 
+// mark stores a chain's marker.
+func (x Expiry) mark(ctx context.Context, store blob.Store, c chain.Chain) error {
+	marker := markerOf(c)
+	x.Signer.SignMarker(c.Number, marker)
+	_, err := create(ctx, store, chain.ExpiredName(c.Number), chain.Encode(marker))
+	return err
+}
+
+// hide takes a chain's times out of the windows. On storage that is full, its marker can only follow its objects. Deleting the
+// manifests that it may start with needs no room, and until the marker is stored readers take it for damaged.
+func (x Expiry) hide(ctx context.Context, store blob.Store, c chain.Chain) error {
+	if err := x.mark(ctx, store, c); !api.HasCode(err, api.Code_DISK_FULL) {
+		return err
+	}
+	bases, err := listFiles(ctx, store, chain.BasesPrefix)
+	if err != nil {
+		return err
+	}
+	names := []string{chain.ID{Chain: c.Number}.ManifestName()}
+	for _, base := range bases {
+		if base.Chain == c.Number {
+			names = append(names, base.Name())
+		}
+	}
+	return store.Delete(ctx, names...)
+}
+
+// proveMarkers fails unless the cluster of a proved head has itself expired the chains before that head's.
+func proveMarkers(ctx context.Context, store blob.Store, s inventory, head []byte) error {
+	files, err := readAll(ctx, store, s.expired, chain.ExpiredName)
+	for _, l := range s.catalog.Links() {
+		for _, number := range s.expired {
+			if err == nil && number < l.Chain && l.HasHead(head) {
+				err = l.ProveMarker(number, files[number])
+			}
+		}
+	}
+	return err
+}
+
 // withoutStrays leaves out the markers that lie beside a chain which they were not written for, as when another
 // backup's files are copied into the folder. It says what is wrong with each.
 func withoutStrays(ctx context.Context, store blob.Store, listed []chain.File) (kept []chain.File, strays []error, err error) {

@@ -2,9 +2,9 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -71,15 +71,23 @@ func history(ctx context.Context, src pack.Source, catalog chain.Catalog, key sp
 			}
 		}
 		if oldest {
-			// Damage may be why the history ends here.
-			return cmp.Or(errors.Join(catalog.Damage()...), gapBefore(floor, catalog.Windows(key)))
+			return whyNoEarlier(catalog, key, floor)
 		}
 		asOf = floor
 	}
 }
 
-// gapBefore fails if any window ends before a time. Its versions may be of a history that the cluster has lost.
-func gapBefore(at hlc.Timestamp, windows []*api.Window) error {
+// whyNoEarlier fails unless the backup has never had a key from before a time, or has let that expire.
+func whyNoEarlier(catalog chain.Catalog, key span.Set, at hlc.Timestamp) error {
+	if at == 0 {
+		return nil
+	}
+	// The state at the time itself has just been read, whatever a note says of its link.
+	if cover, why := catalog.Cover(key, 0, at-1); cover == chain.Damaged {
+		return fmt.Errorf("the key's history is whole only from %s: %w", hlc.Format(at), why)
+	}
+	// The versions before a gap may be of a history that the cluster has lost.
+	windows := catalog.Windows(key)
 	for _, w := range slices.Backward(windows) {
 		if w.End < at {
 			err := api.Errorf(api.Code_NOT_COVERED, "the key's history is whole only from %s: before that the backup has a gap, or the cluster "+

@@ -59,7 +59,11 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report R
 			break
 		}
 	}
-	_ = v.updateFlaws(ctx, store, catalog) // An auditor may have no right to write.
+	// An auditor may have no right to write.
+	if err := v.updateFlaws(ctx, store, catalog); err != nil && len(v.damaged) > 0 {
+		failure = fmt.Errorf("%w; no note of this could be left with the backup (%v), so `waybill status`, the console and `backup windows` "+
+			"may not know of it: verify again with the right to write there", failure, err) //nolint:errorlint // The code is that of the damage.
+	}
 	return report, failure
 }
 
@@ -97,6 +101,9 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 	failures := slices.Concat(s.catalog.Damage(), s.unusable, s.strays, []error{verifyMarker(chain.OwnerName, owner, &chainpb.Owner{})})
 	for _, head := range expected {
 		unproven, err := s.catalog.Prove(head)
+		if err == nil {
+			err = proveMarkers(ctx, store, s, head)
+		}
 		report.Unproven, failures = append(report.Unproven, unproven...), append(failures, err)
 	}
 	slices.Sort(report.Unproven)

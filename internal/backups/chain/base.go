@@ -26,13 +26,13 @@ func (c Catalog) Trimmable(before, firstBefore hlc.Timestamp) (ID, bool) {
 
 // DraftBase returns the manifest of the base at a link, without its blocks, and the plan that gives those.
 func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
-	l := c.link(number)
-	return &chainpb.Manifest{
-		Cluster: l.Cluster, Chain: c.Number, Link: number, Start: l.End, End: l.End, Scope: l.Scope, Introduced: l.Scope,
-		Ledger: StatusesOf(c.In(Run{0, number})), LedgerAsOf: l.LedgerAsOf, Replaces: l.Hash, FullEnd: c.FullEnd(), Witnessed: l.Witnessed, OwnIdsFrom: l.OwnIdsFrom,
-		Earlier: namedBy(c.In(Run{0, number})), Key: l.Key, SignedFrom: l.SignedFrom, Format: l.Format, Fingerprint: l.Fingerprint, Setup: l.Setup,
-		EventsUntil: l.EventsUntil,
-	}, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
+	l, replaced := c.link(number), c.In(Run{0, number})
+	// It keeps all that the link says of its end, and drops what that says of its period and its files.
+	m := l.CloneVT()
+	m.Start, m.Introduced, m.Ledger, m.Earlier, m.Replaces, m.FullEnd = l.End, m.Scope, StatusesOf(replaced), namedBy(replaced), l.Hash, c.FullEnd()
+	m.Parent, m.Reason, m.RunEnds, m.Events = nil, "", nil, nil
+	m.Job, m.Root, m.Bytes, m.Writers, m.First, m.Joined, m.Made, m.Signature = 0, nil, 0, nil, 0, nil, 0, nil
+	return m, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }
 
 // Rebased returns the chain as it will be once it has a base.

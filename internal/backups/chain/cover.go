@@ -1,7 +1,8 @@
 package chain
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -86,10 +87,19 @@ func (c Catalog) mayHide(of Chain, want span.Set, h hole) bool {
 	return len(links) == 0 || links[0].Chain > of.Number || links[0].Start <= h.until
 }
 
-// KnownDamage returns all that is known to be wrong with the chains' manifests and objects, or nil.
-func (c Catalog) KnownDamage() (damage error) {
-	for _, chain := range c {
-		damage = errors.Join(damage, chain.KnownDamage())
+// Records returns the links whose events and imports can be listed, by chain. No other chain stands in for those, whatever
+// times it covers. So the error says why some are missing, and is nil only if none is.
+func (c Catalog) Records() (chains [][]Link, missing error) {
+	if len(c) == 0 {
+		return nil, NoBackup()
 	}
-	return damage
+	for _, chain := range c {
+		if len(chain.Links) > 0 {
+			chains = append(chains, chain.Links)
+		}
+	}
+	if damage := cmp.Or(c.Damage()...); damage != nil {
+		missing = fmt.Errorf("the list is not whole: %w", damage)
+	}
+	return chains, missing
 }

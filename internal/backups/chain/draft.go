@@ -42,7 +42,7 @@ func (c Catalog) Draft(cluster string, want span.Set, full bool) (*chainpb.Manif
 	parent := newest.Last()
 	held := chainpb.Set(parent.Scope)
 	m.Chain, m.Link, m.Parent, m.LedgerAsOf = parent.Chain, parent.Link+1, parent.Hash, parent.LedgerAsOf
-	m.Key, m.SignedFrom = parent.Key, parent.SignedFrom
+	m.Key, m.SignedFrom, m.MarkersSignedFrom = parent.Key, parent.SignedFrom, parent.MarkersSignedFrom
 	m.Scope, m.Introduced, m.Earlier = chainpb.Spans(Union(held, want)), chainpb.Spans(Minus(want, held)), c.tipsBefore(m.Chain, Union(held, want))
 	return m, nil
 }

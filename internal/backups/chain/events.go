@@ -40,14 +40,13 @@ func eventsOf(links []Link) (events []*chainpb.Event) {
 	return events
 }
 
-// Events returns those of all links, oldest first, each once.
-func (c Catalog) Events() (events []*chainpb.Event) {
-	for _, chain := range c {
-		events = append(events, eventsOf(chain.Links)...)
-	}
+// Events returns those of all links, oldest first, each once. With an error, they are only those that can be read.
+func (c Catalog) Events() ([]*chainpb.Event, error) {
+	chains, missing := c.Records()
+	events := eventsOf(slices.Concat(chains...))
 	order := func(a, b *chainpb.Event) int {
 		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Node, b.Node))
 	}
 	slices.SortFunc(events, order)
-	return slices.CompactFunc(events, func(a, b *chainpb.Event) bool { return order(a, b) == 0 })
+	return slices.CompactFunc(events, func(a, b *chainpb.Event) bool { return order(a, b) == 0 }), missing
 }

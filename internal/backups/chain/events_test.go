@@ -27,10 +27,13 @@ func TestJoinedLinkHasTheEventsOfItsRun(t *testing.T) {
 		m := &chainpb.Manifest{Chain: 1, Link: uint32(n), Start: n, End: n + 1, Events: []*chainpb.Event{{Timestamp: n + 1}}, EventsUntil: n + 1}
 		c.Links = append(c.Links, Link{m, make([]byte, 32)})
 	}
-	before := Catalog{c}.Events()
+	before, err := Catalog{c}.Events()
+	require.NoError(t, err)
 	joined, _ := c.DraftJoined(Run{1, 3})
 	c.Links = []Link{c.Links[0], {joined, c.Links[3].Hash}}
 	require.Len(t, before, 4)
-	require.Equal(t, before, Catalog{c}.Events())
+	after, err := Catalog{c}.Events()
+	require.NoError(t, err)
+	require.Equal(t, before, after)
 	require.EqualValues(t, 4, joined.EventsUntil)
 }

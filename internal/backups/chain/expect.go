@@ -126,10 +126,21 @@ func (c Catalog) requireNamed(l Layout) Catalog {
 		for _, t := range namedBy(later.Links) {
 			if t.Chain >= l.first && t.Chain < later.Number && !l.Expired(t.Chain) {
 				c = c.require(t, fmt.Sprintf("chain %d follows", later.Number))
+				c.Find(t.Chain).requireReach(t, later.Number)
 			}
 		}
 	}
 	return c
+}
+
+// requireReach keeps up the knowledge of links that were missing when a later chain began. The chain may be nil.
+func (c *Chain) requireReach(t *chainpb.Tip, later uint32) {
+	if c == nil || t.Reach <= c.Reach {
+		return
+	}
+	id := ID{c.Number, c.Reach + 1}
+	c.Damage = cmp.Or(c.Damage, damaged("chain %d follows %v, and its manifest (%s) is missing", later, id, id.ManifestName()))
+	c.Reach, c.ReachEnd = t.Reach, 0
 }
 
 // widenLost allows for the keys that a chain's last link may have added, if that is lost and a later chain has begun.

@@ -54,7 +54,7 @@ func (s Signer) Begin(m *chainpb.Manifest, before []Chain) {
 	m.Key, m.SignedFrom = s.Key(), m.Chain
 	for _, l := range slices.Backward(Part(before).Links()) {
 		if l.signedBy(m.Key) {
-			m.SignedFrom = l.SignedFrom
+			m.SignedFrom, m.MarkersSignedFrom = l.SignedFrom, l.MarkersSignedFrom
 			return
 		}
 	}

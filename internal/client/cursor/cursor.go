@@ -76,7 +76,15 @@ func (s Scope) AnyPart() Scope {
 func (s Scope) Encode(at Position, proof Proof) string {
 	c := wire.Cursor{
 		Cluster: s.cluster, Span: s.hash, Part: s.part.Index, Parts: s.part.Of,
-		Since: at.Since, Until: at.Until, Key: at.Key, At: at.At, PastLoss: at.PastLoss, Proof: proof.Encode(),
+		Since: at.Since, Until: at.Until, Key: at.Key, At: at.At, PastLoss: at.PastLoss,
+	}
+	// Any run may be the one that shows a loss, so only a reader that does not know the mark goes by a part.
+	if c.ProofCut = !proof.fits(); c.ProofCut {
+		proof = proof[:fittingRuns]
+	}
+	c.Proof = proof.Encode()
+	for _, r := range proof {
+		c.HeardAt = max(c.HeardAt, r.HeardAt)
 	}
 	data, _ := c.MarshalVT() // The generated encoder has no way to fail.
 	return prefix + encoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
@@ -95,8 +103,11 @@ func (s Scope) Decode(text string) (Position, Proof, error) {
 		err = api.Errorf(api.Code_INVALID, "the cursor is of part %v, and this feed is of part %v", part, s.part)
 	case c.Cluster != s.cluster:
 		err = api.Errorf(api.Code_NOT_COVERED, "the cursor is from another cluster: build the consumer again from a scan")
+	case c.ProofCut:
+		err = api.Errorf(api.Code_NOT_COVERED, "so many disks had been replaced that this cursor could not name them all, and so cannot show a loss: "+
+			"go on from an earlier one, or build the consumer again from a scan")
 	default:
-		return Position{Since: c.Since, Until: c.Until, Key: c.Key, At: c.At, PastLoss: c.PastLoss}, proof, nil
+		return Position{Since: c.Since, Until: c.Until, Key: c.Key, At: c.At, PastLoss: c.PastLoss}, proof.HeardAt(c.HeardAt), nil
 	}
 	return Position{}, nil, err
 }

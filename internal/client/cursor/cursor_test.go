@@ -3,6 +3,7 @@ package cursor
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,7 @@ func TestCursorOf120NodesIsAtMost4KBAndAKey(t *testing.T) {
 	var proof Proof
 	for node := range uint32(120) {
 		for run := range uint64(3) {
-			proof.Add(&wire.Reached{Store: wire.NewStoreID(1+50*node, 100), Incarnation: (16_000+run)<<32 | math.MaxUint32, Position: 1<<42 - 1, Sole: true})
+			proof.Add(&wire.Reached{Store: wire.NewStoreID(1+50*node, 100), Incarnation: (16_000+run)<<32 | math.MaxUint32, Position: 1<<42 - 1, Sole: true, HeardAt: 40})
 		}
 	}
 	for _, size := range []int{1, api.MaxKeyBytes} {
@@ -58,9 +59,18 @@ func TestCursorOf120NodesIsAtMost4KBAndAKey(t *testing.T) {
 		at.Key = keys.User(bytes.Repeat([]byte{0xff}, size))
 		text := second.Encode(at, proof)
 		require.LessOrEqual(t, len(text), 4000+size)
+		requireCode(t, api.Code_NOT_COVERED, second, text) // It could not keep all runs.
+
+		fitting := slices.DeleteFunc(slices.Clone(proof), func(r *wire.Reached) bool {
+			run := Starts(r.Incarnation) - 16_000
+			return run == 2 || run == 1 && wire.NodeOf(r.Store) > 50*spareRuns
+		})
+		require.Len(t, fitting, 120+spareRuns)
+		text = second.Encode(at, fitting)
+		require.LessOrEqual(t, len(text), 4000+size)
 		_, kept, err := second.Decode(text)
 		require.NoError(t, err)
-		require.Len(t, kept, 120+spareRuns)
+		require.Equal(t, fitting, kept)
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 const (
-	// spareRuns is how many runs an encoded proof has beyond one for each node. A feed has such runs only while it cannot
-	// ask their stores, and two that are lacking show a loss. A run takes 14 bytes at most, so 120 nodes fit in 4 KB.
-	spareRuns = 16
+	// A cursor has room for fittingRuns, which take under 4 KB, or else for spareRuns beyond one for each node. A feed has
+	// such further runs only until their stores, their successors or a link have answered for them.
+	spareRuns   = 15
+	fittingRuns = 120 + spareRuns
 	// MostRuns bounds the work that a cursor can ask for.
 	MostRuns = 4096
 )
@@ -49,20 +51,30 @@ func (p *Proof) Add(reached ...*wire.Reached) {
 	}
 }
 
+// fits reports whether a cursor has room for the proof.
+func (p Proof) fits() bool {
+	if len(p) <= fittingRuns {
+		return true
+	}
+	nodes := slices.CompactFunc(slices.Clone(p), func(a, b *wire.Reached) bool { return wire.NodeOf(a.Store) == wire.NodeOf(b.Store) })
+	return len(p) <= len(nodes)+spareRuns
+}
+
+// HeardAt says of all the proof's runs that they had begun by a time.
+func (p Proof) HeardAt(at hlc.Timestamp) Proof {
+	for _, r := range p {
+		r.HeardAt = at
+	}
+	return p
+}
+
 // Encode packs the proof. A run is four varints and four bytes: twice the step from the last node's number, plus one for an only
 // voter; the life; the incarnation's count of starts; the position; and the incarnation's random half.
 func (p Proof) Encode() []byte {
 	data := make([]byte, 0, 14*len(p))
 	var last uint32
-	spare := 0
-	for i, r := range p {
+	for _, r := range p {
 		node := wire.NodeOf(r.Store)
-		if i+1 < len(p) && wire.NodeOf(p[i+1].Store) == node {
-			spare++
-			if spare > spareRuns {
-				continue
-			}
-		}
 		step := 2 * uint64(node-last)
 		if r.Sole {
 			step++

@@ -116,7 +116,7 @@ func (f *reader) eachRange(ctx context.Context, keys span.Set, visit func(span.S
 // exportPiece follows resume keys through a span, however many ranges it has become.
 func (f *reader) exportPiece(ctx context.Context, rest span.Span, give func(page) bool) error {
 	for first := true; !rest.Empty(); first = false {
-		resp, err := f.exportPage(ctx, rest, f.givenUpTo(rest.Start), f.at.Until)
+		resp, err := f.exportPage(ctx, rest, f.givenUpTo(rest.Start), f.at.Until, f.givenUpTo(rest.Start) != f.at.Since)
 		switch {
 		case err != nil:
 			return err
@@ -158,7 +158,7 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 	since, ends := f.givenUpTo(key), []hlc.Timestamp{f.at.Until}
 	for len(ends) > 0 {
 		until := ends[len(ends)-1]
-		resp, err := f.exportPage(ctx, span.Key(key), since, until)
+		resp, err := f.exportPage(ctx, span.Key(key), since, until, true)
 		if err != nil {
 			return false, err
 		}
@@ -179,8 +179,11 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 	return true, nil
 }
 
-func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp) (*wire.Response, error) {
-	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes}})
+func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp, withinPeriod bool) (*wire.Response, error) {
+	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{
+		Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes,
+		WithinPeriod: withinPeriod, BareStart: since == f.Since && since < until,
+	}})
 }
 
 // cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.

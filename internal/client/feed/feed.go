@@ -282,8 +282,32 @@ func (f *reader) readPeriod(ctx context.Context, yield func(Batch) bool) error {
 	if err := f.check(ctx); err != nil {
 		return err
 	}
+	if err := f.nameSuccessors(ctx); err != nil {
+		return err
+	}
 	f.light = g.pages <= lightPages && g.size <= PageBytes && len(f.idle.stores) == 0
 	return f.resolve(yield)
+}
+
+// nameSuccessors asks every range for its voters, if runs have left the proof. The feed may end with this period (F3).
+func (f *reader) nameSuccessors(ctx context.Context) error {
+	if len(f.logs.retired) == 0 {
+		return nil
+	}
+	f.at = cursor.Position{Since: f.at.Until, Until: f.at.Until}
+	for p, err := range f.export(ctx, span.Set{f.Span}) {
+		if err != nil {
+			return err
+		}
+		f.logs.note(p.reached)
+		f.pulse()
+	}
+	// Disks that went back meanwhile are found by the runs that stayed.
+	named := len(f.logs.retired)
+	f.logs.partial = false
+	err := f.check(ctx)
+	f.logs.retired = f.logs.retired[named:]
+	return err
 }
 
 // progress is how far a feed has come in a period.
@@ -327,7 +351,7 @@ func (f *reader) givePages(ctx context.Context, g *progress, yield func(Batch) b
 		}
 		if g.spacer.Due() || len(p.versions) > 0 && ctx.Value(eachPageKey{}) != nil {
 			within := cursor.Position{Since: f.at.Since, Until: f.at.Until, Key: g.last.Key, At: g.last.At}
-			batch.Cursor, g.spacer = f.scope.Encode(within, f.logs.proof), cursor.Spacer{}
+			batch.Cursor, g.spacer = f.scope.Encode(within, f.logs.whole()), cursor.Spacer{}
 		}
 		if !yield(batch) {
 			return nil, context.Canceled
@@ -339,7 +363,7 @@ func (f *reader) givePages(ctx context.Context, g *progress, yield func(Batch) b
 // resolve ends the period.
 func (f *reader) resolve(yield func(Batch) bool) error {
 	f.at = cursor.Position{Since: f.at.Until}
-	if !yield(Batch{Resolved: f.at.Since, Cursor: f.scope.Encode(f.at, f.logs.proof)}) {
+	if !yield(Batch{Resolved: f.at.Since, Cursor: f.scope.Encode(f.at, f.logs.whole())}) {
 		return context.Canceled
 	}
 	return nil

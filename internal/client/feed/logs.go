@@ -20,6 +20,8 @@ type logs struct {
 	proof cursor.Proof
 	// partial says that the proof may leave out the voters of some ranges, so the next period must ask even the idle ones.
 	partial bool
+	// retired are the runs that have left the proof since then. Cursors name them until their successors are known.
+	retired []*wire.Reached
 	// checked is when the proof last passed, or zero if it must be checked before the feed gives more.
 	checked time.Time
 	// answered has the run in which each store answered that check, and silent the stores that it went without.
@@ -35,6 +37,16 @@ func newLogs(proof cursor.Proof) logs {
 		l.partial, l.checked = true, time.Now()
 	}
 	return l
+}
+
+// whole returns the proof for a cursor.
+func (l *logs) whole() cursor.Proof {
+	if len(l.retired) == 0 {
+		return l.proof
+	}
+	var all cursor.Proof
+	all.Add(slices.Concat(l.proof, l.retired)...)
+	return all
 }
 
 func (l *logs) due() bool { return l.checked.IsZero() || time.Since(l.checked) > checkEvery }
@@ -71,7 +83,7 @@ func (l *logs) namesNode(node uint32) bool {
 func (l *logs) passed(v verdict) {
 	var kept cursor.Proof
 	for i, r := range l.proof {
-		keep := true
+		keep, succeeded := true, false
 		switch {
 		case slices.Contains(v.silent, r.Store):
 		case slices.Contains(v.gone, r.Store):
@@ -81,10 +93,13 @@ func (l *logs) passed(v verdict) {
 			keep = r.Incarnation == v.answered[r.Store]
 			l.partial = true
 		default:
+			succeeded = true
 			keep = i+1 == len(l.proof) || l.proof[i+1].Store != r.Store
 		}
 		if keep {
 			kept = append(kept, r)
+		} else if !succeeded {
+			l.retired = append(l.retired, r)
 		}
 	}
 	l.proof, l.checked, l.answered, l.silent = kept, time.Now(), v.answered, v.silent

@@ -15,9 +15,10 @@ const countsPerStore = 2
 // The holders count them.
 func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (uint64, error) {
 	var total atomic.Uint64
+	present := at == 0
 	width := max(countsPerStore*len(db.router.Stores()), fingerprintWidth)
 	err := db.eachRange(ctx, s, at, width, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
-		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, countUpTo: upTo}) {
+		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, OfPresent: present, countUpTo: upTo}) {
 			if err != nil {
 				return err
 			}

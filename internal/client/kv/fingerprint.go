@@ -17,9 +17,10 @@ const fingerprintWidth = 16
 // ordinary scans return, so it stands for what a reader would see.
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
+	present := at == 0
 	err = db.eachRange(ctx, s, at, fingerprintWidth, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
 		var sum fingerprint.Sum
-		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at}) {
+		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at, OfPresent: present}) {
 			if err != nil {
 				return err
 			}

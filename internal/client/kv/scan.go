@@ -26,6 +26,8 @@ type ScanOptions struct {
 	FreshRange bool
 	// Begun says that the scan goes on with an earlier one, and so is not new work.
 	Begun bool
+	// OfPresent says that At is only the present at which the scan, or the one that it goes on with, began.
+	OfPresent bool
 	// KeysOnly says that the rows need no values. Some may have them all the same.
 	KeysOnly bool
 	// countUpTo is that of wire.Scan.
@@ -75,6 +77,7 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			yield(Page{At: at}, err)
 			return
 		}
+		c.ofPresent = o.OfPresent || o.At == 0
 		db.yieldPages(ctx, c, o.At, yield)
 	}
 }
@@ -145,8 +148,8 @@ type cursor struct {
 	left    int // rows still wanted
 	reverse bool
 	// These are those of ScanOptions.
-	freshRange, begun, keysOnly bool
-	countUpTo                   hlc.Timestamp
+	freshRange, begun, keysOnly, ofPresent bool
+	countUpTo                              hlc.Timestamp
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
@@ -163,7 +166,7 @@ func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 func (c *cursor) done() bool { return c.left <= 0 || c.rest.Empty() }
 
 func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
-	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse, KeysOnly: c.keysOnly, CountUpTo: c.countUpTo}
+	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse, KeysOnly: c.keysOnly, CountUpTo: c.countUpTo, OfPresent: c.ofPresent && at != 0}
 	if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}

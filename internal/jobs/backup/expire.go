@@ -73,8 +73,12 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 	if err != nil {
 		return nil, err
 	}
+	signer, err := e.signer(ctx)
+	if err != nil {
+		return nil, err
+	}
 	x, err := archive.Expiry{
-		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply,
+		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply, Signer: signer,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
 		GivingUp: func(c chain.Chain) error { return m.noteGivenUp(ctx, c) },
 		Keyless:  func(c chain.Catalog) ([]uint32, error) { return e.keylessChains(ctx, c) },

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -34,8 +33,8 @@ type Health struct {
 	Renewed string
 	// Damage is what is known to be wrong with the chain, and Unchecked why its storage could not be asked.
 	Damage, Unchecked error
-	// Earlier is what an earlier chain has lost since this one began.
-	Earlier error
+	// Earlier is what an earlier chain has lost since this one began, and Older is any other damage to those.
+	Earlier, Older error
 	// Without says which nodes the last backup had to do without, and why.
 	Without []string
 	// Schedule may be nil.
@@ -104,8 +103,12 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	if err != nil {
 		return err
 	}
+	promoted, err := ownFrom(ctx, s.cfg.DB, s.cfg.ReadPolicy)
+	if err != nil {
+		return err
+	}
 	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
-	damage, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p))
-	h.Damage, h.Earlier = damage[0], cmp.Or(damage[1:]...)
+	found, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p), promoted)
+	h.Damage, h.Earlier, h.Older = found.Newest, found.Recent, found.Older
 	return err
 }

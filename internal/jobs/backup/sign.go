@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -49,8 +51,13 @@ func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog 
 		signer = chain.Signer(ed25519.NewKeyFromSeed(seed))
 		return systable.Put(tx, key, &wire.SigningKey{Version: signingVersion, Seed: seed})
 	})
-	if err == nil {
-		signer.Begin(draft, catalog)
+	if err != nil {
+		return err
+	}
+	signer.Begin(draft, catalog)
+	signsMarkers, err := r.Has(ctx, protocol.SignedMarkers)
+	if signsMarkers {
+		draft.MarkersSignedFrom = cmp.Or(draft.MarkersSignedFrom, draft.Chain)
 	}
 	return err
 }

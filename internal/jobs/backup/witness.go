@@ -73,6 +73,8 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 		draft.Start, draft.Reason = max(draft.Start, lacking+1), reasonDiverged
 		if lacking < parentEnd {
 			draft.Reason = reasonUnlinked // Ranges also drop the records of chains that are long past.
+		} else if _, err := r.witness(ctx, &wire.Witness{End: end, Parent: parentEnd, Chain: draft.Chain, LossFound: true}, scope, nil); err != nil {
+			return err
 		}
 	}
 	// The cluster would know of a link that it had made, unless it has lost that history. The link may be put back.

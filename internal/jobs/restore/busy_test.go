@@ -119,3 +119,24 @@ func TestReplayingAFeedIntoAnImportBringsNoDeletedKeyBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, want, c.scan(""))
 }
+
+// I10.
+func TestScanThatBeganDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	c.write(state{"a": "old", "b": "old", "c": "old"})
+	c.split("b", "c", "d") // A scan reads one page ahead.
+	c.backUp()
+	job, reading := c.stalledRestore()
+	during := c.now("").at
+
+	var failure error
+	for row, err := range c.db.Scan(t.Context(), waybill.Span{}) {
+		if failure = err; string(row.Key) == "a" {
+			reading.open()
+			require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
+		}
+	}
+	require.ErrorIs(t, failure, waybill.ErrSpanBusy)
+	require.NoError(t, endOf(c.db.AsOf(during).Scan(t.Context(), waybill.Span{})), "the past stays readable")
+}

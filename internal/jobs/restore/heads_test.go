@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/node/server"
@@ -81,4 +82,22 @@ func TestKeptHeadStillCountsOnceTheClusterHasLostItsKey(t *testing.T) {
 	c.requireProves(head)
 	c.requireProves(renewed.Head)
 	require.Equal(t, []uint32{1}, c.expire(renewed.End, true).Chains)
+}
+
+// B13.
+func TestKeptHeadTellsAnExpiryFromADeletion(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.expire(c.backUpInFull().End, true)
+	c.backUpInFull()
+	head, err := chain.ParseHead(c.backUp().Head)
+	require.NoError(t, err)
+	store := c.store(chainURL)
+	_, err = archive.Verify(t.Context(), store, head)
+	require.NoError(t, err)
+
+	c.remove(chain.ID{Chain: 2}.ManifestName(), chain.ID{Chain: 2}.HeadName())
+	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(2), chain.Encode(&chainpb.Expired{})))
+	_, err = archive.Verify(t.Context(), store, head)
+	require.ErrorContains(t, err, chain.ExpiredName(2)+" is not signed")
 }

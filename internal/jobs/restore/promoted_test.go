@@ -1,12 +1,18 @@
 package restore_test
 
 import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // B10. The link is made as release c0f6c2cb made it. It has only some keys, and so no events that would show the promotion.
@@ -42,4 +48,46 @@ func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
 		require.ErrorContains(t, err, "lacks rows that the cluster got as a standby")
 	}
 	require.Equal(t, primary.record, primary.restored(url, waybill.Latest))
+}
+
+// S11.
+func TestPromotedStandbyTakesAReadTimestampOnlyWithItsClustersID(t *testing.T) {
+	var last string
+	withHTTP := func(cfg *server.Config) {
+		var err error
+		cfg.HTTP, err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		last = cfg.HTTP.Addr().String()
+	}
+	primary := seeded(t, 1, withHTTP)
+	address := map[*cluster]string{primary: last}
+	primary.backUp()
+	c := start(t, 1, primary.blobs, withHTTP)
+	address[c] = last
+	commit := func(to *cluster, read waybill.Timestamp, named string) (status int, cluster string) {
+		body := fmt.Sprintf(`{"read_timestamp":"%d","reads":[{"key":"k/000"}],"then":[{"put":{"key":"k/000","value":"v"}}]}`, uint64(read))
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address[to]+"/v1/txn", strings.NewReader(body))
+		require.NoError(t, err)
+		req.Header.Set("Content-Type", "application/json")
+		req.Header.Set(clusterid.Header, named)
+		resp, err := http.DefaultClient.Do(req)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		return resp.StatusCode, resp.Header.Get(clusterid.Header)
+	}
+	_, err := c.db.StartStandby(t.Context(), chainURL)
+	require.NoError(t, err)
+	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
+	require.NoError(t, err)
+
+	status, theirs := commit(primary, primary.now("").at, "")
+	require.Equal(t, http.StatusOK, status, "a cluster that never was a standby needs no ID")
+	var own string
+	for _, named := range []string{"", theirs} {
+		status, own = commit(c, primary.now("").at, named)
+		require.Equal(t, http.StatusConflict, status)
+	}
+	require.Equal(t, primary.record, c.scan(""))
+	status, _ = commit(c, c.now("").at, own)
+	require.Equal(t, http.StatusOK, status)
 }

@@ -285,8 +285,14 @@ func (s *standby) checkpoint(ctx context.Context) error {
 func (s *standby) promote(ctx context.Context) error {
 	s.handle.Report("promoting", 0, 0, "")
 	at := s.saved.Standby.Applied
+	var mirrored []*wire.Span
+	for _, part := range s.saved.Standby.Scope {
+		mirrored = append(mirrored, wire.NewSpan(part.Span()))
+	}
 	for _, step := range []wire.ImportStep_Step{wire.ImportStep_REWIND, wire.ImportStep_RELEASE} {
-		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: step, Timestamp: at, OwnFrom: s.saved.Standby.OwnFrom}); err != nil {
+		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{
+			Step: step, Timestamp: at, OwnFrom: s.saved.Standby.OwnFrom, Mirrored: mirrored, MirroredFrom: s.saved.Standby.ScopeFrom,
+		}); err != nil {
 			return err
 		}
 	}

@@ -112,3 +112,12 @@ func TestDryRunIsLabelledOnce(t *testing.T) {
 	page := open(t, withJobs(&wire.JobRecord{Job: job, Spec: encoded(&api.ImportSpec{DryRun: true})}))("/jobs")
 	require.Equal(t, 1, strings.Count(page, "dry run"))
 }
+
+func TestDamageToAChainThatIsNotDrawnIsShown(t *testing.T) {
+	var chains []chain.Chain
+	for number := range uint32(10) {
+		chains = append(chains, hourly(1+number, "", 1, 3))
+	}
+	chains[0].AddFlaw(0, &chainpb.Flaw{Message: "an object is lost"})
+	require.Contains(t, backupsPage(t, chains...), "link 0 of chain 1 is damaged: an object is lost")
+}

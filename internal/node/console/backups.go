@@ -33,6 +33,8 @@ type backup struct {
 	// Chains is newest first, and Older counts those left out.
 	Chains []timeline
 	Older  int
+	// OlderDamage is what is wrong with those.
+	OlderDamage []error
 }
 
 type narrowWindow struct {
@@ -67,6 +69,11 @@ func (b *backup) drawn() chain.Catalog {
 func (b *backup) draw(now hlc.Timestamp) {
 	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
 	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
+	for _, ch := range b.Catalog.Value[:b.Older] {
+		if damage := ch.KnownDamage(); damage != nil {
+			b.OlderDamage = append(b.OlderDamage, damage)
+		}
+	}
 	for _, ch := range b.drawn() {
 		b.addNarrower(ch.Sound())
 	}

@@ -91,7 +91,7 @@ type httpAPI struct {
 
 func startHTTP(t *testing.T, configure ...func(*server.Config)) httpAPI {
 	t.Parallel()
-	return httpAPI{t, gateway.Handler(servertest.Start(t, 1, configure...).KV(0), admission.NewController(admission.Cost{}), nil)}
+	return httpAPI{t, gateway.Handler(servertest.Start(t, 1, configure...).KV(0), admission.NewController(admission.Cost{}), gateway.Local{})}
 }
 
 func (h httpAPI) post(path, body string, wantStatus int) *httptest.ResponseRecorder {
@@ -199,7 +199,7 @@ func TestFailureThatNamesTheLongestKeyKeepsItsCode(t *testing.T) {
 func TestReadsFromBeforeHistoryAreNoConflict(t *testing.T) {
 	t.Parallel()
 	db := servertest.Start(t, 1).KV(0)
-	h := httpAPI{t, gateway.Handler(db, admission.NewController(admission.Cost{}), nil)}
+	h := httpAPI{t, gateway.Handler(db, admission.NewController(admission.Cost{}), gateway.Local{})}
 	readAt := h.field(h.post("/v1/get", `{"key":"a"}`, http.StatusNotFound), "read_timestamp")
 	later, err := db.Put(t.Context(), keys.User([]byte("b")), nil)
 	require.NoError(t, err)

@@ -31,23 +31,24 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// sampler may be nil.
-	sampler Sampler
+	// sampler and hadPrimary may be nil.
+	sampler    Sampler
+	hadPrimary func() bool
 
 	// These are for cutOff.
 	counting   rate.Sometimes
 	inMinority atomic.Bool
 }
 
-func newService(db *kv.DB, budget *admission.Controller, sampler Sampler) *service {
+func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: sampler, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.
 func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller, local Local) {
-	s := newService(db, budget, local.Sampler)
+	s := newService(db, budget, local)
 	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
 	api.RegisterBatchServer(server, batchService{service: s, local: local})
 }
@@ -129,6 +130,9 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
+	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
+		return nil, err
+	}
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
 		return h.db.ExecWithin(ctx, req, room)
 	})
@@ -139,6 +143,9 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
+	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
+		return nil, err
+	}
 	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {
 		pages := holding{service: h.service}
 		defer pages.release()

@@ -18,9 +18,9 @@ import (
 // maxBodyBytes is as much of a body as is ever read.
 const maxBodyBytes = apijson.MaxRequestBytes
 
-// Handler returns the handler of the paths under /v1/. The sampler may be nil.
-func Handler(db *kv.DB, budget *admission.Controller, sampler Sampler) http.Handler {
-	s := newService(db, budget, sampler)
+// Handler returns the handler of the paths under /v1/. Any of local's fields may be nil.
+func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler {
+	s := newService(db, budget, local)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
 	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
@@ -212,7 +212,7 @@ func (h *holding) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.txn(r.Context(), req)
+	resp, err := h.txn(withCluster(r), req)
 	if err == nil {
 		h.answer(w, r, http.StatusOK, apijson.TxnResult(resp))
 	}
@@ -224,7 +224,7 @@ func (h *holding) httpLock(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.lock(r.Context(), req)
+	resp, err := h.lock(withCluster(r), req)
 	if err == nil {
 		h.answer(w, r, http.StatusOK, apijson.Locked(resp))
 	}

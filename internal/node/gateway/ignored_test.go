@@ -33,7 +33,7 @@ func TestWriteWithAFieldOfAnotherKindIsRefused(t *testing.T) {
 // Bug 1544.
 func TestQueryIsRefused(t *testing.T) {
 	t.Parallel()
-	handler, got := gateway.Handler(servertest.Start(t, 1).KV(0), admission.NewController(admission.Cost{}), nil), httptest.NewRecorder()
+	handler, got := gateway.Handler(servertest.Start(t, 1).KV(0), admission.NewController(admission.Cost{}), gateway.Local{}), httptest.NewRecorder()
 	handler.ServeHTTP(got, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/count?prefix=a", strings.NewReader("{}")))
 	require.Equal(t, http.StatusBadRequest, got.Code)
 }

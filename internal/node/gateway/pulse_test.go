@@ -32,7 +32,7 @@ func TestStreamsShowThatTheyAreGettingOnPastHiddenVersions(t *testing.T) {
 		return err
 	})
 	require.NoError(t, err)
-	handler := gateway.Handler(db, admission.NewController(admission.Cost{}), nil)
+	handler := gateway.Handler(db, admission.NewController(admission.Cost{}), gateway.Local{})
 	for path, request := range map[string]string{
 		"/v1/scan":    fmt.Sprintf(`{"as_of":"%d"}`, seen),
 		"/v1/changes": fmt.Sprintf(`{"since":"%d","until":"%d"}`, seen-1, seen),

@@ -47,7 +47,7 @@ func startWithRows(t *testing.T, rows int, budget *admission.Controller) (http.H
 		return nil
 	})
 	require.NoError(t, err)
-	return gateway.Handler(db, budget, nil), db, names
+	return gateway.Handler(db, budget, gateway.Local{}), db, names
 }
 
 // P4: a scan whose pages are dropped and read again gives each row of its snapshot once.

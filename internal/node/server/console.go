@@ -53,7 +53,7 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 			if err != nil {
 				return nil, err
 			}
-			return backup.LoadAsKnown(ctx, inc.db, blobs, url)
+			return backups.LoadAsKnown(ctx, blobs, url)
 		},
 		Outcomes: func(ctx context.Context, ids []uint64) (map[uint64]*chainpb.Outcome, error) {
 			return ingest.OutcomesOf(ctx, inc.db, ids)

@@ -22,9 +22,10 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	gateway.Register(inc.server, inc.db, inc.admission, gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter})
+	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary}
+	gateway.Register(inc.server, inc.db, inc.admission, local)
 	inc.serveFeeds(n.dir.Store().Root)
-	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, &inc.meter))
+	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, local))
 
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs, Note: inc.noteJob})
 	api.RegisterJobsServer(inc.server, jobs)

@@ -21,6 +21,12 @@ func (inc *incarnation) editPolicy(ctx context.Context, edit func(*wire.Policy) 
 // mayBeStandby goes by gossip, so it may be a moment out of date.
 func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.members.Policy()) }
 
+// hadPrimary is true from the standby's start on, so gossip has told of it long before any write is taken.
+func (inc *incarnation) hadPrimary() bool {
+	p := inc.members.Policy()
+	return restore.Following(p) || p.GetStandby().GetPromoted() != 0
+}
+
 // standby returns nil if the cluster is none.
 func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error) {
 	status, err := inc.restores.GetStandby(ctx, nil)

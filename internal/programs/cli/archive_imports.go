@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -19,9 +20,9 @@ aborted or undecided. Rows are those that it wrote or, unless it committed, had 
 		Example: "  waybill backup imports s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.archive(func(_ context.Context, archive *waybill.Archive, _ []string) error {
-			imports, err := archive.Imports()
-			if err != nil {
-				return err
+			imports, missing := archive.Imports()
+			if missing != nil && len(imports) == 0 {
+				return missing
 			}
 			t := a.table("JOB", "STATE", "TIMESTAMP", "ROWS", "KIND")
 			for _, imp := range imports {
@@ -37,7 +38,7 @@ aborted or undecided. Rows are those that it wrote or, unless it committed, had 
 					return err
 				}
 			}
-			return t.flush()
+			return cmp.Or(t.flush(), missing)
 		}),
 	}
 }

@@ -48,9 +48,10 @@ func archiveEventsCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) printEvents(events []waybill.ClusterEvent, err error) error {
-	if err != nil {
-		return err
+// printEvents fails after the events if some are missing.
+func (a *app) printEvents(events []waybill.ClusterEvent, missing error) error {
+	if missing != nil && len(events) == 0 {
+		return missing
 	}
 	t := a.table("TIMESTAMP", "KIND", "AUTHOR", "NODE", "MESSAGE")
 	for _, e := range events {
@@ -58,7 +59,7 @@ func (a *app) printEvents(events []waybill.ClusterEvent, err error) error {
 			return err
 		}
 	}
-	return t.flush()
+	return cmp.Or(t.flush(), missing)
 }
 
 func topCommand(a *app) *cobra.Command {

@@ -165,6 +165,8 @@ type State struct {
 	// Transactions up to this time may have their outcomes only in the cluster that the rows came from, by a restore or
 	// a takeover. No version is missing. Before protocol 5, this time was put in lost_until.
 	RestoredUntil uint64 `protobuf:"fixed64,32,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
+	// A backup that ended at this time has found that the cluster had lost history, of which nothing else in it knows.
+	LossFound uint64 `protobuf:"fixed64,41,opt,name=loss_found,json=lossFound,proto3" json:"loss_found,omitempty"`
 	// The periods whose commits recoveries gave up, in the order of those recoveries.
 	Forfeits []*wire.Forfeit `protobuf:"bytes,35,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	// At or above Import.decided of every import that the range has forgotten.
@@ -291,6 +293,13 @@ func (x *State) GetRestoredUntil() uint64 {
 	return 0
 }
 
+func (x *State) GetLossFound() uint64 {
+	if x != nil {
+		return x.LossFound
+	}
+	return 0
+}
+
 func (x *State) GetForfeits() []*wire.Forfeit {
 	if x != nil {
 		return x.Forfeits
@@ -329,7 +338,14 @@ type Standby struct {
 	Complete uint64 `protobuf:"fixed64,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	Shown    uint64 `protobuf:"fixed64,5,opt,name=shown,proto3" json:"shown,omitempty"`
 	// From RELEASED on, the same in all ranges: where the cluster's own times begin.
-	OwnFrom       uint64 `protobuf:"fixed64,6,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	OwnFrom uint64 `protobuf:"fixed64,6,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	// Up to this time the range may have been read as part of an empty cluster.
+	EmptyUntil uint64 `protobuf:"fixed64,7,opt,name=empty_until,json=emptyUntil,proto3" json:"empty_until,omitempty"`
+	// The values that complete has had up to then, in order. Only links that were under way at the start end so early.
+	CompletedEarly []uint64 `protobuf:"fixed64,8,rep,packed,name=completed_early,json=completedEarly,proto3" json:"completed_early,omitempty"`
+	// From RELEASED on: the keys that the backup had, and the time from which it had them all.
+	Mirrored      []*wire.Span `protobuf:"bytes,9,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
+	MirroredFrom  uint64       `protobuf:"fixed64,10,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +418,34 @@ func (x *Standby) GetShown() uint64 {
 func (x *Standby) GetOwnFrom() uint64 {
 	if x != nil {
 		return x.OwnFrom
+	}
+	return 0
+}
+
+func (x *Standby) GetEmptyUntil() uint64 {
+	if x != nil {
+		return x.EmptyUntil
+	}
+	return 0
+}
+
+func (x *Standby) GetCompletedEarly() []uint64 {
+	if x != nil {
+		return x.CompletedEarly
+	}
+	return nil
+}
+
+func (x *Standby) GetMirrored() []*wire.Span {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
+}
+
+func (x *Standby) GetMirroredFrom() uint64 {
+	if x != nil {
+		return x.MirroredFrom
 	}
 	return 0
 }
@@ -1752,7 +1796,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xf7\x04\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x96\x05\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1768,18 +1812,26 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x1e \x01(\x06R\tlostUntil\x12%\n" +
-	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x121\n" +
+	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x12\x1d\n" +
+	"\n" +
+	"loss_found\x18) \x01(\x06R\tlossFound\x121\n" +
 	"\bforfeits\x18# \x03(\v2\x15.waybill.wire.ForfeitR\bforfeits\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xf8\x01\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\x97\x03\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x1e.waybill.command.Standby.PhaseR\x05phase\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\x06R\bcomplete\x12\x14\n" +
 	"\x05shown\x18\x05 \x01(\x06R\x05shown\x12\x19\n" +
-	"\bown_from\x18\x06 \x01(\x06R\aownFrom\">\n" +
+	"\bown_from\x18\x06 \x01(\x06R\aownFrom\x12\x1f\n" +
+	"\vempty_until\x18\a \x01(\x06R\n" +
+	"emptyUntil\x12'\n" +
+	"\x0fcompleted_early\x18\b \x03(\x06R\x0ecompletedEarly\x12.\n" +
+	"\bmirrored\x18\t \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
+	"\rmirrored_from\x18\n" +
+	" \x01(\x06R\fmirroredFrom\">\n" +
 	"\x05Phase\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\r\n" +
 	"\tREWINDING\x10\x01\x12\f\n" +
@@ -1959,39 +2011,40 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	4,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
 	3,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
 	0,  // 7: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	21, // 8: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	21, // 9: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	19, // 10: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 11: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	21, // 12: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	21, // 13: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	22, // 14: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	10, // 15: waybill.command.Command.writes:type_name -> waybill.command.Version
-	11, // 16: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 17: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 18: waybill.command.Command.right:type_name -> waybill.command.State
-	12, // 19: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	13, // 20: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	16, // 21: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 22: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	21, // 23: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	21, // 24: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	21, // 25: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 26: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	21, // 27: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	23, // 28: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	24, // 29: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	25, // 30: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	26, // 31: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	21, // 32: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	10, // 33: waybill.command.Part.writes:type_name -> waybill.command.Version
-	24, // 34: waybill.command.Part.results:type_name -> waybill.wire.Row
-	10, // 35: waybill.command.Part.adds:type_name -> waybill.command.Version
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 8: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	21, // 9: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	21, // 10: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	19, // 11: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 12: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	21, // 13: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	21, // 14: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	22, // 15: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	10, // 16: waybill.command.Command.writes:type_name -> waybill.command.Version
+	11, // 17: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 18: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 19: waybill.command.Command.right:type_name -> waybill.command.State
+	12, // 20: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	13, // 21: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	16, // 22: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 23: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	21, // 24: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	21, // 25: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	21, // 26: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	15, // 27: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	21, // 28: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	23, // 29: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	24, // 30: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	25, // 31: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	26, // 32: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	21, // 33: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	10, // 34: waybill.command.Part.writes:type_name -> waybill.command.Version
+	24, // 35: waybill.command.Part.results:type_name -> waybill.wire.Row
+	10, // 36: waybill.command.Part.adds:type_name -> waybill.command.Version
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

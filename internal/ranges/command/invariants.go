@@ -11,6 +11,9 @@ func (s *State) checkSuccessor(next *State) error {
 	if next.Range.Id != s.Range.Id || !bytes.Equal(next.Range.Start, s.Range.Start) {
 		return fmt.Errorf("range %d at %q became range %d at %q", s.Range.Id, s.Range.Start, next.Range.Id, next.Range.Start)
 	}
+	if was, is := s.Standby, next.Standby; was != nil && was.Job == is.GetJob() && is.Phase < was.Phase || was.GetComplete() != 0 && was.Job != is.GetJob() {
+		return fmt.Errorf("range %d: the standby went back from %v to %v", s.Range.Id, was, is)
+	}
 	for _, field := range []struct {
 		name     string
 		from, to uint64
@@ -18,6 +21,7 @@ func (s *State) checkSuccessor(next *State) error {
 		{"generation", s.Range.Generation, next.Range.Generation},
 		{"horizon", s.Horizon, next.Horizon},
 		{"lost_until", s.LostUntil, next.LostUntil},
+		{"loss_found", s.LossFound, next.LossFound},
 		{"restored_until", s.RestoredUntil, next.RestoredUntil},
 		{"imports_forgotten", s.ImportsForgotten, next.ImportsForgotten},
 	} {

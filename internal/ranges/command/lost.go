@@ -33,9 +33,3 @@ func (s *State) Recovered() hlc.Timestamp {
 
 // OutcomesFrom returns the time after which neither a loss nor a restore has left a transaction's outcome unknown (X7).
 func (s *State) OutcomesFrom() hlc.Timestamp { return max(s.LostUntil, s.RestoredUntil) }
-
-// MayLack reports whether someone who read at ts may have seen versions that the range does not have. That it has
-// none after ts then proves nothing.
-func (s *State) MayLack(ts hlc.Timestamp) bool {
-	return ts < s.LostUntil && ts < s.Recovered() || s.Standby.GaveUp(ts)
-}

@@ -24,7 +24,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Range.Generation = max(s.Range.Generation, right.Range.Generation) + 1
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
-	next.LostUntil, next.RestoredUntil = max(s.LostUntil, right.LostUntil), max(s.RestoredUntil, right.RestoredUntil)
+	next.absorbEras(right)
 	next.Forfeits = JoinForfeits(next.Forfeits, right.Forfeits)
 	next.ImportsForgotten = max(s.ImportsForgotten, right.ImportsForgotten)
 	next.Witnessed = joinWitnessed(next.Witnessed, right.Witnessed)

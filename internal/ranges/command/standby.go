@@ -27,9 +27,6 @@ func (s *Standby) agrees(other *Standby) bool {
 	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetComplete() == other.GetComplete() && s.GetShown() == other.GetShown()
 }
 
-// GaveUp reports whether ts lies in the period that a promotion has left with the primary (S8). The standby may be nil.
-func (s *Standby) GaveUp(ts hlc.Timestamp) bool { return s != nil && s.Complete < ts && ts < s.OwnFrom }
-
 // outdates reports whether a link that ends at a time was begun before the cluster got rows as a standby. Those lie under
 // the primary's timestamps, where no sequel of the link would look for them. The standby may be nil.
 func (s *Standby) outdates(end hlc.Timestamp) bool {

@@ -141,7 +141,7 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 }
 
 func (h *committer) validate(e *evaluation) error {
-	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.MayLack(t.ReadTimestamp) {
+	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.Refuses(command.WriteOn, t.ReadTimestamp, e.state.Range.Span()) != command.Own {
 		for _, read := range t.Reads {
 			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
 				e.contested = read.Start

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -32,8 +33,17 @@ func (h *reader) export(c *Call) Wait {
 		if export.Witnessed && !h.state.HasWitnessed(export.End, req.Span().Intersect(h.state.Range.Span())) {
 			return respond(&wire.Response{Diverged: true})
 		}
-		if export.ChangesOnly && h.state.MayLack(export.Start) {
-			return refuse(errLost(h.state, export.Start, "start again from a new scan, whose cursor a feed can follow"))
+		// A link's start is judged by the record of its parent instead.
+		if export.ChangesOnly {
+			use := command.FollowFrom
+			if export.WithinPeriod {
+				use = command.CutAt
+			} else if export.BareStart {
+				use = command.FollowBare
+			}
+			if err := checkEra(h.state, use, export.Start, req.Span()); err != nil {
+				return refuse(err)
+			}
 		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
@@ -76,6 +86,10 @@ func (h *reader) export(c *Call) Wait {
 	var reached []*wire.Reached
 	if export.ChangesOnly && h.env.Reached != nil {
 		reached = h.env.Reached(r.state.Range)
+		now := max(h.env.Clock.Now(), r.at)
+		for _, run := range reached {
+			run.HeardAt = now
+		}
 	}
 	return h.finish(c, r, &wire.Response{
 		Timestamp: r.at, Oldest: r.state.OldestIn(r.span), Block: page.Block, Introduced: introduce,

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -42,16 +41,4 @@ func (h *Holder) Outrank(d *wire.Descriptor, lost uint64) {
 // noteRestore has the range's next state say that its rows up to a time came from another cluster.
 func noteRestore(next *command.State, until hlc.Timestamp) {
 	next.RestoredUntil = max(next.RestoredUntil, until)
-}
-
-// errLost refuses to go on from a time whose versions the range may lack (F2, I12, S8). It names no window, so that
-// nobody takes it for a feed that is only behind (F6).
-func errLost(state *command.State, ts hlc.Timestamp, remedy string) error {
-	if recovered := state.Recovered(); ts < recovered {
-		return api.Errorf(api.Code_NOT_COVERED, "some of these keys were recovered at %s, and may have lost writes from before then: %s",
-			showTime(recovered), remedy)
-	}
-	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this cluster took over as of %s, and lacks what its primary wrote from then until %s. "+
-		"If that was nothing, as in a planned switch, name the time of the takeover; otherwise %s",
-		showTime(ts), showTime(state.Standby.Complete), showTime(state.Standby.OwnFrom), remedy)
 }

@@ -154,6 +154,9 @@ func (h *reader) scan(c *Call) Wait {
 	if err == nil && !scan.Survey {
 		err = h.checkFilled(r.state, toldOf(covered, scan, page.Rows), seesUpTo(scan.Timestamp, scan.UncertainUntil))
 	}
+	if err == nil && scan.OfPresent {
+		err = checkNotOvertaken(r.state, toldOf(covered, scan, page.Rows), r.at)
+	}
 	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Counted: page.Counted, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
 	if scan.Reverse {
 		response.Bound = r.state.Range.Start

@@ -20,6 +20,15 @@ func (h *core) checkFilled(state *command.State, s span.Span, upTo hlc.Timestamp
 	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling the keys that this read covers, from %q on: wait until it has ended", imp.Id, keys.Bare(s.Start))
 }
 
+// checkNotOvertaken is checkFilled for a scan of the present that began during a restore, and has come to its keys only after the commit.
+func checkNotOvertaken(state *command.State, s span.Span, began hlc.Timestamp) error {
+	imp := state.RestoredOver(s, began)
+	if imp == nil || !keys.Users.Contains(s.Start) {
+		return nil
+	}
+	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, was filling the keys from %q on when this scan began: scan again", imp.Id, keys.Bare(s.Start))
+}
+
 // seesUpTo returns the latest time whose versions a read must not miss.
 func seesUpTo(ts, uncertainUntil hlc.Timestamp) hlc.Timestamp {
 	if ts == 0 {

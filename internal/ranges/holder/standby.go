@@ -96,12 +96,15 @@ func (h *importer) stepTaken(c *Call) verdict {
 }
 
 // enlist gives the range to the step's job, unless it is another's or a later job has had it.
-func (h *importer) enlist(step *wire.ImportStep, phase command.Standby_Phase) (_ verdict, ok bool) {
+func (h *importer) enlist(step *wire.ImportStep, phase command.Standby_Phase, now hlc.Timestamp) (_ verdict, ok bool) {
 	if h.standby != nil || h.state.Standby.GetCreated() > step.Created {
 		return verdict{}, false
 	}
 	state := h.state.CloneVT()
 	state.Standby = &command.Standby{Job: step.Import, Created: step.Created, Phase: phase}
+	if h.recordsEras() {
+		state.Standby.EmptyUntil = h.highWater.Present(now)
+	}
 	return h.change(&command.Command{State: state}), true
 }
 
@@ -109,12 +112,12 @@ func (h *importer) enlist(step *wire.ImportStep, phase command.Standby_Phase) (_
 func (h *importer) follow(c *Call) Wait {
 	step := c.Request.ImportStep
 	var r reading
-	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
+	if v := h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
 		if imp := h.state.Undecided(h.bounds.Start, h.bounds.End, func(*command.Import) bool { return true }); imp != nil {
 			return refuse(api.Errorf(api.Code_SPAN_BUSY, "a standby needs an empty cluster, and job %d is loading rows into this one", imp.Id))
 		}
 		if h.standing(step) == nil {
-			if v, ok := h.enlist(step, command.Standby_FOLLOWING); ok {
+			if v, ok := h.enlist(step, command.Standby_FOLLOWING, now); ok {
 				return v
 			}
 		}
@@ -219,6 +222,9 @@ func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 		return waitFor(waitForClock(now, step.Timestamp))
 	}
 	state := h.state.WithStandby(func(s *command.Standby) { s.Complete = step.Timestamp })
+	if step.Timestamp <= s.EmptyUntil {
+		state.Standby.CompletedEarly = append(state.Standby.CompletedEarly, step.Timestamp)
+	}
 	if s.Complete == 0 {
 		state.Oldest, state.Collected, state.Deeper = step.Timestamp, step.Timestamp, nil
 	}
@@ -284,6 +290,9 @@ func (h *importer) release(c *Call, now hlc.Timestamp) verdict {
 		return waitFor(waitForClock(now, step.OwnFrom))
 	}
 	state := h.state.WithStandby(func(s *command.Standby) { s.Phase, s.OwnFrom = command.Standby_RELEASED, step.OwnFrom })
+	if h.recordsEras() {
+		state.Standby.Mirrored, state.Standby.MirroredFrom = step.CloneVT().Mirrored, step.MirroredFrom
+	}
 	return h.change(&command.Command{Timestamp: step.OwnFrom, State: state})
 }
 
@@ -297,7 +306,7 @@ func (h *importer) endStandby(c *Call, now hlc.Timestamp) verdict {
 	case promotes && !h.isIn(step, command.Standby_RELEASED) || !promotes && s.GetComplete() != 0:
 		return h.refuseStep(step)
 	case s == nil:
-		if v, ok := h.enlist(step, command.Standby_ENDED); ok {
+		if v, ok := h.enlist(step, command.Standby_ENDED, now); ok {
 			return v
 		}
 		return h.stepTaken(c)

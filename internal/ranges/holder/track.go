@@ -93,8 +93,8 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
-		if h.state.Standby.GaveUp(r.at) {
-			return r, refuse(errLost(h.state, r.at, "read again at a later time"))
+		if err := checkEra(h.state, command.ReadAt, r.at, r.span); err != nil && !c.Request.Export.GetWithinPeriod() {
+			return r, refuse(err)
 		}
 		if v := h.reach(c.Request, r.at, now); v.stops() {
 			return r, v
@@ -156,7 +156,7 @@ func (h *core) unchanged(brief bool, state *command.State, s *wire.Span, from, t
 	if from < state.Oldest {
 		return notCovered(from, state.Oldest, h.env.Clock.Now())
 	}
-	if from < to && state.MayLack(from) {
+	if from < to && state.Refuses(command.WriteOn, from, s.Span()) != command.Own {
 		return txn.Conflict(s.Start)
 	}
 	changed, err := h.env.Engine.Reads(brief).Changed(s.Span(), from, to, state.Committed)

@@ -62,8 +62,8 @@ func (h *importer) refuseWritten(r reading, imp *command.Import, since hlc.Times
 	if oldest := r.state.OldestIn(r.span); since < oldest {
 		return notCovered(imp.UnchangedSince, oldest, h.env.Clock.Now())
 	}
-	if r.state.MayLack(imp.UnchangedSince) {
-		return errLost(r.state, imp.UnchangedSince, "make the input again from a new snapshot")
+	if err := checkEra(r.state, command.WriteOn, imp.UnchangedSince, r.span); err != nil {
+		return err
 	}
 	if len(written) == 0 {
 		return nil

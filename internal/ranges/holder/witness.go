@@ -29,6 +29,9 @@ func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 		response.Reached = h.env.Reached(h.state.Range)
 	}
 	cmd := &command.Command{Timestamp: link.End, State: h.state.WithWitnessed(link, r.span)}
+	if link.LossFound && h.recordsEras() {
+		cmd.State.LossFound = max(cmd.State.LossFound, link.End)
+	}
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)
 }

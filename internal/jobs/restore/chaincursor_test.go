@@ -1,0 +1,108 @@
+package restore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+)
+
+// F3 and F6, in all of this file.
+
+// pollChain reads the backup's changes from a cursor, and returns the last that it gives.
+func (c *cluster) pollChain(from waybill.Cursor) (last waybill.Cursor, _ error) {
+	for event, err := range c.auditorsCopy().Feed(c.t.Context(), nil, waybill.FeedOptions{Cursor: from}) {
+		if err != nil {
+			return "", err
+		}
+		last = event.Cursor
+	}
+	return last, nil
+}
+
+func TestChainRefusesACursorOfLostHistoryInWhichTheNodesRestarted(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	saved := c.coldCopy()
+	c.coldCopy()
+	c.write(state{"k/ghost": "lost"})
+	lost := c.scanned()
+	c.putBack(saved)
+	c.backUp()
+	_, err := c.pollChain(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+}
+
+func TestChainTakesACursorOfThePastThatWasGivenAfterARestart(t *testing.T) {
+	c := seeded(t, 1)
+	past := c.now("").at
+	c.backUp()
+	c.coldCopy()
+	_, cursor, err := c.db.AsOf(past).WithCursor(t.Context(), waybill.Span{})
+	require.NoError(t, err)
+	_, err = c.pollChain(cursor)
+	require.NoError(t, err)
+}
+
+func TestCursorOfABaseShowsALoss(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	saved := c.coldCopy()
+	c.write(state{"k/ghost": "lost"})
+	at := c.backUp().End
+	require.NotNil(t, c.expire(at, true).Base)
+	own, err := c.auditorsCopy().Cursor(at, nil)
+	require.NoError(t, err)
+
+	// Release c0f6c2cb left the proof out of a base.
+	base := c.catalog().Links()[0]
+	base.CursorProof = nil
+	require.NoError(t, c.store(chainURL).Put(t.Context(), base.Name(), chain.Encode(base.Manifest)))
+	_, err = c.auditorsCopy().Cursor(at, nil)
+	assert.ErrorIs(t, err, waybill.ErrRefused)
+	c.backUp()
+	borrowed, err := c.auditorsCopy().Cursor(at, nil)
+	require.NoError(t, err)
+
+	c.putBack(saved)
+	for _, lost := range []waybill.Cursor{own, borrowed} {
+		_, err = c.resume(lost)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+	}
+}
+
+func TestCursorFromAChainDoesNotGrowWithRestarts(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	first := c.scanned()
+	cursor := first
+	for range 3 {
+		c.coldCopy()
+		c.backUp()
+		var err error
+		cursor, err = c.pollChain(cursor)
+		require.NoError(t, err)
+	}
+	const shortestRun = 10
+	require.Less(t, len(cursor), len(first)+shortestRun)
+}
+
+func TestBareTimeIsRefusedOnceABackupHasFoundTheLoss(t *testing.T) {
+	c := seeded(t, 1)
+	kept := c.scanned()
+	saved := c.coldCopy()
+	c.write(state{"k/ghost": "lost"})
+	lost := c.backUp().End
+	c.putBack(saved)
+	found := c.backUp().End
+
+	_, err := c.resume(lost)
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	for _, good := range []any{kept, found} {
+		_, err = c.resume(good)
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,163 @@
+package restore_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+)
+
+// auditorsCopy opens a copy of the backup's files as they are now.
+func (c *cluster) auditorsCopy() *waybill.Archive {
+	dir := c.t.TempDir()
+	for _, name := range c.objects("") {
+		data, err := c.store(chainURL).Get(c.t.Context(), name)
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700))
+		require.NoError(c.t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	a, err := waybill.OpenArchive(c.t.Context(), "file://"+dir)
+	require.NoError(c.t, err)
+	return a
+}
+
+// answer is what a query gave, and the error that ended it.
+type answer struct {
+	got any
+	err error
+}
+
+func answerOf[T any](got T, err error) answer { return answer{got, err} }
+
+func listOf[T any](items iter.Seq2[T, error]) answer {
+	var all []T
+	for item, err := range items {
+		if err != nil {
+			return answer{all, err}
+		}
+		all = append(all, item)
+	}
+	return answer{all, nil}
+}
+
+// askAll puts every kind of query to a backup, for each of some times.
+func askAll(ctx context.Context, a *waybill.Archive, times []waybill.Timestamp) map[string]answer {
+	key := []byte("k")
+	answers := map[string]answer{"imports": answerOf(a.Imports()), "events": answerOf(a.Events(0))}
+	for i, at := range times {
+		row, err := a.Get(ctx, at, key)
+		if errors.Is(err, waybill.ErrNotFound) {
+			err = nil
+		}
+		for name, given := range map[string]answer{
+			"get": {row, err}, "scan": listOf(a.Scan(ctx, at, nil)), "fingerprint": answerOf(a.Fingerprint(ctx, at, nil)),
+			"history": listOf(a.History(ctx, at, key)), "diff": listOf(a.Diff(ctx, times[0], at, nil)), "changes": listOf(a.Changes(ctx, times[0], at, nil)),
+		} {
+			answers[fmt.Sprint(name, " at time ", i)] = given
+		}
+	}
+	return answers
+}
+
+// P8. Three chains, with lost history before the last. Each file is lost or spoilt in turn, with and without a note of that.
+func TestEveryQueryOfADamagedBackupAnswersWhollyOrFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	var times []waybill.Timestamp
+	link := func(backUp func() waybill.Link) {
+		c.write(state{"k": fmt.Sprint("version ", len(times))})
+		_, err := c.db.CommitImport(t.Context(), c.hold(state{fmt.Sprint("imported/", len(times)): "v"}))
+		require.NoError(t, err)
+		times = append(times, c.now("").at)
+		backUp()
+	}
+	link(c.backUp)
+	link(c.backUp)
+	link(c.backUpInFull)
+	saved := c.coldCopy()
+	link(c.backUp)
+	c.putBack(saved)
+	link(c.backUp)
+	link(c.backUp)
+	times = append(times, waybill.Latest)
+	require.Len(t, c.catalog(), 3)
+	whole := askAll(t.Context(), c.auditorsCopy(), times)
+
+	answered, refused := 0, 0
+	check := func(damage string) {
+		for query, given := range askAll(t.Context(), c.auditorsCopy(), times) {
+			if given.err == nil {
+				answered++
+				assert.Equal(t, whole[query], given, "%s, with %s", query, damage)
+			} else {
+				refused++
+				assert.True(t, errors.Is(given.err, waybill.ErrDamaged) || errors.Is(given.err, waybill.ErrNotCovered), "%s, with %s: %v", query, damage, given.err)
+			}
+		}
+	}
+	for _, name := range c.objects("") {
+		for kind, harm := range map[string]func(string) func(){" lost": c.lose, " spoilt": c.spoil} {
+			putBack := harm(name)
+			check(name + kind)
+			if c.verify() != nil && len(c.objects(chain.FlawsPrefix)) > 0 {
+				check(name + kind + " and noted")
+			}
+			putBack()
+			require.NoError(t, c.verify())
+		}
+	}
+	// Only a head that was kept elsewhere shows the loss of all files of the very last link.
+	links := c.catalog().Links()
+	for _, l := range links[:len(links)-1] {
+		putManifestBack, putHeadBack := c.lose(l.Name()), c.lose(l.ID().HeadName())
+		check(fmt.Sprint("all of ", l.ID(), " lost"))
+		putManifestBack()
+		putHeadBack()
+	}
+	require.Positive(t, min(answered, refused))
+}
+
+// A commit is recorded after its timestamp, and a backup of other keys does not wait for that.
+func TestImportIsLostOnlyToAChainThatLookedAfterItsCommitWasRecorded(t *testing.T) {
+	const committed, recordedBy = 25, 40
+	for looked, want := range map[uint64][]waybill.ImportState{
+		recordedBy - 5: {waybill.ImportCommitted},
+		recordedBy + 5: {waybill.ImportCommitted, waybill.ImportLost},
+	} {
+		c := &cluster{t: t, blobs: blobtest.NewFaulty(blobtest.NewMemory().Open)}
+		draft := func(full bool, end, commit uint64) *chainpb.Manifest {
+			m, err := c.catalog().Draft("cluster", nil, full)
+			require.NoError(t, err)
+			m.End, m.LedgerAsOf, m.Ledger = end, end, []*chainpb.Outcome{{Import: 7, Committed: commit, Aborted: new(uint64(0))}}
+			return m
+		}
+		publish := func(manifests ...*chainpb.Manifest) {
+			for _, m := range manifests {
+				_, err := archive.Publish(t.Context(), c.store(chainURL), m)
+				require.NoError(t, err)
+			}
+		}
+		publish(draft(true, 10, 0))
+		publish(draft(false, recordedBy, committed), draft(true, looked, 0))
+
+		imports, err := c.auditorsCopy().Imports()
+		require.NoError(t, err)
+		var states []waybill.ImportState
+		for _, imp := range imports {
+			states = append(states, imp.State)
+		}
+		require.Equal(t, want, states)
+	}
+}
