@@ -124,24 +124,28 @@ func (c *cluster) load(t *testing.T, l *ledger.Ledger) (splits []string) {
 	return splits
 }
 
-// The ledger's checker judges every answer, while leases move and each node in turn is paused and then killed.
-// Each language has a patient client, and one whose timeout is shorter than a failover.
 func TestLedgerUnderFaults(t *testing.T) {
 	t.Parallel()
+	ledgerUnderFaults(t, patient)
+}
+
+// A call then ends within a failover, perhaps in doubt.
+func TestLedgerWithShortTimeouts(t *testing.T) { ledgerUnderFaults(t, time.Second) }
+
+// The ledger's checker judges every answer, while leases move and each node in turn is paused and then killed.
+func ledgerUnderFaults(t *testing.T, timeout time.Duration) {
 	c := startCluster(t, 3)
 	var ledgers []*ledger.Ledger
 	var stores []store
 	var splits []string
 	for _, language := range languages {
 		d := startDriver(t, language)
-		for timeout, settler := range map[time.Duration]*waybill.DB{patient: nil, time.Second: c.db} {
-			s := store{d.open(t, c.addresses(d), timeout, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t, settler}
-			if settler != nil {
-				s.callers = make(chan struct{}, 4) // They share the driver with the others.
-			}
-			l, own := c.loadLedger(t, d.name+timeout.String(), s, 200, 8)
-			stores, ledgers, splits = append(stores, s), append(ledgers, l), append(splits, own...)
+		s := store{d.open(t, c.addresses(d), timeout, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t, nil}
+		if timeout < patient {
+			s.settler, s.callers = c.db, make(chan struct{}, 8) // Its calls have no time to queue in a starved driver.
 		}
+		l, own := c.loadLedger(t, d.name, s, 200, 8)
+		stores, ledgers, splits = append(stores, s), append(ledgers, l), append(splits, own...)
 	}
 	var traffic []*ledger.Traffic
 	for _, l := range ledgers {

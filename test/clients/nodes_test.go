@@ -5,8 +5,11 @@ package clients
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,7 +143,6 @@ func longWait(s *stage) {
 
 // Bug 1370: each node in turn is cut off from the others, while clients still reach it.
 func TestCutOffNodeIsLeft(t *testing.T) {
-	t.Parallel()
 	nodes, err := dev.Start(t.Context(), dev.Config{Binary: binary, Dir: t.TempDir(), Nodes: 3, Partitionable: true})
 	require.NoError(t, err)
 	t.Cleanup(nodes.Close)
@@ -160,14 +162,20 @@ func TestCutOffNodeIsLeft(t *testing.T) {
 	use := func(db client) error {
 		_, put := db.call("put", []byte("key"), marked)
 		_, get := db.call("get", []byte("key"), "-")
-		return errors.Join(put, get)
+		if err := errors.Join(put, get); err != nil {
+			return fmt.Errorf("%s: %w", db.driver.name, err)
+		}
+		return nil
 	}
 	requireService := func() {
 		var all errgroup.Group
 		for _, db := range calm {
 			all.Go(func() error { return use(db) })
 		}
-		require.NoError(t, all.Wait())
+		if err := all.Wait(); err != nil {
+			status, _ := exec.Command(binary, "status", "--endpoints", strings.Join(nodes.Endpoints(), ",")).CombinedOutput()
+			t.Fatalf("%v\n%s", err, status)
+		}
 		for _, db := range hurried {
 			require.Eventually(t, func() bool { return use(db) == nil }, patient, time.Millisecond, db.driver.name)
 		}

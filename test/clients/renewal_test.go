@@ -16,7 +16,6 @@ import (
 
 // Bug 1311.
 func TestOwnIDKeepsItsMeaningUnderAnotherCertificate(t *testing.T) {
-	t.Parallel()
 	certs := t.TempDir()
 	command(t, "cert", "create", "--certs-dir", certs)
 	c := startCluster(t, 1, "--certs-dir", certs)
@@ -59,7 +58,6 @@ func TestOwnIDKeepsItsMeaningUnderAnotherCertificate(t *testing.T) {
 
 // withCertificates runs a test for each thin client, with a directory of its own, and a way to renew that.
 func withCertificates(t *testing.T, test func(s *stage, dir string, issue func(flags ...string))) {
-	t.Parallel()
 	certs := t.TempDir()
 	command(t, "cert", "create", "--certs-dir", certs)
 	c := startCluster(t, 1, "--certs-dir", certs)
@@ -78,6 +76,7 @@ func withCertificates(t *testing.T, test func(s *stage, dir string, issue func(f
 
 // Bug 1540: a transaction begins after the node has asked for a new connection, and outlasts the old certificate.
 func TestRenewedCertificateCutsNoTransaction(t *testing.T) {
+	t.Parallel()
 	const life, grace = 20 * time.Second, 5 * time.Second
 	withCertificates(t, func(s *stage, dir string, issue func(...string)) {
 		issue("--valid-for", life.String())

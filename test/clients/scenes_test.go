@@ -41,6 +41,7 @@ type stage struct {
 }
 
 func TestScenes(t *testing.T) {
+	t.Parallel()
 	playScenes(t, languages, time.Second, map[string]func(*stage){
 		"reads": reads, "own IDs": ownIDs, "transactions": transactions, "own error": ownError, "busy key": busyKey,
 		"lost answers": lostAnswers, "lost requests": lostRequests, "late copy": lateCopy, "proxy's errors": proxyErrors,
@@ -52,11 +53,11 @@ func TestScenes(t *testing.T) {
 
 // TestLongScenes has those that mostly wait, so that they do that beside the others.
 func TestLongScenes(t *testing.T) {
+	t.Parallel()
 	playScenes(t, languages, time.Second, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
 }
 
 func playScenes(t *testing.T, languages []language, nodeTimeout time.Duration, scenes map[string]func(*stage)) {
-	t.Parallel()
 	c := startCluster(t, 3)
 	eachLanguage(t, languages, func(t *testing.T, d *driver) {
 		for name, scene := range scenes {
@@ -257,10 +258,11 @@ func sharedBuffers(s *stage) {
 
 // loseAnswer cuts the connection of the next commit, once that has been applied.
 func (s *stage) loseAnswer(name string, then func()) *atomic.Bool {
-	var sent sync.Map // If the commit is slow, a copy goes over another connection.
-	var lost atomic.Bool
+	var sent sync.Map // If the commit is slow, a copy or a question about it goes over another connection.
+	var begun, lost atomic.Bool
 	s.net.setFilter(func(l *link, request bool, data []byte) bool {
-		if request && isMarked(data) && !lost.Load() {
+		if request && (begun.Load() || isMarked(data)) && !lost.Load() {
+			begun.Store(true)
 			sent.Store(l, nil)
 		}
 		if _, awaited := sent.Load(l); request || !awaited {

@@ -10,7 +10,10 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
+
+var errTimeUp = fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "the commit was not sent"), context.DeadlineExceeded)
 
 // UnknownOutcome is the error of a transaction that may or may not have committed.
 type UnknownOutcome struct {
@@ -42,6 +45,9 @@ func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent b
 	db.sign(ctx, c.Txn)
 	if err := cmp.Or(checkTxnBytes(c.Txn.Bytes()), api.CheckTxnRows(c.Txn.Rows())); err != nil {
 		return nil, err
+	}
+	if ctx.Err() == nil && !pace.InTime(ctx) { // Its timer is late.
+		return nil, errTimeUp
 	}
 	resp, err := db.router.SendCommit(ctx, c, urgent)
 	if key := resp.GetHotKey(); len(key) > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -83,4 +84,17 @@ func TestCancelledCallSaysSo(t *testing.T) {
 			require.NotContains(t, err.Error(), "range")
 		})
 	}
+}
+
+// overdue is a context whose deadline has passed, but whose timer has yet to fire, as on a busy machine.
+type overdue struct{ context.Context }
+
+func (overdue) Deadline() (time.Time, bool) { return time.Now().Add(-time.Millisecond), true }
+
+// Bug 1380.
+func TestNoCommitIsSentAfterTheDeadline(t *testing.T) {
+	f := start(t, 1, nil)
+	_, err := f.Put(overdue{f.ctx}, []byte("late"), nil)
+	require.ErrorIs(t, err, waybill.ErrUnavailable)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
