@@ -480,7 +480,9 @@ type ScanRequest struct {
 	Limit   uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Reverse bool   `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// End with a message that has a cursor. A node of an earlier release sends none.
-	WithCursor    bool `protobuf:"varint,5,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
+	WithCursor bool `protobuf:"varint,5,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
+	// The request goes on with a scan of the present, and as_of is only the time at which that began.
+	OfPresent     bool `protobuf:"varint,6,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *ScanRequest) GetReverse() bool {
 func (x *ScanRequest) GetWithCursor() bool {
 	if x != nil {
 		return x.WithCursor
+	}
+	return false
+}
+
+func (x *ScanRequest) GetOfPresent() bool {
+	if x != nil {
+		return x.OfPresent
 	}
 	return false
 }
@@ -1633,14 +1642,16 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"#\n" +
 	"\rCountResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x9c\x01\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xbb\x01\n" +
 	"\vScanRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x1f\n" +
 	"\vwith_cursor\x18\x05 \x01(\bR\n" +
-	"withCursor\"w\n" +
+	"withCursor\x12\x1d\n" +
+	"\n" +
+	"of_present\x18\x06 \x01(\bR\tofPresent\"w\n" +
 	"\fScanResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +

@@ -6,8 +6,10 @@
 
 **Cause.** The holder refused such a read only while the restore was undecided.
 
-**Fix.** Later pages say that their timestamp is only the present at which the scan began. They fail with `span_busy` where a restore was under way at that time (I10). So do counts and fingerprints. A read that names such a time is answered as before.
+**Fix.** Later pages say that their timestamp is only the present at which the scan began. They fail with `span_busy` where a restore was under way at that time (I10). So do counts, fingerprints and the scans of a `View`. A read that names such a time is answered as before.
 
 **Cost.** Each such page looks through its range's imports.
+
+**Left.** A caller over HTTP that goes on with a scan at another node names the time itself, as the TypeScript client does. It gets the true state at that time.
 
 **Tests.** `TestScanThatBeganDuringARestoreDoesNotPassOverItsRows`.

@@ -10,7 +10,7 @@ import (
 )
 
 // Part is some of the chains under a URL, oldest first. Any other may end later, or hold other keys and times. So unlike
-// a [Catalog], it cannot say where the backup ends, what it covers, or what may be deleted.
+// a [Catalog], it cannot say where the backup ends, what it covers, or what may be deleted (B16).
 type Part []Chain
 
 // Find returns the chain of a number, or nil.

@@ -77,7 +77,6 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			yield(Page{At: at}, err)
 			return
 		}
-		c.ofPresent = o.OfPresent || o.At == 0
 		db.yieldPages(ctx, c, o.At, yield)
 	}
 }
@@ -154,6 +153,7 @@ type cursor struct {
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
+	c.ofPresent = o.OfPresent || o.At == 0
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}

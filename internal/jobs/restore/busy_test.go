@@ -14,6 +14,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -139,4 +140,12 @@ func TestScanThatBeganDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
 	}
 	require.ErrorIs(t, failure, waybill.ErrSpanBusy)
 	require.NoError(t, endOf(c.db.AsOf(during).Scan(t.Context(), waybill.Span{})), "the past stays readable")
+
+	// The Python and Java clients ask for each page by itself.
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	pages, err := api.NewKVClient(conn).Scan(t.Context(), &api.ScanRequest{Span: &api.KeySpan{From: []byte("d")}, AsOf: uint64(during), OfPresent: true})
+	require.NoError(t, err)
+	require.ErrorContains(t, failureOf(pages.Recv()), "when this scan began")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // F3 and F6, in all of this file.
@@ -105,4 +106,17 @@ func TestBareTimeIsRefusedOnceABackupHasFoundTheLoss(t *testing.T) {
 		_, err = c.resume(good)
 		require.NoError(t, err)
 	}
+}
+
+func TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss(t *testing.T) {
+	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
+		return
+	}
+	c := seeded(t, 1)
+	saved := c.coldCopy()
+	c.write(state{"k/ghost": "lost"})
+	lost := c.now("").at
+	c.putBack(saved)
+	_, err := c.resume(lost)
+	require.Error(t, err, "the feed went on from lost history")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-// This file has the terms of an order to promote.
+// This file has the terms of an order to promote (S10).
 
 // checkTerms fails unless a standby that has applied the backup up to a time has the links that an order expects or, if it
 // expects none, all.

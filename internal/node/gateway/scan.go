@@ -58,7 +58,7 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 	}
 	sc := &scan{
 		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
-		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0},
+		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
 	defer sc.room.Release()
 	return s.admit(func() error {

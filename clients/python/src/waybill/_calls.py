@@ -112,6 +112,7 @@ class Calls:
         """No node keeps anything between two pages, so each may come from any."""
         request = data.to_scan(span, limit, reverse)
         request.as_of = data.to_timestamp(as_of)
+        request.of_present = not request.as_of
         more = True
         while more:
             answer = await self.ask(self.deadline(timeout), data.start_of(request.span), scan=request)

@@ -142,18 +142,20 @@ class NowResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ["as_of", "limit", "reverse", "span", "with_cursor"]
+    __slots__ = ["as_of", "limit", "of_present", "reverse", "span", "with_cursor"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    OF_PRESENT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     WITH_CURSOR_FIELD_NUMBER: _ClassVar[int]
     as_of: int
     limit: int
+    of_present: bool
     reverse: bool
     span: KeySpan
     with_cursor: bool
-    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., with_cursor: bool = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., with_cursor: bool = ..., of_present: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ["cursor", "read_timestamp", "rows"]

@@ -1,0 +1,15 @@
+# K27. A deleted chain could be made to pass for expired
+
+**Found by** a reading of the journal.
+
+**How it showed.** Whoever could write to the storage could delete a chain and store a marker for it. `backup verify --expect` passed.
+
+**Cause.** Markers were not signed.
+
+**Fix.** An expiry signs its markers. Links say from which chain on that holds, and `verify --expect` checks those before the head's chain (B13).
+
+**Cost.** `verify --expect` fails once another cluster has expired such a chain with `--cluster-gone`, as it does for that cluster's bases.
+
+**Left.** Chains from before protocol 6 may have unsigned markers. Notes of damage stay unsigned, since auditors have no key: `verify` withdraws a false one, or fails. What earlier releases or another cluster wrote cannot be signed afterwards.
+
+**Tests.** `TestKeptHeadTellsAnExpiryFromADeletion`.
