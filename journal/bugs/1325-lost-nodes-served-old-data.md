@@ -11,7 +11,7 @@ The two now wait for the third, and learn of the recovery from it.
 
 **Cost.** If all nodes are shut down beside a dead one, its ranges wait afterwards for that node or for `node abandon`, as after a power cut. So can those of a node whose voucher restarted while it was down.
 
-**What no node can tell.** If every replica of a range was named as lost and all of them return, that range lacks nobody. Nor has a node restarted that was only cut off. Both serve the old history until they meet a survivor.
+**Still open.** If every replica of a range was named as lost and all of them return, that range lacks nobody. Nor has a node restarted that was only cut off. Both serve the old history until they meet a survivor.
 Awaiting every member after a stop would close the first, but one missing node would then stop ranges that have no replica on it.
 
-**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`.
+**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.

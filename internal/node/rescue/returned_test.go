@@ -10,10 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // recovered returns a stopped cluster whose first node has gone on alone. The others' disks are sound: they were shut down together
@@ -102,4 +105,35 @@ func TestStatusNamesTheStoresThatLostNodesSetAside(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, "Node 2 .* may hold writes that no node has.*/store/aside-1", status.Notes)
 	}, servertest.Patience, poll)
+}
+
+func TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn(t *testing.T) {
+	if known.Issue(t, "Lost nodes that have all replicas of a range can serve it after `recover`", `it read "given up"`) {
+		return
+	}
+	c := start(t, 3, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
+	c.Restart(c.Add())
+	router, k := c.KV(1).Router(), keys.User(key(1))
+	require.Eventually(t, func() bool {
+		d := must(router.Do(c.ctx, &wire.Request{Key: k, Describe: &wire.Describe{}})).Routes[0].Range
+		if d.ReplicaOn(1) != nil {
+			_, _ = router.Do(c.ctx, &wire.Request{Key: k, TransferLease: &wire.TransferLease{Store: 2}})
+			_, _ = router.Do(c.ctx, &wire.Request{Key: k, ChangeReplicas: &wire.ChangeReplicas{Generation: d.Generation, Add: 4, Remove: 1}})
+		}
+		return d.ReplicaOn(1) == nil
+	}, servertest.Patience, poll)
+	c.put(key(1), "given up")
+	c.awaitHealth()
+	for i := range 4 {
+		c.Stop(i)
+	}
+	c.rescue(2, 3, 4)
+	c.put(key(1), "after")
+	c.Stop(0)
+
+	c.launch(1, 2, 3)
+	ctx, cancel := context.WithTimeout(c.ctx, servertest.Patience)
+	defer cancel()
+	row, err := c.KV(1).Get(ctx, k, 0)
+	require.Error(t, err, "it read %q", row.GetValue())
 }
