@@ -69,7 +69,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ImportStep_Step int32
@@ -181,7 +181,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Stage is how far an import has come in one range.
@@ -240,7 +240,7 @@ func (x ImportStep_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Stage.Descriptor instead.
 func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 1}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits. A deletion heeds only PURGE.
@@ -305,7 +305,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24, 2}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 2}
 }
 
 type MergeStep_Step int32
@@ -371,7 +371,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -767,6 +767,8 @@ type Response struct {
 	Contended bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
 	// Get: the row is that of a commit which may yet fail, and has no timestamp. Nothing was read at timestamp.
 	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
+	// With early: that commit. A holder before protocol 6 names none.
+	Source *Source `protobuf:"bytes,120,opt,name=source,proto3" json:"source,omitempty"`
 	// Get with a lock: about how many such reads of the key have met another transaction in the last second, and whether this one did.
 	Heat uint32 `protobuf:"varint,60,opt,name=heat,proto3" json:"heat,omitempty"`
 	Met  bool   `protobuf:"varint,61,opt,name=met,proto3" json:"met,omitempty"`
@@ -1027,6 +1029,13 @@ func (x *Response) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Response) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 func (x *Response) GetHeat() uint32 {
@@ -1993,7 +2002,9 @@ type Condition struct {
 	// It stands for an early read, and fails as a CONFLICT.
 	Early bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
 	// With early: that read's Response.chain.
-	Chain         uint64 `protobuf:"fixed64,5,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain uint64 `protobuf:"fixed64,5,opt,name=chain,proto3" json:"chain,omitempty"`
+	// With early: that read's Response.source, which must have committed.
+	Source        *Source `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2063,6 +2074,76 @@ func (x *Condition) GetChain() uint64 {
 	return 0
 }
 
+func (x *Condition) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// Source names the commit whose write an early read saw. Another may write the same value.
+type Source struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of a commit in the log.
+	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Otherwise these are its ID, whose anchor is the key that was read.
+	Born          uint64 `protobuf:"fixed64,2,opt,name=born,proto3" json:"born,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_api_wire_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Source) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Source) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Source) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Write changes one key.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2078,7 +2159,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2171,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2184,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Write) GetKey() []byte {
@@ -2159,7 +2240,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2252,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2265,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -2251,7 +2332,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2344,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2357,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Commit) GetId() *TxnID {
@@ -2394,7 +2475,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2487,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2500,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prepare) GetId() *TxnID {
@@ -2492,7 +2573,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2585,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2598,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -2553,7 +2634,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2646,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2659,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Finish) GetId() *TxnID {
@@ -2618,7 +2699,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2711,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2724,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settle) GetId() *TxnID {
@@ -2719,7 +2800,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2812,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2825,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -2846,7 +2927,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2939,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2952,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -2967,7 +3048,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3060,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3073,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -3119,7 +3200,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3212,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3225,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -3184,7 +3265,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3277,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3290,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -3246,7 +3327,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3339,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3352,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -3301,7 +3382,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3394,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3407,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -3359,7 +3440,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3452,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3465,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -3405,7 +3486,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3498,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3511,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -3483,7 +3564,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3576,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3589,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -3548,7 +3629,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3641,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3654,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -3610,7 +3691,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3703,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3716,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Forfeit) GetAfter() uint64 {
@@ -3700,7 +3781,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xcc\t\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xfa\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -3734,7 +3815,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\trecovered\x18H \x01(\x06R\trecovered\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
-	"\x05early\x18# \x01(\bR\x05early\x12\x12\n" +
+	"\x05early\x18# \x01(\bR\x05early\x12,\n" +
+	"\x06source\x18x \x01(\v2\x14.waybill.wire.SourceR\x06source\x12\x12\n" +
 	"\x04heat\x18< \x01(\rR\x04heat\x12\x10\n" +
 	"\x03met\x18= \x01(\bR\x03met\x12\x1a\n" +
 	"\bunlocked\x18> \x01(\bR\bunlocked\x12\x14\n" +
@@ -3821,13 +3903,18 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
 	"\x04room\x18\x0f \x01(\rR\x04room\x12\x16\n" +
-	"\x06author\x18\x0e \x01(\fR\x06author\"w\n" +
+	"\x06author\x18\x0e \x01(\fR\x06author\"\xa5\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05early\x18\x04 \x01(\bR\x05early\x12\x14\n" +
-	"\x05chain\x18\x05 \x01(\x06R\x05chain\"\xb5\x01\n" +
+	"\x05chain\x18\x05 \x01(\x06R\x05chain\x12,\n" +
+	"\x06source\x18\x06 \x01(\v2\x14.waybill.wire.SourceR\x06source\"P\n" +
+	"\x06Source\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xb5\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12,\n" +
@@ -4029,7 +4116,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -4051,92 +4138,95 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*TxnID)(nil),              // 17: waybill.wire.TxnID
 	(*Txn)(nil),                // 18: waybill.wire.Txn
 	(*Condition)(nil),          // 19: waybill.wire.Condition
-	(*Write)(nil),              // 20: waybill.wire.Write
-	(*Attempt)(nil),            // 21: waybill.wire.Attempt
-	(*Commit)(nil),             // 22: waybill.wire.Commit
-	(*Prepare)(nil),            // 23: waybill.wire.Prepare
-	(*Resolve)(nil),            // 24: waybill.wire.Resolve
-	(*Finish)(nil),             // 25: waybill.wire.Finish
-	(*Settle)(nil),             // 26: waybill.wire.Settle
-	(*Export)(nil),             // 27: waybill.wire.Export
-	(*Witness)(nil),            // 28: waybill.wire.Witness
-	(*ImportStep)(nil),         // 29: waybill.wire.ImportStep
-	(*Offer)(nil),              // 30: waybill.wire.Offer
-	(*Split)(nil),              // 31: waybill.wire.Split
-	(*TransferLease)(nil),      // 32: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 33: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 34: waybill.wire.Describe
-	(*MergeStep)(nil),          // 35: waybill.wire.MergeStep
-	(*Collect)(nil),            // 36: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 37: waybill.wire.OwnIDs
-	(*Forfeit)(nil),            // 38: waybill.wire.Forfeit
-	(*api.Error)(nil),          // 39: waybill.v1.Error
-	(*Route)(nil),              // 40: waybill.wire.Route
-	(*Reached)(nil),            // 41: waybill.wire.Reached
-	(*Span)(nil),               // 42: waybill.wire.Span
-	(*Descriptor)(nil),         // 43: waybill.wire.Descriptor
+	(*Source)(nil),             // 20: waybill.wire.Source
+	(*Write)(nil),              // 21: waybill.wire.Write
+	(*Attempt)(nil),            // 22: waybill.wire.Attempt
+	(*Commit)(nil),             // 23: waybill.wire.Commit
+	(*Prepare)(nil),            // 24: waybill.wire.Prepare
+	(*Resolve)(nil),            // 25: waybill.wire.Resolve
+	(*Finish)(nil),             // 26: waybill.wire.Finish
+	(*Settle)(nil),             // 27: waybill.wire.Settle
+	(*Export)(nil),             // 28: waybill.wire.Export
+	(*Witness)(nil),            // 29: waybill.wire.Witness
+	(*ImportStep)(nil),         // 30: waybill.wire.ImportStep
+	(*Offer)(nil),              // 31: waybill.wire.Offer
+	(*Split)(nil),              // 32: waybill.wire.Split
+	(*TransferLease)(nil),      // 33: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 34: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 35: waybill.wire.Describe
+	(*MergeStep)(nil),          // 36: waybill.wire.MergeStep
+	(*Collect)(nil),            // 37: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 38: waybill.wire.OwnIDs
+	(*Forfeit)(nil),            // 39: waybill.wire.Forfeit
+	(*api.Error)(nil),          // 40: waybill.v1.Error
+	(*Route)(nil),              // 41: waybill.wire.Route
+	(*Reached)(nil),            // 42: waybill.wire.Reached
+	(*Span)(nil),               // 43: waybill.wire.Span
+	(*Descriptor)(nil),         // 44: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
 	12, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	22, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	26, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	23, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	27, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
 	13, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
 	14, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
 	15, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
 	16, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
 	6,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
-	23, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	24, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	25, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	27, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	29, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	31, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	32, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	33, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	34, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	35, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	36, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	37, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	28, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	39, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	40, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	24, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	25, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	26, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	28, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	30, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	32, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	33, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	34, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	35, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	36, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	37, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	38, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	29, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	40, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	41, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	41, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	42, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
 	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	42, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	11, // 28: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	10, // 29: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
-	11, // 30: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	11, // 31: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	42, // 32: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	19, // 33: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	20, // 34: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	11, // 35: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	0,  // 36: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	17, // 37: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	18, // 38: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	21, // 39: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	8,  // 40: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	17, // 41: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	21, // 42: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	18, // 43: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	17, // 44: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	21, // 45: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	17, // 46: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	21, // 47: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 48: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 49: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	30, // 50: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	42, // 51: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	4,  // 52: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	43, // 53: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	38, // 54: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	43, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	20, // 28: waybill.wire.Response.source:type_name -> waybill.wire.Source
+	11, // 29: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	10, // 30: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
+	11, // 31: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	11, // 32: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	43, // 33: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	19, // 34: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	21, // 35: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	11, // 36: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	20, // 37: waybill.wire.Condition.source:type_name -> waybill.wire.Source
+	0,  // 38: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	17, // 39: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	18, // 40: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	22, // 41: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	8,  // 42: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	17, // 43: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	22, // 44: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	18, // 45: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	17, // 46: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	22, // 47: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	17, // 48: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	22, // 49: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	1,  // 50: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 51: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	31, // 52: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	43, // 53: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	4,  // 54: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	44, // 55: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	39, // 56: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -4152,7 +4242,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

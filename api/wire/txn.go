@@ -41,3 +41,14 @@ func (t *Txn) MayConflict() bool { return len(t.Reads) > 0 || t.Early() != nil }
 
 // Ticket names the call of a commit, for an Unlock that says that its caller has gone.
 func (c *Commit) Ticket() uint64 { return c.Id.Nonce ^ c.Began }
+
+// Source returns how an early read of the transaction's anchor names it.
+func (id *TxnID) Source() *Source { return &Source{Born: id.Born, Nonce: id.Nonce} }
+
+// SourceID returns the transaction whose write an early read saw, or nil unless that is named by its ID. The condition may be nil.
+func (c *Condition) SourceID() *TxnID {
+	if s := c.GetSource(); s.GetBorn() != 0 {
+		return &TxnID{Anchor: c.Key, Born: s.Born, Nonce: s.Nonce}
+	}
+	return nil
+}

@@ -53,6 +53,7 @@ type waiter struct {
 // handover is what a transaction gets from the one before it.
 type handover struct {
 	write     *wire.Write
+	source    *wire.Source
 	lockOwner uint64
 	since     hlc.Timestamp
 	position  uint32

@@ -20,7 +20,8 @@ var (
 // ValueForUpdate is GetForUpdate without the row's timestamp. As the first read of a run of Update, it is
 // early: it may see a commit that is not yet durable, so that a hot key's turns hold no replication (X8).
 //
-// The run's commit then has the condition that the key holds that value. Whatever else the run does, be it
+// The run's commit then has the condition that the key holds that value, and that its writer has committed.
+// Whatever else the run does, be it
 // to read on, to return or to panic, first confirms the read.
 func (tx *Tx) ValueForUpdate(key []byte) ([]byte, error) {
 	first := tx.snapshot.at == 0 && tx.early == nil && len(tx.locked) == 0
@@ -59,7 +60,7 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 		tx.db.batches.granted(tx.batch, asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
-		return tx.sawEarly(rowOf(key, resp)), nil
+		return tx.sawEarly(rowOf(key, resp), resp.Source), nil
 	}
 	tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: key})
 	return rowOf(key, resp), nil
@@ -69,12 +70,12 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 func (tx *Tx) takeOver(key []byte, from *handover) *wire.Row {
 	tx.lockOwner, tx.locked, tx.urgent = from.lockOwner, append(tx.locked, key), tx.urgent || from.urgent
 	tx.claim.Since, tx.claim.Position, tx.company = from.since, from.position, from.company
-	return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE})
+	return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE}, from.source)
 }
 
 // sawEarly keeps a row for the commit's condition, and returns a copy that the caller may change.
-func (tx *Tx) sawEarly(row *wire.Row) *wire.Row {
-	tx.early = &wire.Condition{Key: row.Key, Value: row.Value, Absent: row.Deleted, Early: true}
+func (tx *Tx) sawEarly(row *wire.Row, source *wire.Source) *wire.Row {
+	tx.early = &wire.Condition{Key: row.Key, Value: row.Value, Absent: row.Deleted, Early: true, Source: source}
 	row.Value = bytes.Clone(row.Value)
 	return row
 }
@@ -94,10 +95,7 @@ func (tx *Tx) confirm() error {
 	req.Begun, req.Get.Holds = true, 0
 	resp, err := tx.db.router.Do(tx.ctx, req)
 	if err == nil {
-		if row := rowOf(seen.Key, resp); row.Deleted != seen.Absent || !bytes.Equal(row.Value, seen.Value) {
-			earlyRefuted.Hit()
-			err = api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has not committed, or has changed since", keys.Bare(seen.Key))
-		}
+		err = tx.checkSeen(seen, rowOf(seen.Key, resp))
 	}
 	if s := &tx.snapshot; err == nil && resp.Timestamp < s.at { // Another holder has the key now, whose clock is behind.
 		err = tx.uncovered(nil, tx.db.refresh(tx.ctx, &wire.Span{Start: seen.Key}, &wire.Refresh{From: resp.Timestamp, To: s.at}))
@@ -111,6 +109,23 @@ func (tx *Tx) confirm() error {
 	earlyConfirmed.Hit()
 	tx.snapshot.reads = append(tx.snapshot.reads, &wire.Span{Start: seen.Key})
 	return tx.err
+}
+
+// checkSeen returns a conflict unless the write that an early read saw has committed, and is what the key now holds.
+func (tx *Tx) checkSeen(seen *wire.Condition, now *wire.Row) error {
+	at := seen.Source.GetTimestamp()
+	holds := now.Deleted == seen.Absent && bytes.Equal(now.Value, seen.Value) && (at == 0 || at == now.Timestamp)
+	if id := seen.SourceID(); holds && id != nil {
+		_, err := tx.db.router.Do(tx.ctx, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id}})
+		if holds = err == nil; !holds && !api.HasCode(err, api.Code_NOT_FOUND) && !api.HasCode(err, api.Code_ABORTED) && !api.HasCode(err, api.Code_TOO_OLD) {
+			return err
+		}
+	}
+	if !holds {
+		earlyRefuted.Hit()
+		return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has not committed, or has changed since", keys.Bare(seen.Key))
+	}
+	return nil
 }
 
 // leaveBatch lets the client's other transactions on the key go on without this one.
@@ -130,17 +145,17 @@ func (tx *Tx) endTurn() *batch {
 }
 
 // handOver gives the lock, and what this transaction is about to commit, to the next one of its batch.
-func (tx *Tx) handOver(anchor []byte) {
+func (tx *Tx) handOver(id *wire.TxnID) {
 	b := tx.batch
 	if b == nil {
 		return
 	}
 	i := tx.writes.find(b.key)
-	if i < 0 || !bytes.Equal(anchor, b.key) || tx.mayFailToAdd() || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
+	if i < 0 || !bytes.Equal(id.Anchor, b.key) || tx.mayFailToAdd() || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
 		tx.leaveBatch()
 		return
 	}
-	tx.claim.Keep = tx.offer(tx.writes.list[i], tx.claim.Position+1)
+	tx.claim.Keep = tx.offer(tx.writes.list[i], id.Source(), tx.claim.Position+1)
 }
 
 // mayFailToAdd reports whether the commit has an add. No state has its writes if that counter is full, or is no number (X8).
@@ -149,21 +164,21 @@ func (tx *Tx) mayFailToAdd() bool {
 }
 
 // passOn is handOver for a transaction that cannot use the lock which it has got for its batch.
-func (tx *Tx) passOn(row *wire.Row) {
+func (tx *Tx) passOn(row *wire.Row, source *wire.Source) {
 	if unchanged := (&wire.Write{Value: row.Value}); tx.batch != nil && len(row.Value) <= wire.MaxEarlyBytes {
 		if row.Deleted {
 			unchanged.Kind = wire.Write_DELETE
 		}
-		tx.offer(unchanged, 0)
+		tx.offer(unchanged, source, 0)
 	}
 }
 
 // offer ends the transaction's turn in its batch, and reports whether the next one has taken the lock.
-func (tx *Tx) offer(write *wire.Write, position uint32) (taken bool) {
+func (tx *Tx) offer(write *wire.Write, source *wire.Source, position uint32) (taken bool) {
 	b := tx.endTurn()
 	tx.company.exclude(&tx.writes)
 	taken = tx.db.batches.leave(b, &handover{
-		write: write, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
+		write: write, source: source, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
 	})
 	if taken {
 		tx.company = nil

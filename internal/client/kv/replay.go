@@ -192,11 +192,11 @@ func (tx *Tx) lockHottest(holds uint64) (bool, error) {
 	}
 	switch {
 	case !tx.company.admits(own):
-		tx.passOn(top.row)
+		tx.passOn(top.row, resp.Source)
 		s.missed()
 		return false, nil
 	case resp.Early:
-		top.row = tx.sawEarly(top.row)
+		top.row = tx.sawEarly(top.row, resp.Source)
 	default:
 		tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: top.key})
 	}

@@ -285,7 +285,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		txn.Claim = &tx.claim
 	}
 	id := tx.txnID()
-	tx.handOver(id.Anchor)
+	tx.handOver(id)
 	m.Commit.Id, m.Commit.Txn = id, txn
 	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.urgent)
 	tx.had = tx.locked

@@ -45,6 +45,8 @@ type evaluation struct {
 	unapplied map[string]*wire.Row
 	// contested is a key on which the plan conflicts, once one is known.
 	contested []byte
+	// source is a transaction whose write the plan read early, and whose stored outcome must show that it committed.
+	source *wire.TxnID
 	// trial is the commit as it would be queued, if this is only a trial. Its lookups then see the writes
 	// expected of those ahead of it.
 	trial    *txn.Queued
@@ -89,7 +91,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 	}
 	switch in := h.txns.Intents.Blocker(plan); {
 	case in == nil:
-		e.unapplied = h.txns.Intents.Unapplied(plan)
+		e.unapplied, e.source = h.txns.Intents.Unapplied(plan), h.unknownSource(plan, false)
 		return e, h.log.room()
 	case in.Part == nil && plan.Txn.Claim != nil, in.Written():
 		e.contested = in.Overwrites(plan)
@@ -106,6 +108,14 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		h.txns.NoteAwaited(in.Overwrites(plan))
 		return e, await(h.txns.AwaitPart(&c.party, plan, in, h.env.Mono()))
 	}
+}
+
+// unknownSource returns an evaluation's source.
+func (h *committer) unknownSource(plan *txn.Plan, trial bool) *wire.TxnID {
+	if id := plan.Txn.Early().SourceID(); id != nil && !h.txns.Precedes(id, trial) {
+		return id
+	}
+	return nil
 }
 
 func yield() verdict {
@@ -141,6 +151,14 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 }
 
 func (h *committer) validate(e *evaluation) error {
+	if e.source != nil {
+		outcome, err := outcomes{h.core, e.state, e.brief}.read(command.OutcomeRecord(e.source))
+		if err != nil {
+			return err
+		} else if outcome == nil || outcome.Refusal != nil {
+			return txn.Conflict(e.source.Anchor)
+		}
+	}
 	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.Refuses(command.WriteOn, t.ReadTimestamp, e.state.Range.Span()) != command.Own {
 		for _, read := range t.Reads {
 			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {

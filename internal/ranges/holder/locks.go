@@ -82,6 +82,7 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 		readEarlyBeside.Hit()
 	}
 	resp := &wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}}
+	resp.Source = h.txns.SourceOf(row, mono)
 	c.tellOfLock(resp, hot)
 	return hot, respond(resp)
 }

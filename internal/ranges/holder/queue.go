@@ -93,6 +93,7 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		if crosses {
 			e.trial.Parts = whole.Footprint(bounds)
 		}
+		e.source = h.unknownSource(plan, true)
 		e.expected, e.trial.Unproven = h.txns.Expected(plan, mono), !h.txns.Queue.Proves(whole, plan, places, mono)
 	}
 	return e, v

@@ -82,3 +82,37 @@ func TestEarlyReadSeesNoWriteOfABarredCommit(t *testing.T) {
 		}
 	}
 }
+
+// X8: the key ends with the value that was seen, whether its writer commits or not.
+func TestCommitAfterAnEarlyReadNeedsThatVeryWrite(t *testing.T) {
+	for name, test := range map[string]struct{ queued, lost bool }{
+		"it was queued and commits": {queued: true}, "it was queued and fails": {queued: true, lost: true},
+		"it was proposed and commits": {}, "it was proposed and is lost": {lost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				startChains(c)
+				c.Delay(time.Millisecond)
+				c.Cut(1, test.lost)
+				first := startLink(c, "1", test.queued)
+				read := <-c.Start(1, lockingGet(9, true))
+				require.True(t, read.Early)
+				if test.lost {
+					c.Must(Put("a", Value(read)))
+				} else if test.queued {
+					first.prepare()
+					c.Must(first.decision())
+				}
+				c.Transfer("a", 2)
+				next := Put("a", "next")
+				next.Commit.Txn.Conditions = []*wire.Condition{{Key: Key("a"), Value: []byte(Value(read)), Early: true, Source: read.Source}}
+				next.Commit.Txn.LockOwner = 9
+				if test.lost {
+					requireCode(c, api.Code_CONFLICT, next)
+				} else {
+					c.Must(next)
+				}
+			})
+		})
+	}
+}

@@ -68,6 +68,23 @@ func (q *Queue) Proves(whole, tried *Plan, places [][]byte, now time.Duration) b
 	})
 }
 
+// SourceOf names the commit whose row [Scheduler.LockingRead] has just returned.
+func (s *Scheduler) SourceOf(row *wire.Row, now time.Duration) *wire.Source {
+	if c := s.Queue.expectedWriter(row.Key, now); c != nil {
+		return c.ID.Source()
+	}
+	return &wire.Source{Timestamp: row.Timestamp}
+}
+
+// Precedes reports whether a transaction commits if whatever is proposed now does. For a trial, it is enough that it is expected to.
+func (s *Scheduler) Precedes(id *wire.TxnID, trial bool) bool {
+	if in := s.Intents.Deciding(id); in != nil {
+		return len(in.Writes) > 0 // A bar has none.
+	}
+	c := s.Queue.Find(id)
+	return trial && c != nil && !c.Doubtful
+}
+
 // Agrees returns the latest time at which other keys may have been written, if the chain of key is to be seen beside them.
 // If it may not be yet, it returns a signal to wait for.
 func (s *Scheduler) Agrees(key []byte, beside *wire.Beside) (until hlc.Timestamp, wait *Signal) {

@@ -135,7 +135,8 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 		if err != nil {
 			return nil, err
 		}
-		if row.Deleted != c.Absent || !c.Absent && !bytes.Equal(row.Value, c.Value) {
+		seen := c.Source.GetTimestamp()
+		if row.Deleted != c.Absent || !c.Absent && !bytes.Equal(row.Value, c.Value) || seen != 0 && seen != row.Timestamp {
 			if c.Early {
 				return nil, Conflict(c.Key)
 			}

@@ -56,7 +56,7 @@ func (s *Scheduler) lockingRead(key []byte, early bool, now time.Duration) (*wir
 		switch c := s.Queue.expectedWriter(key, now); {
 		case c == nil:
 			row = s.Intents.Newest(key)
-		case c.Unproven:
+		case c.Unproven || !bytes.Equal(c.ID.Anchor, key): // Only its anchor's range is sure to know later whether it committed.
 			return nil, c.Gone()
 		default:
 			row = rowOf(find(c.Writes, key, nil), 0)
