@@ -142,7 +142,7 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 
 // ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or gzip. This program reads
 // local files, and the cluster reads those named by an s3:// URL, with its own credentials.
-// A file that changes before its last reading has ended fails the import.
+// A file that changes before its last reading has ended fails the import. A pipe replaces a span only with [ImportOptions.Hold].
 func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
 	spec := opts.spec()
 	format, err := source.NewFormat(spec.Format)
@@ -164,6 +164,10 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 			return ImportResult{}, api.Errorf(api.Code_INVALID, "%v", err)
 		}
 		found[name] = info
+		if mayBeCut(info, spec) && spec.ReplaceSpan != nil && !spec.DryRun {
+			return ImportResult{}, api.Errorf(api.Code_INVALID, "%s is a pipe, whose end does not show that its producer finished, so it replaces a span only with --hold; "+
+				"commit once the producer has succeeded, or import a file", name)
+		}
 		// A pipe cannot be read twice, and two readers would each get pieces of it.
 		if !info.Mode().IsRegular() || strings.HasPrefix(name, "/dev/") {
 			if slices.ContainsFunc(pipes, func(other os.FileInfo) bool { return os.SameFile(other, info) }) {
@@ -178,6 +182,11 @@ func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOption
 	return db.runImport(ctx, spec, opts, read)
 }
 
+// mayBeCut reports whether an import would commit a file whose writer may have died. Whoever commits a held one vouches for that.
+func mayBeCut(file os.FileInfo, spec *api.ImportSpec) bool {
+	return !file.Mode().IsRegular() && !spec.Hold
+}
+
 // readFiles reads the local files, each of which must still be as it was found.
 func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo, spec *api.ImportSpec, format *source.Format, emit emitRows) error {
 	const filesAtOnce = 4
@@ -190,7 +199,7 @@ func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo
 		group.Go(func() error {
 			file := input.OpenUnchanged(ctx, files[i], found[files[i]])
 			defer file.Close()
-			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit}, file)
+			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit, MayBeCut: mayBeCut(found[files[i]], spec)}, file)
 		})
 	}
 	return group.Wait()
@@ -199,7 +208,7 @@ func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo
 // CommitImport commits a held import, and returns when its rows appeared. It does the same for one
 // that has committed, and fails with [ErrRefused] for one that was aborted or has failed.
 func (db *DB) CommitImport(ctx context.Context, id JobID) (Timestamp, error) {
-	j, err := db.decideJob(ctx, id, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
+	j, err := db.decideJob(ctx, id, finished, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
 		return api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
 	if err != nil {

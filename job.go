@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -78,6 +79,10 @@ type Progress struct {
 	// Done and Total count Unit, such as "rows" or "bytes". Total is zero while unknown.
 	Done, Total uint64
 	Unit        string
+	// StalledFor is how long the job has stood still. It is zero for the first 25 s of that, or 10 s if there is a LastErr.
+	StalledFor time.Duration
+	// LastErr is what the attempts of a stalled job keep failing with, if they do.
+	LastErr error
 }
 
 func newJob(j *api.Job) Job {
@@ -85,7 +90,10 @@ func newJob(j *api.Job) Job {
 	job := Job{
 		ID: JobID(j.Id), Kind: j.Kind, State: JobState(j.State.Name()), Description: j.Description, Author: j.Author,
 		Created: Timestamp(j.Created), Finished: Timestamp(j.Finished), Node: int(j.Node), Parked: j.Parked,
-		Progress: Progress{p.GetPhase(), p.GetDone(), p.GetTotal(), p.GetUnit()},
+		Progress: Progress{Phase: p.GetPhase(), Done: p.GetDone(), Total: p.GetTotal(), Unit: p.GetUnit(), StalledFor: time.Duration(p.GetStalledFor())},
+	}
+	if p.GetLastError() != nil {
+		job.Progress.LastErr = p.LastError
 	}
 	if j.Error != nil {
 		job.Err = j.Error
@@ -134,9 +142,11 @@ func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, erro
 }
 
 // CancelJob stops a job, and returns once its work is undone. For a job that has taken effect it
-// changes nothing and fails with [ErrRefused].
+// changes nothing and fails with [ErrRefused]. If the undoing is stuck, it fails with [ErrOutcomeUnknown] and
+// the reason, and the cluster goes on trying.
 func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
-	j, err := db.decideJob(ctx, id, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
+	answered := func(j *api.Job) bool { return finished(j) || j.TookEffect && !j.Parked || stuckUndoing(j) }
+	j, err := db.decideJob(ctx, id, answered, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
 		return api.NewJobsClient(conn).CancelJob(ctx, &api.CancelJobRequest{Id: uint64(id)})
 	})
 	if err != nil {
@@ -148,11 +158,26 @@ func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	if j.Error.GetCode() == api.Code_OUTCOME_UNKNOWN {
 		return newJob(j), j.Error
 	}
+	if j.TookEffect {
+		return newJob(j), api.Errorf(api.Code_REFUSED, "%s %d has already taken effect, and goes on", j.Kind, id)
+	}
+	if !finished(j) {
+		return newJob(j), api.Errorf(api.Code_OUTCOME_UNKNOWN, "the cancel is recorded, but the work is not undone yet. %s", j.StallNote())
+	}
 	return newJob(j), nil
 }
 
-// decideJob sends a decision, and returns the job once it has finished.
-func (db *DB) decideJob(ctx context.Context, id JobID, send func(context.Context, grpc.ClientConnInterface) (*api.Job, error)) (*api.Job, error) {
+func finished(j *api.Job) bool { return j.State.Finished() }
+
+// stuckUndoing allows for an outage that ends by itself, such as a node's restart.
+func stuckUndoing(j *api.Job) bool {
+	const patience = 45 * time.Second
+	p := j.Progress
+	return (p.GetPhase() == api.PhaseUndoing || strings.HasPrefix(p.GetPhase(), api.PhaseBlocked)) && time.Duration(p.GetStalledFor()) >= patience
+}
+
+// decideJob sends a decision, and returns the job once enough says so.
+func (db *DB) decideJob(ctx context.Context, id JobID, enough func(*api.Job) bool, send func(context.Context, grpc.ClientConnInterface) (*api.Job, error)) (*api.Job, error) {
 	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := send(ctx, conn)
 		return err
@@ -160,7 +185,7 @@ func (db *DB) decideJob(ctx context.Context, id JobID, send func(context.Context
 	if err != nil {
 		return nil, unknownIfUnanswered(id, err)
 	}
-	return db.awaitJob(ctx, id, nil, func(j *api.Job) bool { return j.State.Finished() })
+	return db.awaitJob(ctx, id, nil, enough)
 }
 
 func (db *DB) getJob(ctx context.Context, id JobID, wait bool) (j *api.Job, err error) {

@@ -3,7 +3,6 @@ package waybill
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -73,10 +72,6 @@ func (r *Reverted) count(w *wire.Write) {
 func (db *DB) revertByImport(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
 	spec := &api.ImportSpec{Revert: &api.ImportSpec_Revert{Keys: s.importKeys(), To: uint64(to)}}
 	result, err := db.runImport(ctx, spec, ImportOptions{}, nil)
-	// The span and the time have been read already, so only a node that does not know of reverts finds fault with the spec.
-	if api.HasCode(err, api.Code_INVALID) {
-		err = fmt.Errorf("%w (a node said: %s)", api.ErrNoRevertJobs(), err.Error())
-	}
 	return Reverted{Puts: int(result.Rows), Deletes: int(result.Deleted), Timestamp: result.Timestamp}, revertError(err, to)
 }
 

@@ -36,6 +36,9 @@ const (
 // PhaseAwaitingInput is that of an import whose streamed input was lost. Its caller should send it again, to the job's node.
 const PhaseAwaitingInput = "waiting for its input"
 
+// PhaseUndoing is that of any job that has failed or was cancelled, until its work is undone.
+const PhaseUndoing = "undoing"
+
 // PhaseBlocked starts the phase of an import or a restore whose decision waits for an operator. The reason follows.
 const PhaseBlocked = "blocked: "
 
@@ -54,6 +57,19 @@ func (j *Job) CheckKind(kind string) error {
 		return Errorf(Code_REFUSED, "job %d is of kind %s, not %s", j.Id, j.Kind, kind)
 	}
 	return nil
+}
+
+// StallNote says where and why a job stands still.
+func (j *Job) StallNote() string {
+	p := j.Progress
+	note := fmt.Sprintf("Job %d (%s) on node %d has made no progress for %s", j.Id, j.Kind, j.Node, time.Duration(p.GetStalledFor()).Round(time.Second))
+	if p.GetPhase() != "" {
+		note += fmt.Sprintf(", at the step %q", p.Phase)
+	}
+	if p.GetLastError() != nil {
+		note += ": " + p.LastError.Message
+	}
+	return note + "."
 }
 
 // ParkedNote tells an operator what to do about a parked job.

@@ -100,7 +100,9 @@ type Job struct {
 	// until it is cancelled, which tries it again.
 	Parked bool `protobuf:"varint,11,opt,name=parked,proto3" json:"parked,omitempty"`
 	// The name in the certificate that started the job or set its purge schedule, if there was one.
-	Author        string `protobuf:"bytes,12,opt,name=author,proto3" json:"author,omitempty"`
+	Author string `protobuf:"bytes,12,opt,name=author,proto3" json:"author,omitempty"`
+	// It is known to be too late to cancel the job.
+	TookEffect    bool `protobuf:"varint,13,opt,name=took_effect,json=tookEffect,proto3" json:"took_effect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Job) GetAuthor() string {
 	return ""
 }
 
+func (x *Job) GetTookEffect() bool {
+	if x != nil {
+		return x.TookEffect
+	}
+	return false
+}
+
 // Progress says how far a running job has come.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +236,11 @@ type Progress struct {
 	// Zero if unknown.
 	Total uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
 	// What done and total count, such as "rows" or "bytes".
-	Unit          string `protobuf:"bytes,4,opt,name=unit,proto3" json:"unit,omitempty"`
+	Unit string `protobuf:"bytes,4,opt,name=unit,proto3" json:"unit,omitempty"`
+	// For how many nanoseconds the job has stood still, once that is long enough to mention.
+	StalledFor int64 `protobuf:"varint,5,opt,name=stalled_for,json=stalledFor,proto3" json:"stalled_for,omitempty"`
+	// What its attempts keep failing with meanwhile, if they do.
+	LastError     *Error `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +301,20 @@ func (x *Progress) GetUnit() string {
 		return x.Unit
 	}
 	return ""
+}
+
+func (x *Progress) GetStalledFor() int64 {
+	if x != nil {
+		return x.StalledFor
+	}
+	return 0
+}
+
+func (x *Progress) GetLastError() *Error {
+	if x != nil {
+		return x.LastError
+	}
+	return nil
 }
 
 type ListJobsRequest struct {
@@ -428,7 +455,7 @@ var File_api_job_proto protoreflect.FileDescriptor
 const file_api_job_proto_rawDesc = "" +
 	"\n" +
 	"\rapi/job.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\"\xaf\x03\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\"\xd0\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12+\n" +
@@ -442,19 +469,25 @@ const file_api_job_proto_rawDesc = "" +
 	"\x05error\x18\n" +
 	" \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x16\n" +
 	"\x06parked\x18\v \x01(\bR\x06parked\x12\x16\n" +
-	"\x06author\x18\f \x01(\tR\x06author\"H\n" +
+	"\x06author\x18\f \x01(\tR\x06author\x12\x1f\n" +
+	"\vtook_effect\x18\r \x01(\bR\n" +
+	"tookEffect\"H\n" +
 	"\x05State\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\r\n" +
 	"\tSUCCEEDED\x10\x02\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x03\x12\r\n" +
-	"\tCANCELLED\x10\x04\"^\n" +
+	"\tCANCELLED\x10\x04\"\xb1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\tR\x05phase\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x12\n" +
-	"\x04unit\x18\x04 \x01(\tR\x04unit\"\x11\n" +
+	"\x04unit\x18\x04 \x01(\tR\x04unit\x12\x1f\n" +
+	"\vstalled_for\x18\x05 \x01(\x03R\n" +
+	"stalledFor\x120\n" +
+	"\n" +
+	"last_error\x18\x06 \x01(\v2\x11.waybill.v1.ErrorR\tlastError\"\x11\n" +
 	"\x0fListJobsRequest\"3\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -493,17 +526,18 @@ var file_api_job_proto_depIdxs = []int32{
 	0, // 0: waybill.v1.Job.state:type_name -> waybill.v1.Job.State
 	2, // 1: waybill.v1.Job.progress:type_name -> waybill.v1.Progress
 	6, // 2: waybill.v1.Job.error:type_name -> waybill.v1.Error
-	3, // 3: waybill.v1.Jobs.ListJobs:input_type -> waybill.v1.ListJobsRequest
-	4, // 4: waybill.v1.Jobs.GetJob:input_type -> waybill.v1.GetJobRequest
-	5, // 5: waybill.v1.Jobs.CancelJob:input_type -> waybill.v1.CancelJobRequest
-	1, // 6: waybill.v1.Jobs.ListJobs:output_type -> waybill.v1.Job
-	1, // 7: waybill.v1.Jobs.GetJob:output_type -> waybill.v1.Job
-	1, // 8: waybill.v1.Jobs.CancelJob:output_type -> waybill.v1.Job
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: waybill.v1.Progress.last_error:type_name -> waybill.v1.Error
+	3, // 4: waybill.v1.Jobs.ListJobs:input_type -> waybill.v1.ListJobsRequest
+	4, // 5: waybill.v1.Jobs.GetJob:input_type -> waybill.v1.GetJobRequest
+	5, // 6: waybill.v1.Jobs.CancelJob:input_type -> waybill.v1.CancelJobRequest
+	1, // 7: waybill.v1.Jobs.ListJobs:output_type -> waybill.v1.Job
+	1, // 8: waybill.v1.Jobs.GetJob:output_type -> waybill.v1.Job
+	1, // 9: waybill.v1.Jobs.CancelJob:output_type -> waybill.v1.Job
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_job_proto_init() }

@@ -27,7 +27,9 @@ type TryStorageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Reading is not enough.
-	Write         bool `protobuf:"varint,2,opt,name=write,proto3" json:"write,omitempty"`
+	Write bool `protobuf:"varint,2,opt,name=write,proto3" json:"write,omitempty"`
+	// A file that the caller has failed to read, if it knows of one.
+	File          string `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *TryStorageRequest) GetWrite() bool {
 		return x.Write
 	}
 	return false
+}
+
+func (x *TryStorageRequest) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
 }
 
 type TryStorageResponse struct {
@@ -1422,10 +1431,11 @@ var File_api_wire_backup_proto protoreflect.FileDescriptor
 
 const file_api_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\x1a\x16api/wire/standby.proto\";\n" +
+	"\x15api/wire/backup.proto\x12\fwaybill.wire\x1a\x10api/backup.proto\x1a\x17api/chainpb/chain.proto\x1a\rapi/job.proto\x1a\x16api/wire/standby.proto\"O\n" +
 	"\x11TryStorageRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
-	"\x05write\x18\x02 \x01(\bR\x05write\"\x14\n" +
+	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\tR\x04file\"\x14\n" +
 	"\x12TryStorageResponse\"\xf5\x01\n" +
 	"\x12ExportSpansRequest\x12\x18\n" +
 	"\aauthors\x18\x1e \x01(\bR\aauthors\x12\x10\n" +

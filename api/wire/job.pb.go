@@ -801,7 +801,9 @@ type JobRoster_Claim struct {
 	// From this time on any node may adopt the job, unless its owner's row says otherwise.
 	Due uint64 `protobuf:"fixed64,5,opt,name=due,proto3" json:"due,omitempty"`
 	// The owner should interrupt the job, which was cancelled.
-	Interrupt     bool `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
+	Interrupt bool `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
+	// The node that a job was passed to. The others leave it to that one for a while.
+	Heir          uint32 `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (x *JobRoster_Claim) GetInterrupt() bool {
 		return x.Interrupt
 	}
 	return false
+}
+
+func (x *JobRoster_Claim) GetHeir() uint32 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
 }
 
 type JobOwner_Running struct {
@@ -961,17 +970,18 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
 	"\x05token\x18\b \x01(\x06R\x05token\x12\x1f\n" +
 	"\vowners_lost\x18\t \x01(\rR\n" +
-	"ownersLost\"\xec\x01\n" +
+	"ownersLost\"\x80\x02\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\x8d\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xa1\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
-	"\tinterrupt\x18\x06 \x01(\bR\tinterruptJ\x04\b\a\x10\b\"\xe8\x01\n" +
+	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x12\x12\n" +
+	"\x04heir\x18\b \x01(\rR\x04heirJ\x04\b\a\x10\b\"\xe8\x01\n" +
 	"\bJobOwner\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x06R\arenewed\x128\n" +

@@ -106,6 +106,7 @@ func (m *JobRoster_Claim) CloneVT() *JobRoster_Claim {
 	r.Node = m.Node
 	r.Due = m.Due
 	r.Interrupt = m.Interrupt
+	r.Heir = m.Heir
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -578,6 +579,11 @@ func (m *JobRoster_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Heir != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Heir))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Interrupt {
 		i--
@@ -1296,6 +1302,9 @@ func (m *JobRoster_Claim) SizeVT() (n int) {
 	}
 	if m.Interrupt {
 		n += 2
+	}
+	if m.Heir != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Heir))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2063,6 +2072,25 @@ func (m *JobRoster_Claim) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Interrupt = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heir", wireType)
+			}
+			m.Heir = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3858,6 +3886,25 @@ func (m *JobRoster_Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Interrupt = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heir", wireType)
+			}
+			m.Heir = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

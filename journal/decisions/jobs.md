@@ -39,6 +39,14 @@ If the tables themselves were away, all claims lapse together. So a node that se
 An heir needs the input again if it was streamed to the owner, so such a claim lasts 20 s. The caller then sends it to the same job
 ([bug 1301](../bugs/1301-abort-ran-again.md)). For a pipe it keeps the rows in a temporary file. Handing the sorted rows to a peer at SIGTERM would not have moved the stream, nor helped with a crash.
 
+## Jobs that stand still
+
+A claim shows that a node lives, not that its job moves. So the manager puts a watcher in each job's context, which the layers that retry tell of their failures. Ten seconds of failures are a problem in `status`.
+Only getting further than before in some step ends that, or a retry that succeeds, so a job that keeps starting over cannot look busy.
+
+Silence alone is a note. A job may be waiting for a slow pipe or for its turn, and scripts stop at an unhealthy cluster. Nor does silence move a job: its next owner would wait for the same range or server.
+A job moves when another node is seen to succeed where its owner fails.
+
 ## Whose clock
 
 Claims were first timed by each node's own clock. The fault suite moved one node's clock an hour ahead. That node saw

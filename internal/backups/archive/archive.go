@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 var (
@@ -57,6 +58,9 @@ func create(ctx context.Context, store blob.Store, name string, file []byte) (st
 				break
 			}
 			return nil, fmt.Errorf("storing %s: %w", name, err)
+		}
+		if api.HasCode(err, api.Code_UNAVAILABLE) {
+			ctx = retry.WithPatience(ctx, 0) // The write has spent it.
 		}
 		if stored, _ = get(ctx, store, name); stored != nil {
 			if bytes.Equal(stored, file) {

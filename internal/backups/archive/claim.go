@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 // A server that looks for the name and then writes lets several racers win in most rounds.
@@ -90,10 +91,16 @@ func SameFiles(ctx context.Context, a, b blob.Store) bool {
 	return err == nil
 }
 
-// Try fails unless this process can read under a URL and, if asked, write there.
-func Try(ctx context.Context, store blob.Store, write bool) error {
-	if _, err := get(ctx, store, chain.OwnerName); err != nil || !write {
-		return err
+// Try fails unless this process can read under a URL, and a file there if one is named, and, if asked, write there.
+func Try(ctx context.Context, store blob.Store, file string, write bool) error {
+	// An object that does not exist is looked for on each of the URL's servers.
+	for _, name := range []string{cmp.Or(file, chain.OwnerName), chain.DataPrefix(0) + "absent.pack"} {
+		if _, err := get(ctx, store, name); err != nil {
+			return err
+		}
+	}
+	if !write {
+		return nil
 	}
 	name := probeName()
 	err := store.Put(ctx, name, []byte{0})
@@ -120,7 +127,7 @@ func raceWrites(ctx context.Context, store blob.Store) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		_ = store.Delete(ctx, name) // Credentials that cannot delete are enough for backups.
+		_ = store.Delete(retry.Optional(ctx), name) // Credentials that cannot delete are enough for backups.
 		if winners.Load() > 1 {
 			return errNotAtomic()
 		}

@@ -130,5 +130,14 @@ func (e encrypted) Get(ctx context.Context, name string) ([]byte, error) {
 			return data, nil
 		}
 	}
-	return nil, errNoKey("the file that %s names lacks the one whose SHA-256 starts with %x", keyFileVariable, body[:keyIDBytes])
+	return nil, lockedError{errNoKey("the file that %s names lacks the one whose SHA-256 starts with %x", keyFileVariable, body[:keyIDBytes]), name}
 }
+
+// lockedError names a file whose key this process lacks, so that a job can look for a node that has it.
+type lockedError struct {
+	error
+	name string
+}
+
+func (e lockedError) Unwrap() error { return e.error }
+func (e lockedError) File() string  { return e.name }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -49,6 +50,7 @@ func TraceFlaws(ctx context.Context, store blob.Store, number uint32, failure er
 	if !ok {
 		return
 	}
+	ctx = retry.Optional(ctx)
 	catalog, _ := LoadFrom(ctx, store, number)
 	c := catalog.Find(number)
 	if c == nil {

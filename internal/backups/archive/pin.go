@@ -17,13 +17,15 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
 const (
 	// pinFor is how long a pin outlasts a cluster that has died.
-	pinFor      = time.Hour
-	renewEvery  = pinFor / 12
-	unpinWithin = 2 * time.Second
+	pinFor         = time.Hour
+	renewEvery     = pinFor / 12
+	unpinWithin    = 2 * time.Second
+	optionalWithin = 3 * time.Second
 )
 
 func pinName(job uint64) string { return fmt.Sprint(chain.PinsPrefix, job) }
@@ -38,9 +40,23 @@ func Pin(ctx context.Context, store blob.Store, job uint64, from chain.ID, now h
 	return pin(ctx, store, job, pinned{ID: from}, now)
 }
 
-// PinOnward is [Pin] for a standby, which will need all later chains too.
+// PinIfAllowed is [Pin] for a job that only reads, and goes on without a pin if the storage takes none.
+func PinIfAllowed(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
+	return pin(ctx, optionalWrites{store}, job, pinned{ID: from}, now)
+}
+
+// optionalWrites spends only a moment on each write.
+type optionalWrites struct{ blob.Store }
+
+func (s optionalWrites) Put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(retry.Optional(ctx), optionalWithin)
+	defer cancel()
+	return s.Store.Put(ctx, name, data)
+}
+
+// PinOnward is [PinIfAllowed] for a standby, which will need all later chains too.
 func PinOnward(ctx context.Context, store blob.Store, job uint64, from chain.ID, now hlc.Timestamp) (stop func(), err error) {
-	return pin(ctx, store, job, pinned{from, true}, now)
+	return pin(ctx, optionalWrites{store}, job, pinned{from, true}, now)
 }
 
 func pin(ctx context.Context, store blob.Store, job uint64, from pinned, now hlc.Timestamp) (stop func(), err error) {

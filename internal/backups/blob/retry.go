@@ -28,12 +28,20 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 	p := retry.Policy{First: firstPause, Max: lastPause, Patience: max(patience, retry.PatienceOf(ctx)), Budget: s.budget}
 	var transient bool
 	// A server that has never answered is more likely a mistake in the URL than an outage.
-	again := func(error) bool { return transient && (s.answered.Load() || time.Since(began) < patience) }
+	again := func(err error) bool {
+		if transient {
+			retry.WatcherOf(ctx).Failed(err)
+		}
+		return transient && (s.answered.Load() || time.Since(began) < patience)
+	}
 	return p.Do(ctx, again, func() error {
 		err := withCredentials(ctx, attempt)
 		reply, replied := errors.AsType[minio.ErrorResponse](err)
 		if err == nil || replied {
 			s.answered.Store(true)
+		}
+		if err == nil && transient {
+			retry.WatcherOf(ctx).Recovered()
 		}
 		if err == nil || errors.Is(err, ErrLocal) {
 			transient = false

@@ -24,6 +24,9 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ImportFormat.header_line": V6,
 	"waybill.v1.ImportFormat.keep_marks":  V6,
 	"waybill.v1.ImportSpec.revert":        V6,
+	"waybill.v1.Job.took_effect":          0, // Only the cluster fills in a job.
+	"waybill.v1.Progress.stalled_for":     0,
+	"waybill.v1.Progress.last_error":      0,
 	"waybill.v1.ImportSpec.Revert.keys":   V6,
 	"waybill.v1.ImportSpec.Revert.to":     V6,
 	"waybill.v1.ImportSpec.resends":       0,

@@ -34,8 +34,14 @@ func (c compactor) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
-	result, err := c.run(ctx, h, &req)
-	return result, PassOrFail(ctx, c.DB.Router(), &wire.TryStorageRequest{Url: req.Url, Write: true}, err)
+	return c.run(ctx, h, &req)
+}
+
+// Storage implements job.StorageUser.
+func (compactor) Storage(h *job.Handle) (*wire.TryStorageRequest, error) {
+	var req api.StartCompactionRequest
+	err := req.UnmarshalVT(h.Spec())
+	return &wire.TryStorageRequest{Url: req.Url, Write: true}, err
 }
 
 func (c compactor) run(ctx context.Context, h *job.Handle, req *api.StartCompactionRequest) ([]byte, error) {

@@ -35,8 +35,14 @@ func (e expirer) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err := req.UnmarshalVT(h.Spec()); err != nil {
 		return nil, err
 	}
-	result, err := e.run(ctx, h, &req)
-	return result, PassOrFail(ctx, e.DB.Router(), &wire.TryStorageRequest{Url: req.Url, Write: req.Apply}, err)
+	return e.run(ctx, h, &req)
+}
+
+// Storage implements job.StorageUser.
+func (expirer) Storage(h *job.Handle) (*wire.TryStorageRequest, error) {
+	var req api.StartExpiryRequest
+	err := req.UnmarshalVT(h.Spec())
+	return &wire.TryStorageRequest{Url: req.Url, Write: req.Apply}, err
 }
 
 func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryRequest) ([]byte, error) {

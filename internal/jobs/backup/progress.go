@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -83,7 +84,7 @@ func (p *progress) add(ctx context.Context, call *wire.ExportSpansResponse) uint
 	p.mu.Unlock()
 	if len(unsaved.Calls) > 0 {
 		// An error must not reach the dispatcher, which would export, and count, the spans again.
-		_ = p.store.Put(ctx, uniqueName(p.prefix), chain.Encode(&unsaved))
+		_ = p.store.Put(retry.Optional(ctx), uniqueName(p.prefix), chain.Encode(&unsaved))
 	}
 	return tiles
 }

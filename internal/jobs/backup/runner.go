@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	feedcursor "github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -72,25 +73,11 @@ func (r runner) open(ctx context.Context, h *job.Handle) (*run, error) {
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
-	var result []byte
 	run, err := r.open(ctx, h)
-	if err == nil {
-		result, err = r.backUp(ctx, run)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil || run == nil {
-		return result, err
-	}
-	err = PassOrFail(ctx, r.DB.Router(), &wire.TryStorageRequest{Url: run.req.Url, Write: true}, err)
-	if errors.Is(err, job.ErrPass) {
-		// The heir goes on from what was saved, as after a crash.
-		run.saved = &wire.BackupCheckpoint{}
-		if err := run.saved.UnmarshalVT(h.Checkpoint()); err != nil {
-			return nil, err
-		}
-		run.doWithout(r.DB.Router().Node().Self, err)
-		err = cmp.Or(run.save(ctx), err)
-	}
-	return nil, err
+	return r.backUp(ctx, run)
 }
 
 func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
@@ -300,6 +287,7 @@ func (r runner) Undo(lasting context.Context, h *job.Handle) error {
 
 // tidy deletes a job's pin and objects, except those of some writers. What it cannot delete costs only space.
 func (c Config) tidy(ctx context.Context, store blob.Store, id uint64, shelved bool, writers func() ([]string, error)) {
+	ctx = retry.Optional(ctx)
 	archive.Unpin(ctx, store, id)
 	folders := []string{chain.DataPrefix(id)}
 	if shelved {

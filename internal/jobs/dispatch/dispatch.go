@@ -165,11 +165,18 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 
 func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	var lastTry time.Time
+	watcher := retry.WatcherOf(ctx)
 	for failures := 1; ; failures++ {
 		store := r.choose(near)
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
-			err = task.Do(ctx, conn)
+			err = task.Do(retry.WithPatience(ctx, 0), conn) // The patience is spent here, where another node can be tried.
+		}
+		if err == nil {
+			watcher.Moved()
+			if failures > 1 {
+				watcher.Recovered()
+			}
 		}
 		denied := r.note(store, err)
 		if api.HasCode(err, api.Code_PERMISSION_DENIED) && ctx.Err() == nil {
@@ -188,6 +195,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 			return err
 		}
 		r.shun(store)
+		watcher.Failed(Blame(store, err))
 		probeMoved.Hit()
 		if !pauses.Wait(ctx, failures) {
 			return err

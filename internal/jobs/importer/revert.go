@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // revert stages what takes a span back to an earlier time. It keeps writers out before it looks for changes,
@@ -56,9 +55,6 @@ func (s *Service) checkRevert(ctx context.Context, spec *api.ImportSpec) error {
 		if err := checkKeys(revert.Keys); err != nil {
 			return err
 		}
-	}
-	if has, err := s.cfg.Has(ctx, protocol.RevertJobs); err != nil || !has {
-		return cmp.Or(err, api.ErrNoRevertJobs())
 	}
 	return s.checkPast(ctx, revert.To)
 }

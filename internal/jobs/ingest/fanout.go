@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -77,6 +78,7 @@ func (p *Protocol) tour(ctx context.Context, s span.Span, step *wire.ImportStep,
 			return err
 		}
 		sum.vote, sum.skipped = max(sum.vote, resp.Timestamp), sum.skipped+resp.Skipped
+		retry.WatcherOf(ctx).Moved()
 		if answered != nil {
 			answered(resp)
 		}

@@ -1,9 +1,11 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -11,12 +13,14 @@ import (
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
+// quitAfter is how long a [Quitter] goes on with a job that has taken effect and keeps failing.
+const quitAfter = 30 * time.Second
+
 // execution is one node's time as a job's owner.
 type execution struct {
 	*Handle
-	runner Runner
-	log    *slog.Logger
-	note   func(*api.Job, string)
+	log  *slog.Logger
+	note func(*api.Job, string)
 }
 
 // heed acts on the job's claim as it now stands in the roster.
@@ -35,6 +39,8 @@ func (h *Handle) heed(c *wire.JobRoster_Claim) {
 func (t execution) drive(ctx context.Context) {
 	defer t.disown()
 	t.log.Info("job running")
+	ctx = retry.Watch(ctx, t.tracker)
+	var firstFailure time.Time
 	for ctx.Err() == nil {
 		step := t.run
 		if t.record.Load().Job.Error != nil {
@@ -45,8 +51,11 @@ func (t execution) drive(ctx context.Context) {
 			err = t.change(ctx, (*state).park)
 		}
 		if err != nil && ctx.Err() == nil {
+			t.tracker.Failed(err)
 			t.log.Warn("job cannot finish yet", "error", err)
-			pace.Sleep(ctx, renewEvery)
+			if firstFailure = cmp.Or(firstFailure, time.Now()); time.Since(firstFailure) < quitAfter || !t.quit(ctx, err) {
+				pace.Sleep(ctx, renewEvery)
+			}
 		}
 		if job := t.record.Load().Job; job.Parked {
 			t.log.Error("job parked")
@@ -74,8 +83,9 @@ func (t execution) run(ctx context.Context) error {
 	if partial, ok := errors.AsType[partialError](err); ok {
 		return t.change(ctx, func(s *state) { s.endInPart(partial) })
 	}
-	if errors.Is(err, ErrPass) {
-		err = t.change(ctx, (*state).pass)
+	if pass, ok := errors.AsType[passError](err); ok {
+		t.log.Warn("job passed on", "to", pass.heir, "error", err)
+		err = t.change(ctx, func(s *state) { s.pass(pass.heir) })
 		if err == nil && t.Failure() == nil {
 			t.passed = true
 			t.disown()
@@ -102,13 +112,23 @@ func (t execution) runUntilInterrupted(ctx context.Context) (result []byte, err 
 	}
 	err = t.guarded(func() (err error) {
 		result, err = t.runner.Run(ctx, t.Handle)
-		return err
+		return t.PassOrFail(ctx, err)
 	})
 	return result, err
 }
 
+// quit reports whether it has ended a job that can be neither finished nor undone.
+func (t execution) quit(ctx context.Context, failure error) bool {
+	quitter, may := t.runner.(Quitter)
+	if !may || !t.Irrevocable() {
+		return false
+	}
+	partial, quits := errors.AsType[partialError](t.guarded(func() error { return quitter.Quit(ctx, t.Handle, failure) }))
+	return quits && t.change(ctx, func(s *state) { s.endInPart(partial) }) == nil
+}
+
 func (t execution) undo(ctx context.Context) error {
-	t.Report("undoing", 0, 0, "")
+	t.Report(api.PhaseUndoing, 0, 0, "")
 	switch err := t.guarded(func() error { return t.runner.Undo(ctx, t.Handle) }); {
 	case err == nil:
 		return t.change(ctx, (*state).undone)

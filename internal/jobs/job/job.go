@@ -35,8 +35,14 @@ type Runner interface {
 }
 
 // ErrTookEffect is how Undo says that it is too late. The job can then no longer be cancelled, and
-// Run is called until it succeeds.
+// Run is called until it succeeds, unless the runner is a [Quitter].
 var ErrTookEffect = errors.New("the job has taken effect")
+
+// Quitter is a Runner whose jobs may be left unfinished after they have taken effect.
+type Quitter interface {
+	// Quit is called once Run has kept failing for such a job. It returns a [Partial], or else is called again.
+	Quit(ctx context.Context, h *Handle, failure error) error
+}
 
 type holdError struct{ limit time.Duration }
 
@@ -73,6 +79,7 @@ type Request struct {
 // Handle is a runner's access to its job, for as long as this node owns it.
 type Handle struct {
 	table     *table
+	runner    Runner
 	id, token uint64
 	inherited bool
 	passed    bool
@@ -80,8 +87,7 @@ type Handle struct {
 	interrupt chan struct{}
 	disown    context.CancelFunc
 	record    atomic.Pointer[wire.JobRecord]
-	progress  atomic.Pointer[api.Progress]
-	blocked   atomic.Pointer[api.Progress]
+	tracker   *tracker
 	soleCopy  atomic.Bool
 	renewNow  chan<- struct{}
 }
@@ -117,20 +123,6 @@ func (h *Handle) Save(ctx context.Context, checkpoint []byte) error {
 
 func (h *Handle) save(ctx context.Context, checkpoint []byte, steady bool) error {
 	return h.persist(ctx, func() (*wire.JobRecord, error) { return h.table.save(ctx, h.id, h.token, checkpoint, steady) })
-}
-
-// Report notes how far the job has come. Users see it within a second. It is safe for concurrent use.
-func (h *Handle) Report(phase string, done, total uint64, unit string) {
-	h.progress.Store(&api.Progress{Phase: phase, Done: done, Total: total, Unit: unit})
-}
-
-// SetBlocked says why the job cannot go on until an operator acts, or that it can. Users see that in place of its progress.
-func (h *Handle) SetBlocked(why error) {
-	var progress *api.Progress
-	if why != nil {
-		progress = &api.Progress{Phase: api.PhaseBlocked + printable(why.Error())}
-	}
-	h.blocked.Store(progress)
 }
 
 // SetSoleCopy says whether the job needs something that only this process has. While it does, no other node could

@@ -192,11 +192,11 @@ func (m *Manager) launch(s *state) {
 		return
 	}
 	ctx, disown := context.WithCancel(m.ctx)
-	h := &Handle{table: m.table, id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown, renewNow: m.renewNow}
+	h := &Handle{table: m.table, runner: runner, tracker: newTracker(), id: s.claim.Job, token: s.claim.Token, interrupt: make(chan struct{}, 1), disown: disown, renewNow: m.renewNow}
 	h.inherited, h.since = s.record.Job.Created != s.now, time.Now()
 	h.record.Store(s.record)
 	m.owned[h.token] = h
-	t := execution{h, runner, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind), m.note}
+	t := execution{h, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind), m.note}
 	m.tasks.Go(func() {
 		t.drive(ctx)
 		defer m.acquit(h)

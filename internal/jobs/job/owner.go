@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -45,6 +44,8 @@ func lapsesAt(c *wire.JobRoster_Claim, row *wire.JobOwner, heir uint32) hlc.Time
 	switch running := runningIn(row, c); {
 	case c.Token == 0 && heir == c.Node: // It has passed the job on.
 		return hlc.Add(c.Due, soleCopyClaimFor)
+	case c.Token == 0 && c.Heir != 0 && heir != c.Heir:
+		return hlc.Add(c.Due, heirsTurn)
 	case running == nil:
 		return c.Due
 	case running.SoleCopy && heir != c.Node: // A node that has restarted knows that the copy is gone.
@@ -106,7 +107,7 @@ func (m *Manager) running() (running []*wire.JobOwner_Running) {
 		running = append(running, &wire.JobOwner_Running{Token: token})
 	}
 	for token, h := range m.owned {
-		running = append(running, &wire.JobOwner_Running{Token: token, Progress: cmp.Or(h.blocked.Load(), h.progress.Load()), SoleCopy: h.soleCopy.Load()})
+		running = append(running, &wire.JobOwner_Running{Token: token, Progress: h.tracker.progress(), SoleCopy: h.soleCopy.Load()})
 	}
 	return running
 }

@@ -49,9 +49,10 @@ func (s *state) loseOwner() {
 	}
 }
 
-// Survived clears the count of lost owners. A job that never ends calls it after a whole round of its work: if that work
+// Survived counts as progress, and clears the count of lost owners. A job that never ends calls it after a whole round of its work: if that work
 // had ended the earlier owners, it would have ended this one too.
 func (h *Handle) Survived(ctx context.Context) error {
+	h.tracker.endRound()
 	if h.record.Load().OwnersLost == 0 {
 		return nil
 	}

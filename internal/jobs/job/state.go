@@ -44,7 +44,7 @@ func (s *state) submit(req Request, by owner) error {
 
 func (s *state) take(by owner) {
 	s.record.Job.State = api.Job_RUNNING
-	s.claim.Node, s.claim.Token, s.claim.Due = by.node, by.token, hlc.Add(s.now, claimFor)
+	s.claim.Node, s.claim.Token, s.claim.Due, s.claim.Heir = by.node, by.token, hlc.Add(s.now, claimFor), 0
 }
 
 func (s *state) held() bool { return s.record.Job.State == api.Job_HELD }
@@ -155,7 +155,7 @@ func (s *state) finish(as api.Job_State, result []byte) {
 // view returns the job as users see it, but for its progress.
 func (s *state) view() *api.Job {
 	job := s.record.Job.CloneVT()
-	job.Node = s.claim.GetNode()
+	job.Node, job.TookEffect = s.claim.GetNode(), s.record.Irrevocable
 	return job
 }
 

@@ -104,7 +104,7 @@ func (r *run) pin(ctx context.Context, store blob.Store, from chain.ID) (stopRen
 	if err != nil {
 		return nil, nil, err
 	}
-	stopRenewing, err = archive.Pin(ctx, store, r.handle.ID(), from, now)
+	stopRenewing, err = archive.PinIfAllowed(ctx, store, r.handle.ID(), from, now)
 	if api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_ALREADY_EXISTS) {
 		tooLate = err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -48,7 +47,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			ingest = run.recount
 		}
 		if err := ingest(ctx); err != nil {
-			return nil, backup.PassOrFail(ctx, r.DB.Router(), &wire.TryStorageRequest{Url: run.req.Url}, err)
+			return nil, err
 		}
 	}
 	r.unpin(ctx, h)
@@ -75,6 +74,13 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		}
 	}
 	return result.MarshalVT()
+}
+
+// Storage implements job.StorageUser.
+func (runner) Storage(h *job.Handle) (*wire.TryStorageRequest, error) {
+	var req api.StartRestoreRequest
+	err := req.UnmarshalVT(h.Spec())
+	return &wire.TryStorageRequest{Url: req.Url}, err
 }
 
 // Retire implements job.Retirer.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -27,6 +28,8 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// retryAfter spaces its tries after a failure.
 	retryAfter = 2 * time.Second
+	// stretchPatience is how long one of those waits out an outage. The next goes on from its checkpoint, so little is lost.
+	stretchPatience = 10 * time.Second
 )
 
 var (
@@ -85,6 +88,13 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
+}
+
+// Storage implements job.StorageUser.
+func (standbyRunner) Storage(h *job.Handle) (*wire.TryStorageRequest, error) {
+	var req api.StartStandbyRequest
+	err := req.UnmarshalVT(h.Spec())
+	return &wire.TryStorageRequest{Url: req.Url}, err
 }
 
 // Undo gives the ranges back if none has a version yet.
@@ -162,11 +172,11 @@ func (s *standby) heed(ctx context.Context) error {
 	order, err := s.pendingOrder(ctx)
 	var decided bool
 	if err == nil {
-		err = s.unlessOrdered(ctx, order, func(ctx context.Context) (err error) {
+		err = s.unlessOrdered(retry.WithPatience(ctx, stretchPatience), order, func(ctx context.Context) (err error) {
 			if order != nil {
 				decided, err = s.approach(ctx, order)
 			} else {
-				err = s.keepUp(ctx)
+				err = s.handle.PassOrFail(ctx, s.keepUp(ctx))
 			}
 			return err
 		})
@@ -174,7 +184,7 @@ func (s *standby) heed(ctx context.Context) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case errors.Is(err, errPromoted):
+	case errors.Is(err, errPromoted), job.Passes(err):
 		return err
 	case errors.Is(err, errOrdered):
 		return nil
@@ -242,7 +252,9 @@ func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest
 	}
 	// The order was read before the catalog is, so this end has every link that was published by then.
 	moved, err := s.advance(ctx)
-	if err != nil {
+	if err = s.handle.PassOrFail(ctx, err); job.Passes(err) {
+		return false, err
+	} else if err != nil {
 		return false, api.Errorf(api.Code_REFUSED, "the backup cannot be applied to its end: %v. To take over without the rest, use --as-applied", err)
 	}
 	if moved || len(order.Expect) == 0 {
@@ -267,6 +279,9 @@ func (s *standby) refuse(ctx context.Context, order *api.PromoteStandbyRequest, 
 
 // note keeps the outcome of the last try for users to see. It also saves now and then, which shows that the job ends no nodes.
 func (s *standby) note(ctx context.Context, failure error) error {
+	if failure != nil {
+		retry.WatcherOf(ctx).Failed(failure)
+	}
 	problem := storable(failure)
 	if problem.GetMessage() == s.saved.Standby.Problem.GetMessage() && time.Since(s.savedAt) < time.Minute {
 		return nil

@@ -245,13 +245,17 @@ func (f findings) judgeJobs(r report) {
 	}
 	for _, j := range f.jobs {
 		switch why, blocked := strings.CutPrefix(j.Progress.GetPhase(), api.PhaseBlocked); {
-		case j.Id == f.standby.GetJob():
+		case j.Id == f.standby.GetJob() && (f.standby.Problem != nil || j.Progress.GetStalledFor() == 0):
 		case blocked:
 			r.problem("Job %d (%s) holds up its keys and all backups: %s.", j.Id, j.Kind, why)
 		case j.State == api.Job_HELD:
 			r.note("Import %d is undecided: %s. Run 'waybill import commit %[1]d' or 'waybill import abort %[1]d'.", j.Id, j.Description)
 		case j.Parked:
 			r.note("%s", j.ParkedNote())
+		case j.Progress.GetLastError() != nil:
+			r.problem("%s", j.StallNote())
+		case j.Progress.GetStalledFor() > 0: // It may only be waiting for its turn, or be at a long step.
+			r.note("%s", j.StallNote())
 		default:
 			r.note("Job %d (%s) is running.", j.Id, j.Kind)
 		}

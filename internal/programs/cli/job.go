@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -124,10 +125,20 @@ func jobObject(j waybill.Job) apijson.Object {
 	if p := j.Progress; p.Phase != "" {
 		o = o.With("progress", apijson.Object{}.With("step", p.Phase).With("done", p.Done).With("total", p.Total).With("unit", p.Unit))
 	}
+	if p := j.Progress; p.StalledFor > 0 {
+		o = o.With("stalled_seconds", int(p.StalledFor.Seconds()))
+	}
+	if p := j.Progress; p.LastErr != nil {
+		o = o.With("last_error", jobError(p.LastErr))
+	}
 	if j.Err != nil {
-		o = o.With("error", apijson.Object{}.With("code", api.AsError(j.Err).Code.Name()).With("message", j.Err.Error()))
+		o = o.With("error", jobError(j.Err))
 	}
 	return o
+}
+
+func jobError(err error) apijson.Object {
+	return apijson.Object{}.With("code", api.AsError(err).Code.Name()).With("message", err.Error())
 }
 
 func (a *app) printJob(j waybill.Job) error {
@@ -150,6 +161,12 @@ func (a *app) printJob(j waybill.Job) error {
 		text += fmt.Sprintf("\nprogress  %s, %d %s", p.Phase, p.Done, p.Unit)
 	case p.Phase != "":
 		text += "\nprogress  " + p.Phase
+	}
+	if p := j.Progress; p.StalledFor > 0 {
+		text += fmt.Sprintf("\nstalled   for %s", p.StalledFor.Round(time.Second))
+	}
+	if p := j.Progress; p.LastErr != nil {
+		text += ": " + p.LastErr.Error()
 	}
 	if j.Err != nil {
 		text += "\nerror     " + j.Err.Error()

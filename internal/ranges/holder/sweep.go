@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -48,6 +49,11 @@ func (h *importer) sweep(c *Call) Wait {
 		options.StoredAbove, options.OnlyAbove = imp.Opened, true
 	}
 	left, err := h.env.Engine.Leftovers(r.span, options)
+	if api.HasCode(err, api.Code_DAMAGED) && !options.OnlyAbove {
+		// The older rows are read only to be measured, and no sound copy of them may ever come.
+		options.OnlyAbove = true
+		left, err = h.env.Engine.Leftovers(r.span, options)
+	}
 	if err == nil && h.noteSearched(imp.Id, left.Searched) {
 		return h.finish(c, r, &wire.Response{AmongLive: true, Resume: req.Key}, nil)
 	}

@@ -44,6 +44,8 @@ type Input struct {
 	Name  string
 	// Emit takes over each batch. It may be called from several goroutines, and not in line order.
 	Emit func(*api.ImportRows) error
+	// MayBeCut says that the input is a pipe, and that nobody will say whether its producer finished.
+	MayBeCut bool
 
 	// converted says that the file is not in UTF-8.
 	converted bool
@@ -157,7 +159,8 @@ func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reade
 	} else if string(mark) == byteOrderMark {
 		_, _ = marked.Discard(len(mark)) // It is in the buffer.
 	}
-	text, head, err := withLineFeeds(decoded)
+	end := &ending{Reader: decoded}
+	text, head, err := withLineFeeds(end)
 	if err != nil {
 		return in.readError(err)
 	}
@@ -180,7 +183,10 @@ func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reade
 	if _, err := text.Discard(h.end); err != nil {
 		return in.readError(err)
 	}
-	return readCSV(in, text, h, f.mapping)
+	if err := readCSV(in, text, h, f.mapping); err != nil {
+		return err
+	}
+	return end.check(in)
 }
 
 // converts reports whether a file is in another encoding than UTF-8. Its byte-order mark decides, if it has one.
