@@ -44,16 +44,33 @@ func startRun(t *testing.T, binary string, port, seed int) *run {
 	r.db, err = r.Open(ctx)
 	require.NoError(t, err)
 	t.Cleanup(func() { r.db.Close() })
-	nodes := slices.Clone(r.Nodes)
-	r.dice.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	r.lost, r.survivors, r.choice = nodes[:2:2], nodes[2:], choices[r.dice.IntN(2)]
+	r.choice = choices[r.dice.IntN(2)]
 	for _, prefix := range prefixes {
 		require.NoError(t, r.db.Split(ctx, []byte{byte(prefix)}))
 	}
 	r.await("status")
+	r.chooseLost()
 	r.load = startLoad(t, r.db)
 	r.awaitWrites()
 	return r
+}
+
+// chooseLost takes two nodes that share a range, so that their loss matters.
+func (r *run) chooseLost() {
+	var ranges []waybill.Range
+	for found, err := range r.db.Ranges(r.ctx, waybill.Span{}) {
+		require.NoError(r.t, err)
+		ranges = append(ranges, found)
+	}
+	replicas := ranges[r.dice.IntN(len(ranges))].Replicas
+	r.dice.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	for _, i := range r.dice.Perm(len(r.Nodes)) {
+		if n := r.Nodes[i]; slices.Contains(replicas[:2], n.ID) {
+			r.lost = append(r.lost, n)
+		} else {
+			r.survivors = append(r.survivors, n)
+		}
+	}
 }
 
 func (r *run) command(args ...string) *exec.Cmd {

@@ -43,7 +43,7 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 
 // ID is the same for two plans only if they come from the same surveys, lost nodes and choice. It is never zero.
 func (p *Plan) ID() uint64 {
-	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.order()}))
+	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.reverts, p.order()}))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
