@@ -39,6 +39,7 @@ func TestStandbyKeepsHistoryFromBeforeItsOwnLastCollection(t *testing.T) {
 			block := rows.Append(nil, rows.Entry{Key: Key(key(i)), Timestamp: second, Value: []byte(strings.Repeat("x", 2*c.Engine(1).SmallBytes()))})
 			take(wire.ImportStep_MIRROR, second, rows.Append(block, rows.Entry{Key: Key(key(i)), Timestamp: first, Value: []byte("first")}))
 		}
+		take(wire.ImportStep_COMPLETE, first, nil) // No other time from while the range was empty can be read (S11).
 		take(wire.ImportStep_COMPLETE, second, nil)
 		require.NoError(t, c.Engine(1).Settle())
 		require.Positive(t, c.Engine(1).Metrics().CompactedBytes)
