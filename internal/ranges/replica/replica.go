@@ -200,6 +200,9 @@ func (r *Replica) publish() {
 		leaving: r.election.leaving,
 		changed: make(chan struct{}),
 	}
+	if r.busy { // The state may be that of a freeze or a merge which has yet to take effect.
+		next.route.Range = r.Route().Range
+	}
 	if r.lead != nil && r.holderTerm == r.lead.Term {
 		next.holder = r.holder
 	}

@@ -160,7 +160,7 @@ func (r *Replica) applySlow(ctx context.Context, c *command.Command, state *comm
 			return err
 		}
 		if len(absorbed) != 1 || absorbed[0].id.Range != c.Absorb || absorbed[0].machine.State.FrozenFor == 0 {
-			return fmt.Errorf("range %d, which it takes over, is not here and frozen", c.Absorb)
+			return errNotFrozen // It has been removed since that was checked.
 		}
 		locals = append(locals, tombstones...)
 	}
