@@ -155,6 +155,11 @@ type request interface {
 }
 
 func (c Config) submit(ctx context.Context, kind, preposition string, req request) (*api.Job, error) {
+	return c.submitIf(ctx, kind, preposition, req, nil)
+}
+
+// submitIf is submit with the Decide of a [job.Request].
+func (c Config) submitIf(ctx context.Context, kind, preposition string, req request, decide func(*kv.Tx) error) (*api.Job, error) {
 	location, err := blob.ParseURL(req.GetUrl())
 	if err != nil {
 		return nil, err
@@ -163,7 +168,7 @@ func (c Config) submit(ctx context.Context, kind, preposition string, req reques
 	if err != nil {
 		return nil, err
 	}
-	return c.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec})
+	return c.Jobs.Submit(ctx, job.Request{ID: req.GetJob(), Kind: kind, Description: preposition + location.String(), Spec: spec, Decide: decide})
 }
 
 // ExportSpans implements wire.BackupWorkerServer.

@@ -7,8 +7,10 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
@@ -91,6 +93,22 @@ func (c Config) scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp)
 	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -keep), 1)}
 }
 
+// stillKeeps returns what fails unless a schedule is still there, and keeps as much as it did.
+func stillKeeps(seen *api.BackupSchedule) func(*kv.Tx) error {
+	return func(tx *kv.Tx) error {
+		location, err := blob.ParseURL(seen.Url)
+		if err != nil {
+			return err
+		}
+		_, found, err := findRow(tx, scheduleTable, location, false)
+		row, err := systable.Decode[wire.ScheduleRow](found, err, scheduleVersion)
+		if err == nil && row.GetSchedule().GetKeep() != seen.Keep {
+			return api.Errorf(api.Code_REFUSED, "the schedule has changed since its expiry was decided on")
+		}
+		return err
+	}
+}
+
 // startUpkeep submits the job that a row has decided on.
 func (s *Service) startUpkeep(ctx context.Context, row *wire.ScheduleRow, now hlc.Timestamp) (err error) {
 	switch j, req := row.Upkeep, s.cfg.scheduledExpiry(row.Schedule, now); {
@@ -99,7 +117,7 @@ func (s *Service) startUpkeep(ctx context.Context, row *wire.ScheduleRow, now hl
 		_, err = s.StartCompaction(ctx, &api.StartCompactionRequest{Job: j.Id, Url: row.Schedule.Url, JoinOnly: true})
 	case req != nil:
 		req.Job = j.Id
-		if _, err = s.StartExpiry(ctx, req); api.HasCode(err, api.Code_ID_REUSED) {
+		if _, err = s.cfg.submitIf(ctx, expiryKind, "of ", req, stillKeeps(row.Schedule)); api.HasCode(err, api.Code_ID_REUSED) {
 			return nil // Another node has submitted it, with its own time.
 		}
 	default:

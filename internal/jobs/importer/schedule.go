@@ -105,7 +105,7 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 		if schedule.Last == nil {
 			continue
 		}
-		// The node that decided on a job may not have submitted it.
+		// A job that was decided on may have been refused, as when too many are unfinished.
 		schedule.Last, err = s.cfg.Jobs.Get(ctx, schedule.Last.Id)
 		if err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
 			return nil, err
@@ -170,7 +170,7 @@ func isDue(s *api.PurgeSchedule, now hlc.Timestamp) bool {
 	case s.Suspended || s.Last != nil && !s.Last.State.Finished():
 		return false
 	case s.Last == nil:
-		pause = lookWithin // By then, whoever decided on a purge has given up submitting it.
+		pause = lookWithin // Its job was refused.
 	case s.Last.State == api.Job_FAILED:
 		pause = min(pause, retryAfter)
 	}
@@ -184,22 +184,25 @@ func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Ti
 	if steady <= hlc.Timestamp(age) {
 		return nil
 	}
-	id, won := api.NewJobID(), false
-	if _, err := s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
-		return editSchedule(tx, seen.Keys, func(stored *api.PurgeSchedule) *api.PurgeSchedule {
+	id := api.NewJobID()
+	decide := func(tx *kv.Tx) error {
+		var won bool
+		err := editSchedule(tx, seen.Keys, func(stored *api.PurgeSchedule) *api.PurgeSchedule {
 			won = stored != nil && stored.Since == seen.Since && stored.Started == seen.Started
 			if won {
 				stored.Started, stored.Last, stored.Failure = now, &api.Job{Id: id}, seen.Failure
 			}
 			return stored
 		})
-	}); err != nil || !won {
+		if err == nil && !won {
+			return api.Errorf(api.Code_REFUSED, "the schedule has changed, or another node has started its purge")
+		}
 		return err
 	}
 	spec := &api.ImportSpec{Purge: &api.ImportSpec_Purge{Keys: seen.Keys, Before: hlc.Add(steady, -age)}}
 	packed, err := spec.MarshalVT()
 	if err == nil {
-		_, err = s.cfg.Jobs.Submit(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "scheduled " + describe(spec), Spec: packed, Author: seen.Author})
+		_, err = s.cfg.Jobs.Submit(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "scheduled " + describe(spec), Spec: packed, Author: seen.Author, Decide: decide})
 	}
 	return err
 }

@@ -74,6 +74,9 @@ type Request struct {
 	Spec []byte
 	// Author is the caller, by default.
 	Author string
+	// Decide, if it is set, runs in the transaction that creates the job, which its error prevents. A node may be paused
+	// at any time, so only that transaction can tell that the job is still wanted.
+	Decide func(*kv.Tx) error
 }
 
 // Handle is a runner's access to its job, for as long as this node owns it.

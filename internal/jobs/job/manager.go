@@ -118,8 +118,13 @@ func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 	}
 	req.Author = cmp.Or(req.Author, auth.CallerOf(ctx).Name)
 	var isNew atomic.Bool
-	job, err := m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) error {
+	job, err := m.claim(ctx, req.ID, func(tx *kv.Tx, s *state, by owner) error {
 		isNew.Store(s.record == nil)
+		if s.record == nil && req.Decide != nil {
+			if err := req.Decide(tx); err != nil {
+				return err
+			}
+		}
 		return s.submit(req, by)
 	})
 	if err == nil && isNew.Load() {
