@@ -11,6 +11,6 @@ If two recoveries gave each other up, neither can be preferred: both nodes exit 
 
 **Cost.** Settings that only the lost nodes had heard of no longer come back with them.
 
-**Limit.** A node that joins the lost side after the abandonment is in no such list, and can still end the survivor's life. The stores can then be recovered from.
+**What that left** was a node that is in no such list: see [1564](1564-unknown-lost-node-was-believed.md).
 
 **Tests.** `TestRecoveryStandsThoughTheLostNodesAbandonItsSurvivor`, `TestNodesThatWereRecoveredWithoutEachOtherKeepTheirStores`, `TestRetiredStoreIsRecoveredFromOnlyIfNoOtherIs`.

@@ -8,6 +8,9 @@ import (
 
 // Stores that a recovery has given up may still run, and have an operator abandon the survivors. Were each side to believe
 // the other, no store would be left. So the recovery stands, and nothing that such a store says counts (R22).
+//
+// The survivors may never have heard of some of them. So the list of those that were given up marks a history: each survivor gets it
+// with its share, and each later store with its first table. A store that lacks it is from before.
 
 // Union returns the stores of both lists, in order.
 func Union(a, b []wire.StoreID) []wire.StoreID {
@@ -19,10 +22,23 @@ func Among(stores []wire.StoreID, store wire.StoreID) bool {
 	return slices.ContainsFunc(stores, func(s wire.StoreID) bool { return wire.NodeOf(s) == wire.NodeOf(store) && s >= store })
 }
 
-// Rival gives a store that a recovery here has given up, and whose own recovery has given this one up. It is meant for one receiver.
+func covers(stores, others []wire.StoreID) bool {
+	return !slices.ContainsFunc(others, func(other wire.StoreID) bool { return !Among(stores, other) })
+}
+
+// Rival gives a store that has been through a recovery without this one, which has been through another. It is meant for one receiver.
 func (t *Table) Rival() <-chan wire.StoreID { return t.rival }
 
-// Disowns reports whether news comes from a store that a recovery has given up.
+// Recall is Merge for what the store's own disk has kept.
+func (t *Table) Recall(saved *wire.Gossip) {
+	t.mu.Lock()
+	t.givenUp = Union(t.givenUp, saved.GivenUp)
+	saved.GivenUp = t.givenUp
+	t.mu.Unlock()
+	t.Merge(saved)
+}
+
+// Disowns reports whether news comes from a history that a recovery has given up.
 func (t *Table) Disowns(news *wire.Gossip) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -30,26 +46,24 @@ func (t *Table) Disowns(news *wire.Gossip) bool {
 }
 
 func (t *Table) disowns(news *wire.Gossip) bool {
-	// Only a program from before protocol 6 passes on nodes' own records without naming its store, and no survivor runs one.
-	earlier := news.GetFrom() == 0 && slices.ContainsFunc(news.GetMembers(), func(m *wire.Member) bool { return m.Version != 0 })
-	return Among(t.givenUp, news.GetFrom()) || earlier && len(t.givenUp) > 0
+	// The records that this node makes up for others have no version. A program from before protocol 6 does not name its store.
+	sent := news.GetFrom() != 0 || slices.ContainsFunc(news.GetMembers(), func(m *wire.Member) bool { return m.Version != 0 })
+	return Among(t.givenUp, news.GetFrom()) || sent && !covers(news.GetGivenUp(), t.givenUp)
 }
 
 // heeds acts on the recoveries that news tells of, and reports whether the rest of it counts.
 func (t *Table) heeds(news *wire.Gossip) bool {
-	switch disowned, ended := t.disowns(news), Among(news.GivenUp, t.self); {
-	case disowned && ended:
+	disowned, missed := t.disowns(news), !covers(t.givenUp, news.GivenUp)
+	switch {
+	case disowned && missed:
 		select {
 		case t.rival <- news.From:
 		default:
 		}
-	case ended:
+	case missed || Among(news.GivenUp, t.self):
 		t.retire()
-	case !disowned:
-		if !slices.Equal(t.givenUp, news.GivenUp) {
-			t.givenUp = Union(t.givenUp, news.GivenUp)
-		}
-		return true
+	default:
+		return !disowned
 	}
 	return false
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
@@ -70,6 +71,10 @@ func (p *Plan) shareOf(store wire.StoreID) *share.Share {
 		Generation: p.generation, LastNode: slices.Max(slices.Collect(maps.Keys(p.latest))), StandbyEnd: p.standbyEnd,
 	}
 	s.Order.Plan, s.Order.Serial = p.ID(), p.lastOrder().Serial+1
+	s.Order.GivenUp = member.Union(s.Lost, p.lastOrder().GivenUp)
+	for _, survey := range p.surveys {
+		s.Order.GivenUp = member.Union(s.Order.GivenUp, survey.GivenUp)
+	}
 	// A survey has a range before those that split from it.
 	for _, r := range p.surveys[store].Replicas {
 		if slices.ContainsFunc(p.Changes, func(c Change) bool { return c.From != nil && p.rootOf(c.From) == p.rootOf(r) }) {

@@ -75,6 +75,10 @@ func TestRecoveryDoesNotBeginBesideALostNodeThatRuns(t *testing.T) {
 	c.apply(c.planFor(2, 3), 0)
 	c.launch(1, 0)
 	c.awaitUnready(0, "though it was named in --lost")
+	c.Stop(1)
+	c.Crash(0)
+	c.Launch(0)
+	c.awaitUnready(0, "though it was named in --lost")
 
 	c.rescue(3)
 	require.Equal(t, "acknowledged", string(must(c.db.Get(c.ctx, key(1)))))

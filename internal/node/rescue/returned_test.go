@@ -137,3 +137,24 @@ func TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn(t *testing.T) 
 	row, err := c.KV(1).Get(ctx, k, 0)
 	require.Error(t, err, "it read %q", row.GetValue())
 }
+
+// R22: node 4 joined while the survivor was down, and knows that as decommissioned.
+func TestLostNodeThatNoSurvivorKnewIsNotBelieved(t *testing.T) {
+	c := start(t, 3)
+	c.awaitHealth()
+	c.Stop(0)
+	c.Restart(c.Add())
+	require.NoError(t, c.db.Decommission(c.ctx, 1, nil))
+	for i := range 4 {
+		c.Stop(3 - i)
+	}
+	c.apply(c.plan([]*rescue.Survey{c.survey(0)}, 2, 3), 0)
+	c.SetAlone(0)
+	c.Restart(0)
+	must(c.KV(0).Put(c.ctx, keys.User(key(1)), []byte("after")))
+
+	c.Launch(3)
+	c.awaitUnready(3, "waiting to rejoin")
+	require.NoError(t, c.Node(0).Ready())
+	require.Equal(t, "after", string(must(c.KV(0).Get(c.ctx, keys.User(key(1)), 0)).Value))
+}

@@ -38,8 +38,8 @@ type Survey struct {
 	ClusterVersion uint32
 	// ReceiptsFrom, unless zero, is a time before which its cluster may have run a release that stored no receipts.
 	ReceiptsFrom hlc.Timestamp `json:",string"`
-	// Members are all the stores that it knows of, and Removed those of decommissioned nodes.
-	Members, Removed []wire.StoreID
+	// Members are all the stores that it knows of, and Removed those of decommissioned nodes. Recoveries have given up those in GivenUp.
+	Members, Removed, GivenUp []wire.StoreID
 	// Addresses are where it last knew the members to be, by number.
 	Addresses map[uint32]string
 	Replicas  []*Replica
@@ -113,7 +113,7 @@ func take(store share.Store) (*Survey, error) {
 		return nil, err
 	}
 	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
-	s.ReceiptsFrom = store.Identity.ReceiptsFrom
+	s.ReceiptsFrom, s.GivenUp = store.Identity.ReceiptsFrom, known.GivenUp
 	if known.Policy.GetClusterVersion() < protocol.V5 {
 		s.ReceiptsFrom = hlc.Max
 	}

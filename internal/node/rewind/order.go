@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
@@ -24,6 +25,8 @@ type Order struct {
 	// Plan is the recovery's ID, and Serial is above that of each earlier one. Both are zero in an order from before protocol 6.
 	Plan   uint64 `json:",string"`
 	Serial uint32
+	// GivenUp are the stores that this recovery and the earlier ones have given up.
+	GivenUp []wire.StoreID `json:",omitempty"`
 	// To is the time to revert to, or zero to keep all that has survived.
 	To hlc.Timestamp `json:",string"`
 	// Doubt, unless zero, is the time after which a transaction may lack writes.

@@ -104,7 +104,8 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	}
 	inc.members = member.NewTable(identity.Cluster, &wire.Member{Store: identity.Store, Address: n.cfg.Advertise, Zone: n.cfg.Zone, Protocol: n.cfg.Protocol.Newest})
 	inc.members.Now, inc.members.Jumps = n.clock.Trusted, n.clock.Jumps
-	inc.members.Merge(saved)
+	saved.GivenUp = member.Union(saved.GivenUp, inc.recovery.Order().GivenUp) // The table's file may be lost.
+	inc.members.Recall(saved)
 	if inc.members.Removed(identity.Store) {
 		return nil, enrol.Decommissioned(wire.NodeOf(identity.Store))
 	}

@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,18 +25,22 @@ type muster struct {
 	self    wire.StoreID
 	share   *share.Share
 
+	// mu also guards the share's Refuted.
 	mu sync.Mutex
 	// present are the survivors that are known to have the plan.
 	present []wire.StoreID
 	// begun says that one of them has carried its share out.
 	begun bool
-	// obstacle is what the last round of calls met that waiting will not cure, if anything.
-	obstacle string
+	// dissenter is where the last round of calls met a survivor without the plan, if it did.
+	dissenter string
 }
 
 func (m *muster) roll() *wire.Roll {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.share.Refuted != "" {
+		return &wire.Roll{Cluster: m.cluster, From: m.self}
+	}
 	order := m.share.Order
 	return &wire.Roll{Cluster: m.cluster, From: m.self, Plan: order.Plan, Serial: order.Serial, Survivors: m.share.Survivors, Present: m.present}
 }
@@ -53,21 +57,24 @@ func (m *muster) hear(roll *wire.Roll) {
 
 // conclude takes in a round of answers, and reports whether the share may be carried out.
 func (m *muster) conclude(sightings []enrol.Sighting) bool {
-	var obstacle string
+	var running, dissenter string
 	for _, s := range sightings {
 		m.hear(s.GetRoll())
-		switch {
+		switch store := max(s.GetStore(), s.GetRoll().GetFrom()); {
 		case s.GetCluster() != m.cluster || s.Roll.GetPlan() == m.share.Order.Plan:
-		case member.Among(m.share.Lost, max(s.Store, s.Roll.GetFrom())):
-			obstacle = fmt.Sprintf("the node at %s is running with its disk, though it was named in --lost", s.Address)
-		case slices.Contains(m.share.Survivors, max(s.Store, s.Roll.GetFrom())):
-			obstacle = fmt.Sprintf("the node at %s has another plan, or none", s.Address)
+		case member.Among(m.share.Lost, store):
+			running = s.Address
+		case slices.Contains(m.share.Survivors, store):
+			dissenter = s.Address
 		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.obstacle = obstacle
-	return m.begun || obstacle == "" && slices.Equal(m.present, m.share.Survivors)
+	if m.begun {
+		return true
+	}
+	m.share.Refuted, m.dissenter = cmp.Or(m.share.Refuted, running), dissenter
+	return m.share.Refuted == "" && dissenter == "" && slices.Equal(m.present, m.share.Survivors)
 }
 
 func (m *muster) explain() error {
@@ -81,8 +88,11 @@ func (m *muster) explain() error {
 	}
 	switch plan := m.share.Order.Plan; {
 	case m.begun:
-	case m.obstacle != "":
-		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since %s: %s", plan, m.obstacle, planAgain)
+	case m.share.Refuted != "":
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since the node at %s has been running with its disk, though it was named in --lost: %s",
+			plan, m.share.Refuted, planAgain)
+	case m.dissenter != "":
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since the node at %s has another plan, or none: %s", plan, m.dissenter, planAgain)
 	case len(absent) > 0:
 		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x waits for node %s to start with the same plan: if that has none or cannot start, %s",
 			plan, listOf(absent), planAgain)
@@ -101,7 +111,13 @@ func (n *Node) beginMuster(identity *wire.Identity, own *share.Share) error {
 func (n *Node) awaitSurvivors(m *muster) error {
 	addresses := n.others(slices.Concat(n.contacts(), m.share.Addresses))
 	complain := rate.Sometimes{Interval: complainEvery}
-	for !m.conclude(enrol.Dial(n.cfg.dial).CallRoll(n.ctx, addresses, m.roll())) {
+	for saved := m.share.Refuted; !m.conclude(enrol.Dial(n.cfg.dial).CallRoll(n.ctx, addresses, m.roll())); saved = m.share.Refuted {
+		// That node's disk is still there when it stops, as it must for a new plan.
+		if saved != m.share.Refuted {
+			if err := n.withRoom(func() error { return m.share.Save(n.cfg.FS, n.dir.Store()) }); err != nil {
+				return err
+			}
+		}
 		complain.Do(func() { n.cfg.Logger.Warn(m.explain().Error()) })
 		select {
 		case <-n.ctx.Done():

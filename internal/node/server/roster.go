@@ -12,7 +12,7 @@ func (inc *incarnation) recallMembers(n *Node) error {
 	if err != nil {
 		return err
 	}
-	inc.members.Merge(roster)
+	inc.members.Recall(roster)
 	return n.checkMayRun(inc.identity, inc.members.Since(0))
 }
 

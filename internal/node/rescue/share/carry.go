@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/ranges/command"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -95,7 +96,7 @@ func (w work) shutOutLost() error {
 			known.Members[i] = &wire.Member{Store: next, Address: known.Members[i].Address, Zone: known.Members[i].Zone, LostKnowing: putBack}
 		}
 	}
-	known.Policy, known.GivenUp = member.WithVersion(known.Policy, w.Version), member.Union(known.GivenUp, w.Lost)
+	known.Policy, known.GivenUp = member.WithVersion(known.Policy, w.Version), member.Union(known.GivenUp, w.Order.GivenUp)
 	return member.Save(w.store.Disk, w.store.Members, known)
 }
 
@@ -148,6 +149,9 @@ func (w work) settle(r Spent) error {
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.LostUntil = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
 	w.StandbyEnd.End(&m)
+	if err := w.fenceUnreconciled(&m); err != nil {
+		return err
+	}
 	batch := w.store.Engine.NewBatch()
 	defer batch.Close()
 	if r.Kept {
@@ -166,6 +170,24 @@ func (w work) settle(r Spent) error {
 		return err
 	}
 	return w.removeOffcuts(r)
+}
+
+// fenceUnreconciled has a range refuse each import of whose last phase it has only a part. The job may have gone on as if
+// it had all, so its rows would show beneath later versions. It now counts as lacking them (I8).
+func (w work) fenceUnreconciled(m *command.Machine) error {
+	for _, imp := range m.State.Imports {
+		if imp.Phase != command.Import_CLOSED && !imp.Promised() {
+			continue
+		}
+		whole, err := holder.Reconciled(w.store.Engine, m.State, imp)
+		if err != nil {
+			return err
+		}
+		if !whole {
+			m.State = m.State.WithImport(imp.Id, func(imp *command.Import) { imp.Enter(command.Import_FENCED, m.Progress.Floor) })
+		}
+	}
+	return nil
 }
 
 // cutUp makes new ranges of some of a replica's keys.

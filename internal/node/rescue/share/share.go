@@ -28,6 +28,8 @@ type Share struct {
 	Survivors, Lost []wire.StoreID
 	// Addresses are where any survivor last knew the members to be.
 	Addresses []string
+	// Refuted, unless empty, is where a lost node was seen running with its disk. The plan is then void.
+	Refuted string
 	// Version is the cluster version from now on.
 	Version uint32
 	// Loss is the plan's record of what it gives up.
