@@ -67,7 +67,8 @@ public class Reader {
         if (next == null) {
           return null;
         }
-        Answer page = nodes.ask(deadline(), next.getSpan().getFrom(), Call.newBuilder().setScan(next.toBuilder().setAsOf(at).setOfPresent(asOf == 0)));
+        Answer page = nodes.ask(deadline(), next.getSpan().getFrom(),
+            Call.newBuilder().setScan(next.toBuilder().setAsOf(at).setOfPresent(asOf == 0)));
         next = Scan.after(next, page);
         at = page.getTimestamp();
         return page.getRowsList().stream().map(Row::of).toList();
