@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -40,6 +41,8 @@ func (p *Process) Start() error {
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	cmd.Env = append(os.Environ(), "WAYBILL_CERTS_DIR=") // The command alone decides on TLS.
+	// A node notes its store in the user's cache, and these are to leave nothing outside their directory.
+	cmd.Env = append(cmd.Env, "XDG_CACHE_HOME="+filepath.Join(filepath.Dir(p.Log), "cache"))
 	started := make(chan error)
 	go func() {
 		// Linux ties a child's death to the thread that started it, so that thread must stay.
