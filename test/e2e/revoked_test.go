@@ -44,7 +44,11 @@ func TestBlobServerForgetsNoRevocationWhenItGetsAnOlderList(t *testing.T) {
 	holder, err := auth.HolderOf(filepath.Join(former, "client.crt"))
 	require.NoError(t, err)
 	require.NoError(t, auth.AddRevoked(own, holder.Serial))
-	eventually(t, "the certificate is refused", func() bool { return !admits(former) })
+	eventually(t, "the server has saved it, though nobody has called", func() bool {
+		_, err := os.Stat(filepath.Join(dir, ".certs", auth.RevokedFile))
+		return err == nil
+	})
+	require.False(t, admits(former))
 
 	require.NoError(t, os.WriteFile(filepath.Join(own, auth.RevokedFile), []byte("a1\n"), 0o600))
 	require.NoError(t, server.Process.Kill())

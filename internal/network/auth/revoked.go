@@ -13,8 +13,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // RevokedFile may list serial numbers to refuse, in a certificates directory. It is how a blob server, which is no member of
@@ -120,13 +122,14 @@ type revokedMemory struct {
 }
 
 // RememberRevoked keeps each revocation in another directory too, so that an older copy of RevokedFile undoes none.
-// It is for a server that has no other record of them.
-func (c *Certs) RememberRevoked(dir string, logger *slog.Logger) error {
+// It is for a server that has no other record of them. Until ctx ends it reads that file even if nobody calls.
+func (c *Certs) RememberRevoked(ctx context.Context, dir string, logger *slog.Logger) error {
 	serials, err := readRevoked(dir)
 	c.mu.Lock()
 	c.memory = &revokedMemory{dir, logger, setOf(serials), len(serials)}
 	c.mu.Unlock()
 	c.readWithin(0)
+	go pace.Every(ctx, time.Second, func() { c.readWithin(0) })
 	return err
 }
 

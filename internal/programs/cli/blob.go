@@ -61,7 +61,7 @@ func (f *blobFlags) run(ctx context.Context, a *app) error {
 			return err
 		}
 		// No bucket's name starts with a dot.
-		if err := certs.RememberRevoked(filepath.Join(f.dir, ".certs"), a.logger(slog.LevelInfo)); err != nil {
+		if err := certs.RememberRevoked(ctx, filepath.Join(f.dir, ".certs"), a.logger(slog.LevelInfo)); err != nil {
 			return err
 		}
 		listener, endpoint = certs.Listen(listener), "https://"+listener.Addr().String()
