@@ -8,5 +8,6 @@
 
 **Why it is open.** The node cannot just go on in doubt. Its voucher would not know of that run, and could later pass a copy of the stopped disk as one that has forgotten nothing.
 So a fix changes the rules for vouchers, and earlier changes of that kind lost committed writes. It waits for an exhaustive search of the real code.
+`TestNoShortHistoryWithOneOldDiskLosesAWrite` begins that, and fails if a vote in doubt is counted like any other. It is not enough yet: bugs 590, 820, 960 and 1181 each need a fault in the middle of a step, which it cannot place.
 
 **Test.** `TestRangeServesAfterAShutdownOnceItsOwnStoresAreBack` is expected to fail.

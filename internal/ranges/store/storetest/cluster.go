@@ -170,6 +170,9 @@ func (c *Cluster) lookUp(key []byte, _ bool) *wire.Route {
 	return nil
 }
 
+// Running reports whether a store has been started since its last stop or crash.
+func (c *Cluster) Running(id wire.StoreID) bool { return c.node(id).running.Load() != nil }
+
 // Store returns a running store.
 func (c *Cluster) Store(id wire.StoreID) *store.Store { return c.node(id).running.Load().store }
 

@@ -29,8 +29,11 @@ func (c *Cluster) Start(id wire.StoreID, req *wire.Request) <-chan *wire.Respons
 }
 
 // Do offers a request to the stores that are not cut off, until one serves it or a minute has passed.
-func (c *Cluster) Do(req *wire.Request) (*wire.Response, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+func (c *Cluster) Do(req *wire.Request) (*wire.Response, error) { return c.DoWithin(time.Minute, req) }
+
+// DoWithin is Do with another limit.
+func (c *Cluster) DoWithin(limit time.Duration, req *wire.Request) (*wire.Response, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	return c.do(ctx, req, func(id wire.StoreID) bool { return !c.node(id).cut.Load() })
 }
