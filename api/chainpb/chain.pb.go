@@ -6,7 +6,7 @@
 
 // The messages that a backup stores. docs/backup-format.md describes the files that hold them.
 // Every key and bound starts with the byte 4, which tags users' keys; the byte 5 alone ends them.
-// A backup of all keys also has, under the byte 3, the outcomes under callers' own transaction IDs.
+// A backup also has, under the byte 3, the outcomes under callers' own transaction IDs.
 
 package chainpb
 

@@ -135,7 +135,9 @@ type ExportSpansRequest struct {
 	// How many bytes of versions may come back in the tiles, and not be stored.
 	InlineBytes uint32 `protobuf:"varint,6,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
 	// All spans are introduced, and the response is to have a fingerprint.
-	Fingerprint   bool `protobuf:"varint,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint bool `protobuf:"varint,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The link lacks some users' keys, so each outcome under an own ID is to be stored as a refusal of that ID.
+	BareOutcomes  bool `protobuf:"varint,8,opt,name=bare_outcomes,json=bareOutcomes,proto3" json:"bare_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *ExportSpansRequest) GetInlineBytes() uint32 {
 func (x *ExportSpansRequest) GetFingerprint() bool {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return false
+}
+
+func (x *ExportSpansRequest) GetBareOutcomes() bool {
+	if x != nil {
+		return x.BareOutcomes
 	}
 	return false
 }
@@ -1436,7 +1445,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\"\x14\n" +
-	"\x12TryStorageResponse\"\xf5\x01\n" +
+	"\x12TryStorageResponse\"\x9a\x02\n" +
 	"\x12ExportSpansRequest\x12\x18\n" +
 	"\aauthors\x18\x1e \x01(\bR\aauthors\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
@@ -1445,7 +1454,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x06R\x03end\x12.\n" +
 	"\x05spans\x18\x05 \x03(\v2\x18.waybill.wire.ExportSpanR\x05spans\x12!\n" +
 	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\x12 \n" +
-	"\vfingerprint\x18\a \x01(\bR\vfingerprint\"S\n" +
+	"\vfingerprint\x18\a \x01(\bR\vfingerprint\x12#\n" +
+	"\rbare_outcomes\x18\b \x01(\bR\fbareOutcomes\"S\n" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +

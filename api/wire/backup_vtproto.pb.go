@@ -70,6 +70,7 @@ func (m *ExportSpansRequest) CloneVT() *ExportSpansRequest {
 	r.End = m.End
 	r.InlineBytes = m.InlineBytes
 	r.Fingerprint = m.Fingerprint
+	r.BareOutcomes = m.BareOutcomes
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ExportSpan, len(rhs))
 		for k, v := range rhs {
@@ -746,6 +747,16 @@ func (m *ExportSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.BareOutcomes {
+		i--
+		if m.BareOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Fingerprint {
 		i--
@@ -2257,6 +2268,9 @@ func (m *ExportSpansRequest) SizeVT() (n int) {
 	if m.Fingerprint {
 		n += 2
 	}
+	if m.BareOutcomes {
+		n += 2
+	}
 	if m.Authors {
 		n += 3
 	}
@@ -3220,6 +3234,26 @@ func (m *ExportSpansRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fingerprint = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BareOutcomes = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
@@ -7013,6 +7047,26 @@ func (m *ExportSpansRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fingerprint = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BareOutcomes = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)

@@ -52,9 +52,6 @@ func (o operator) act(ctx context.Context) {
 			o.logf("replica of range %d from store %d to %d: %v", d.Id, remove, add, moveReplica(ctx, router, d, add, remove))
 		}
 	case 3:
-		if o.backsUpAll && keys.Txns.Contains(d.Start) {
-			return
-		}
 		o.logf("collection in range %d: %v", d.Id, collect(ctx, router, d))
 	default:
 		o.logf("merge into range %d: %v", d.Id, merge(ctx, router, d))
@@ -81,10 +78,10 @@ func moveReplica(ctx context.Context, router *route.Router, d *wire.Descriptor, 
 	return err
 }
 
-// collect removes old versions. The workload checks all of its own, so those must stay.
+// collect removes old versions. The workload checks all of its own, and its backups hold those of the own IDs, so those must stay.
 func collect(ctx context.Context, router *route.Router, d *wire.Descriptor) error {
 	request := &wire.Collect{}
-	if !keys.Users.Contains(d.Start) {
+	if !keys.BackedUp.Contains(d.Start) {
 		request.Oldest = hlc.Add(router.Time(), -time.Second)
 	}
 	build := func(s span.Span) *wire.Request { return &wire.Request{Key: s.Start, End: s.End, Collect: request} }

@@ -163,7 +163,7 @@ func (w *standbyWatcher) feed(ctx context.Context) {
 // N2, S1 to S6, B10. The workload has aborted and held imports, purges and restores. Other seeds: -stage-seed.
 func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 	d := newDice(*stageSeed + 1<<32)
-	onPreparedStage(t, 3, func(s stage) { s.limits, s.wildClocks, s.backsUpAll = tinyLimits(d), false, true }, func(primary stage) {
+	onPreparedStage(t, 3, func(s stage) { s.limits, s.wildClocks = tinyLimits(d), false }, func(primary stage) {
 		site := primary.secondSite(d)
 		defer site.close()
 		primary.fillRows("from before the standby")

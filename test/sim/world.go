@@ -66,8 +66,6 @@ type world struct {
 	harsh      bool
 	// bare leaves the cluster without a workload, and so empty.
 	bare bool
-	// backsUpAll keeps the operator from collecting own IDs, which it does with no regard for the backups.
-	backsUpAll bool
 
 	load    *load.Load
 	moments map[load.Step]chan load.Moment

@@ -138,7 +138,7 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, prefix string, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
 		Url: a.req.Url, Prefix: uniqueName(prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
-		Fingerprint: a.link.Link == 0 && a.link.Format != 0, Authors: a.link.Format != 0,
+		Fingerprint: a.link.Link == 0 && a.link.Format != 0, Authors: a.link.Format != 0, BareOutcomes: !hasAllKeys(a.link),
 	})
 	if err != nil {
 		return err

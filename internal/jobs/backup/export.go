@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -38,7 +39,7 @@ func exportSpans(ctx context.Context, from ranges, to blob.Store, limits Limits,
 		c := cursor{rest: s.Span.Span(), introduce: s.Introduce, page: &wire.Export{
 			Start: req.Start, End: req.End, Witnessed: true, Authors: req.Authors, MaxBytes: uint32(limits.pageBytes()), MaxScanned: uint32(limits.pageScanned()),
 		}}
-		out := &spill{w: w, room: room, imports: resp.Imports, state: state}
+		out := &spill{w: w, room: room, imports: resp.Imports, state: state, bare: req.BareOutcomes}
 		if err := c.copy(ctx, from, out); err != nil {
 			return nil, fmt.Errorf("exporting %s: %w", chain.Describe(span.Set{s.Span.Span()}), blameClocks(err, req.Start))
 		}
@@ -80,6 +81,8 @@ type spill struct {
 	imports map[uint64]hlc.Timestamp
 	// state may be nil.
 	state *chain.StateSum
+	// bare is the request's BareOutcomes.
+	bare bool
 }
 
 func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte) error {
@@ -96,7 +99,12 @@ func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte) error {
 }
 
 // addPage uses up a page.
-func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) error {
+func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) (err error) {
+	if s.bare && keys.Txns.Contains(covered.Start) { // No range has both outcomes and users' keys.
+		if page, err = bareOutcomes(page); err != nil {
+			return err
+		}
+	}
 	defer rows.Recycle(page)
 	var noted uint64
 	for e := new(rows.Entry); len(page) > 0; {

@@ -8,15 +8,27 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// includeOwnIDs adds the outcomes under callers' own IDs to a draft that has all users' keys (X6). A chain that
+// includeOwnIDs adds the outcomes under callers' own IDs to a draft (X6). A chain that
 // has lacked them gets them with the first link whose start the cluster can still read them at.
 func (r *run) includeOwnIDs(ctx context.Context, draft *chainpb.Manifest) error {
 	scope, ids := chainpb.Set(draft.Scope), span.Set{keys.Txns}
-	if len(scope.Gaps(keys.Users)) > 0 || chain.Overlaps(scope, keys.Txns) {
+	introduced := chainpb.Set(draft.Introduced)
+	if chain.Overlaps(scope, keys.Txns) {
+		if hasAllKeys(draft) && len(introduced) > 0 { // The chain's outcomes have been bare so far.
+			draft.Introduced = chainpb.Spans(chain.Union(introduced, ids))
+		}
 		return nil
+	}
+	if !hasAllKeys(draft) {
+		if has, err := r.Has(ctx, protocol.IDsInEveryBackup); !has {
+			return err
+		}
 	}
 	// A chain that takes over from one that cannot go on must start where that ends, and the next link brings them.
 	takesOver := r.saved.Reason != "" && r.published != nil && !chain.Overlaps(chainpb.Set(r.published.Scope), keys.Txns)
@@ -26,8 +38,28 @@ func (r *run) includeOwnIDs(ctx context.Context, draft *chainpb.Manifest) error 
 			return err
 		}
 	}
-	draft.Scope, draft.Introduced = chainpb.Spans(chain.Union(scope, ids)), chainpb.Spans(chain.Union(chainpb.Set(draft.Introduced), ids))
+	draft.Scope, draft.Introduced = chainpb.Spans(chain.Union(scope, ids)), chainpb.Spans(chain.Union(introduced, ids))
 	return nil
+}
+
+func hasAllKeys(link *chainpb.Manifest) bool {
+	return len(chainpb.Set(link.Scope).Gaps(keys.Users)) == 0
+}
+
+// bareOutcomes turns a page of outcomes into refusals of their IDs. A backup of some keys may lack a transaction's writes,
+// so it must not acknowledge a repeat, nor give away what that read of other keys.
+func bareOutcomes(page []byte) (bare []byte, _ error) {
+	defer rows.Recycle(page)
+	for e, err := range rows.All(page) {
+		if err == nil && !e.Deleted {
+			e.Value, err = command.Bare(e.Value)
+		}
+		if err != nil {
+			return nil, err
+		}
+		bare = rows.Append(bare, e.By(nil))
+	}
+	return bare, nil
 }
 
 // noteOwnIDs records from when a link has every such outcome. That time only rises, so it is asked for last.

@@ -64,6 +64,9 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if err = tooLate; err == nil {
 		err = r.markReplacement(ctx, store, chain.Part(catalog), plan)
 	}
+	if err == nil {
+		err = r.planUsedIDs(chain.Part(catalog), plan)
+	}
 	if err != nil {
 		stopRenewing()
 		return nil, nil, err

@@ -26,6 +26,8 @@ type run struct {
 	saved  *wire.RestoreCheckpoint
 	// linkLacksOwnIDs says that the plan's layers have no outcomes, though the restore replaces those.
 	linkLacksOwnIDs bool
+	// usedIDs, if set, reads the outcomes of another cluster, of which only some keys are restored.
+	usedIDs *chainpb.Plan
 	// stretch is set in a standby.
 	stretch *chain.Stretch
 }
@@ -136,6 +138,9 @@ func (r *run) ingest(ctx context.Context) (err error) {
 		return err
 	}
 	if err := r.admitUnknown(ctx, plan); err != nil {
+		return err
+	}
+	if err := r.refuseUsedIDs(ctx, store); err != nil {
 		return err
 	}
 	if err := r.keepEarlierOutcomes(ctx, plan); err != nil {

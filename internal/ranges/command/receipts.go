@@ -26,7 +26,16 @@ func Doubted(since, recovery hlc.Timestamp, digest []byte) []byte {
 	return Encode(&Outcome{Timestamp: since, Digest: digest, Refusal: refusal})
 }
 
-// IsDoubted reports whether an outcome's row comes from [Doubted], and holds for the state at a time.
+var errBare = api.Errorf(api.Code_TOO_OLD, "this ID was used in a cluster of which only some keys came here: check the keys' history")
+
+// Bare returns an outcome's row as a refusal of its ID, for a cluster that may have only some of its writes (X6).
+func Bare(row []byte) ([]byte, error) {
+	var outcome Outcome
+	err := outcome.UnmarshalVT(row)
+	return Encode(&Outcome{Timestamp: outcome.Timestamp, Refusal: errBare}), err
+}
+
+// IsDoubted reports whether an outcome's row comes from [Doubted] or [Bare], and holds for the state at a time.
 func IsDoubted(row []byte, at hlc.Timestamp) bool {
 	var outcome Outcome
 	return outcome.UnmarshalVT(row) == nil && outcome.Refusal.GetCode() == api.Code_TOO_OLD && outcome.Timestamp <= at
