@@ -12,7 +12,7 @@ The cluster had 1,002 rows and its restored backup 2. `backup verify` passed.
 Chains that `c0f6c2cb` has already taken across count as damaged from that link on:
 
 - Any reader sees it in a chain of all keys. Its events have a standby that did not fail, and the link knows own IDs' outcomes only from a time within it.
-- The cluster sees it in any of its chains. Its restores refuse the link, and its next backup to that URL leaves a note that all readers heed.
+- The cluster sees it in any of its chains. Its restores refuse the link, and its next backup to that URL leaves a note that all readers heed. For a chain before the last two, that takes `backup create --full`.
 
 **Cost.** One more field in a note of damage. Each backup and restore reads the policy once more.
 

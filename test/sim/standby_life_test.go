@@ -138,3 +138,45 @@ func TestOrderToAPromotedStandbySucceedsOnlyIfItsTermsAreMet(t *testing.T) {
 		})
 	}
 }
+
+// S10.
+func TestPromotionRefusesAnExpectedHeadOfLostHistory(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		primary.link(waybill.BackupOptions{})
+		putBack := primary.copyRunning(1, 2, 3)
+		require.NoError(t, primary.put("lost"))
+		lost := primary.link(waybill.BackupOptions{})
+		putBack()
+		require.NoError(t, primary.awaitHealth())
+		kept := primary.link(waybill.BackupOptions{})
+		primary.link(waybill.BackupOptions{Full: true})
+		site.follow()
+
+		_, err := site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Expect: []string{lost.Head}})
+		require.ErrorIs(t, err, waybill.ErrRefused)
+		site.promote(waybill.PromoteOptions{Expect: []string{kept.Head}})
+	})
+}
+
+// S10. A narrow chain gets a link while a wider one's full backup is made, and so ends later.
+func TestPromotionLeavesOutNoKeysOfAChainThatEndsEarlier(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		primary.write(waybill.NewTxn().Put([]byte("narrow"), nil).Put([]byte("wide"), nil))
+		primary.link(waybill.BackupOptions{Span: new(waybill.Prefix("narrow"))})
+		site.follow()
+		sent, release := primary.holdManifest(chain.ID{Chain: 2})
+		defer release()
+		full, err := primary.db.StartBackup(primary.within(patience), standbyURL, waybill.BackupOptions{Full: true})
+		require.NoError(t, err)
+		<-sent
+		site.awaitApplied(primary.link(waybill.BackupOptions{}).End)
+		release()
+		_, err = primary.db.WaitBackup(primary.within(patience), full, nil)
+		require.NoError(t, err)
+
+		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{})
+		require.ErrorIs(t, err, waybill.ErrRefused)
+		primary.link(waybill.BackupOptions{})
+		site.requireTookOver(primary, site.promote(waybill.PromoteOptions{}))
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -85,6 +86,17 @@ func (c Catalog) mayHide(of Chain, want span.Set, h hole) bool {
 	// A chain reaches no further back than those before it do, so the oldest link in sight bounds one that is not.
 	links := c.Links()
 	return len(links) == 0 || links[0].Chain > of.Number || links[0].Start <= h.until
+}
+
+// LeadsTo reports whether the manifests go on without a gap from a link's end to a later time, with all its keys. Only then is the
+// state at that time known to follow from the link's, since chains that meet have proved that they share their history (B10).
+func (c Catalog) LeadsTo(l Link, later hlc.Timestamp) bool {
+	manifests := slices.Clone(c)
+	for i := range manifests {
+		manifests[i].Flaws = nil
+	}
+	cover, _ := manifests.Cover(UsersOf(chainpb.Set(l.Scope)), l.End, later)
+	return l.End <= later && cover == Whole
 }
 
 // Records returns the links whose events and imports can be listed, by chain. No other chain stands in for those, whatever

@@ -158,6 +158,12 @@ func (c Catalog) whyNothingAfter(f Follower) error {
 		if !c.Holds(f.Reached.Hash) {
 			return errLinkGone(f)
 		}
+		// A narrow chain may have got a link while a wider one's full backup was made.
+		for _, chain := range c {
+			if len(chain.Links) > 0 && len(Minus(UsersOf(chainpb.Set(chain.Last().Scope)), f.Scope)) > 0 {
+				return api.Errorf(api.Code_NOT_COVERED, "chain %d has keys that this standby lacks, and ends before the applied time: it needs another link", chain.Number)
+			}
+		}
 		return nil
 	}
 	problem := "the backup does not go on from " + describeTime(f.At) + " with " + Describe(f.touched())

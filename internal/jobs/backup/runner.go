@@ -176,6 +176,9 @@ func (r *run) load(ctx context.Context) (catalog chain.Part, err error) {
 	if r.saved.Draft != nil {
 		oldest = min(oldest, r.saved.Draft.Chain) // This job's manifest, or a rival's, may have taken its place there.
 	}
+	if r.ownFrom != 0 && r.req.Full {
+		oldest = 0 // A chain that crosses the promotion may lie further back.
+	}
 	for _, first := range []uint32{oldest, 0} {
 		if catalog, err = archive.LoadFrom(ctx, r.store, first); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
@@ -48,6 +49,15 @@ func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
 		require.ErrorContains(t, err, "lacks rows that the cluster got as a standby")
 	}
 	require.Equal(t, primary.record, primary.restored(url, waybill.Latest))
+
+	// That release may have begun several chains since.
+	for range 2 {
+		require.NoError(t, store.Delete(t.Context(), chain.Link{Manifest: across}.FlawName()))
+		_, err = c.db.Backup(t.Context(), url, waybill.BackupOptions{Full: true})
+		require.NoError(t, err)
+	}
+	_, err = archive.Verify(t.Context(), store)
+	require.ErrorContains(t, err, "lacks rows that the cluster got as a standby")
 }
 
 // S11.

@@ -32,8 +32,8 @@ func (c Config) checkTerms(ctx context.Context, url string, order *api.PromoteSt
 	for _, text := range order.Expect {
 		head, _ := chain.ParseHead(text) // It has been proved.
 		for _, link := range catalog.Links() {
-			if link.End > applied && link.HasHead(head) {
-				return api.Errorf(api.Code_REFUSED, "%v, which ends at %s, is not applied", link.ID(), hlc.Format(link.End))
+			if link.HasHead(head) && !catalog.LeadsTo(link, applied) {
+				return api.Errorf(api.Code_REFUSED, "%v, which ends at %s, is not applied, or a gap or lost history lies between it and what is", link.ID(), hlc.Format(link.End))
 			}
 		}
 	}
