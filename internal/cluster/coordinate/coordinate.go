@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -46,7 +45,6 @@ type Router interface {
 	Cached(key []byte, reverse bool) *wire.Route
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)
 	Absent(key []byte) bool
-	Has(protocol.Feature) bool
 	Time() hlc.Timestamp
 	Node() *route.NodeConfig
 }

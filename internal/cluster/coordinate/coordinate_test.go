@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/test/bubble"
 )
@@ -45,8 +44,6 @@ func (s *script) Node() *route.NodeConfig { return &route.NodeConfig{Self: 1} }
 func (s *script) Conclude(resp *wire.Response) (*wire.Response, bool) { return resp, resp == nil }
 
 func (s *script) Absent([]byte) bool { return false }
-
-func (s *script) Has(protocol.Feature) bool { return true }
 
 func (s *script) Cached([]byte, bool) *wire.Route { return nil }
 
