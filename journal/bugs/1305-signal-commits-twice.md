@@ -10,3 +10,5 @@
 Callers wait on a `SimpleQueue`, since an exception at the wrong moment can leave a `Future` or a `Condition` locked.
 
 **Tests.** The scenes `cancelledRead` and `cancelledCommit` of `TestRules`, for every client. Python's driver sends itself a real signal.
+
+**A second try.** A tester of the fix had the handler raise the `WaybillError` of a call of its own, which passed for the commit's refusal. A commit now knows its own failure by identity. The scene `handler` of `TestPythonsHabits` shows it.

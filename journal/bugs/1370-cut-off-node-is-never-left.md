@@ -9,3 +9,5 @@
 **Fix.** A beat says whether its node hears from a majority. Each connection judges its node: one that is cut off, quiet for a second, or has lately failed a call comes last, whatever the hints say. Over HTTP such a node sends no beats, and TypeScript counts a node's silence across calls.
 
 **Tests.** `TestCutOffNodeIsLeft`, for every client, with timeouts of 1 s and 60 s.
+
+**A second try.** A tester of the fix kept TypeScript at a cut-off node by calling `now`, which that still answers. A node that uses up a call's time is now left too, as `misuse.test.ts` shows.

@@ -7,9 +7,9 @@
 **Cause.** gRPC's core cannot be used in a child if it ran in the parent at the fork, and a client keeps it running.
 
 **Fix.** Before a fork all clients hang up, and the fork waits for gRPC's threads to end. The parent's clients then connect again. Where gRPC is still in use, a client in the child is refused, with advice. So is a client that the child has inherited.
-A fork inside a transaction's function does not hang up, or no run could ever commit.
+No call is cut twice. The first fix spared only a function that forked by itself, and a tester starved a transaction with a pool whose own thread forks.
 
-**Tests.** The scene `fork` of `TestPythonsHabits`.
+**Tests.** The scenes `fork` and `pool` of `TestPythonsHabits`.
 
 **Cost.** A fork takes at least 10 ms, and the transactions of the parent's other threads run again.
 

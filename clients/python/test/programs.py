@@ -1,8 +1,10 @@
 """Scenes of test/clients that need a process of their own. The arguments are a scene and a prefix for its keys."""
 
 import multiprocessing
+import signal
 import sys
 import threading
+from types import FrameType
 
 from waybill import Client, Code, Span, Transaction, Version, WaybillError
 
@@ -58,4 +60,41 @@ def fork() -> None:
     print("done")
 
 
-{"follower": follower, "fork": fork}[sys.argv[1]]()
+def pool() -> None:
+    """Bug 1374: the pool's own thread forks a worker after each task."""
+
+    def price(tx: Transaction) -> None:
+        tx.get(PREFIX + "shipment")
+        tx.put(PREFIX + "shipment", str(workers.map(abs, range(4), 1)))
+
+    with multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1) as workers, Client(timeout=60) as db:
+        db.update(price)
+    print("done")
+
+
+def handler() -> None:
+    """Bug 1305: what a signal's handler raises during a commit is the failure of a call of its own."""
+    foreign = WaybillError(Code.UNAVAILABLE, "of another call")
+
+    def fail(*_: object) -> None:
+        raise foreign
+
+    def signal_after_the_wait(frame: FrameType, event: str, _: object) -> None:
+        if event == "return" and frame.f_code.co_qualname == "Slot.take":
+            signal.raise_signal(signal.SIGALRM)
+
+    def deposit(tx: Transaction) -> None:
+        if tx.get(PREFIX + "balance", for_update=True) is None:
+            sys.setprofile(signal_after_the_wait)
+        tx.add(PREFIX + "balance", 100)
+
+    signal.signal(signal.SIGALRM, fail)
+    with Client(node_timeout=60) as db:
+        try:
+            db.update(deposit)
+        except WaybillError as error:
+            assert error is foreign and (balance := db.get(PREFIX + "balance")) and balance.value == b"100"
+            print("done")
+
+
+{"follower": follower, "fork": fork, "pool": pool, "handler": handler}[sys.argv[1]]()

@@ -40,9 +40,13 @@ export class Nodes {
     node.askedAt = node.lostAt = undefined;
   }
 
-  /** A request has ended for its caller's reasons. That counts against the node only if it is silent, however short the calls were. */
-  givenUp(node: Node): void {
+  /**
+   * A request has ended for its caller's reasons, after waiting so long for its first line, which is endless if that
+   * took all its time. A silent node is lost, however short the calls were. One that speaks may still be unable to serve.
+   */
+  givenUp(node: Node, waitedMs: number): void {
     if (node.askedAt !== undefined && performance.now() - node.askedAt > quietMs) this.lost(node);
+    else if (waitedMs > quietMs) this.leave(node);
   }
 
   lost(node: Node): void {

@@ -129,6 +129,7 @@ export class Transport {
     let endHandshake: (() => void) | undefined;
     let reader: ReadableStreamDefaultReader<string> | undefined;
     let sent = false;
+    let waitingSince: number | undefined;
     try {
       if (!this.cluster && this.nodes.all.length > 1) await unlessStopped(this.find(deadline), stop, deadline.leftMs + findingSlackMs, timeUp);
       endHandshake = await this.handshakes?.take(Math.min(deadline.leftMs, longestTimerMs), signal);
@@ -142,7 +143,7 @@ export class Transport {
         signal: stop.signal,
         ...(endHandshake && { onConnect: () => ((sent = true), endHandshake!()) }),
       };
-      [node, sent] = [this.nodes.pick(), !endHandshake];
+      [node, sent, waitingSince] = [this.nodes.pick(), !endHandshake, performance.now()];
       const response = await within(this.fetch(new URL(path, node.url), init));
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       if (response.headers.has(clusterHeader)) this.nodes.heard(node);
@@ -151,12 +152,13 @@ export class Transport {
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
         const texts = (unfinished + chunk.value).split("\n");
         unfinished = texts.pop()!;
+        if (texts.length > 0) waitingSince = undefined;
         for (const text of texts) yield { line: parse(text, response), headers: response.headers };
       }
       if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);
     } catch (cause) {
       const error = classify(cause, node, sent);
-      if (node && cause === timeUp) this.nodes.givenUp(node);
+      if (node && cause === timeUp) this.nodes.givenUp(node, waitingSince === undefined ? 0 : signal?.aborted ? performance.now() - waitingSince : Infinity);
       else if (node && error !== cause) this.nodes.lost(node);
       else if (node && passes(error)) this.nodes.leave(node);
       throw error;

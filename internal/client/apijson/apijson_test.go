@@ -214,7 +214,7 @@ func TestRequestThatTakesTooLongIsNotCalledInvalid(t *testing.T) {
 func TestNullDoesNotMakeAnotherCall(t *testing.T) {
 	_, err := apijson.ReadTxn(strings.NewReader(`{"id":null,"then":[{"add":{"key":"a","delta":1}}]}`))
 	require.ErrorContains(t, err, `"id" is null`)
-	for _, field := range []string{"cursor", "since", "until", "part", "prefix", "from", "to"} {
+	for _, field := range []string{"cursor", "since", "until", "part", "prefix", "from", "to", "prefix_base64"} {
 		_, err = apijson.ReadChanges(strings.NewReader(`{"follow":true,"` + field + `":null}`))
 		require.ErrorContains(t, err, "is null", field)
 	}

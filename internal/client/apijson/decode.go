@@ -94,7 +94,7 @@ func hasLoneSurrogate(text []byte) bool {
 // checkFields walks a field's value, which is known to be valid. It refuses a field given twice, and one that is null.
 func checkFields(tokens *json.Decoder, field string) error {
 	open, err := tokens.Token()
-	if open == nil && err == nil && slices.Contains(neverNull, strings.ToLower(field)) {
+	if open == nil && err == nil && slices.Contains(neverNull, strings.TrimSuffix(strings.ToLower(field), "_base64")) {
 		return invalid("the request's field %q is null; give it a value, or leave it out", field)
 	}
 	if _, nested := open.(json.Delim); !nested {

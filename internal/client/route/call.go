@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -77,6 +78,8 @@ type call struct {
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
 	searcher *searcher
+	// lostSince is when an impatient call first missed its holder.
+	lostSince time.Duration
 }
 
 func (c *call) key() []byte {
@@ -118,7 +121,7 @@ func (c *call) makePasses(ctx context.Context, resp *wire.Response, ask bool) (*
 		if c.refused || c.queued || c.searcher != nil && c.searcher.rangeID != c.route.Range.Id {
 			c.stopSearching(true)
 		}
-		if r.ended(ctx) != nil || !c.pause(ctx) {
+		if r.ended(ctx) != nil || c.searchedLong(ctx) || !c.pause(ctx) {
 			return nil, Ended(ctx, c.failure(ctx))
 		}
 		if cached := r.table.Find(c.key(), c.req.Reverse()); cached != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -66,6 +67,9 @@ type batchStream struct {
 
 func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answers]) error {
 	ctx, end := context.WithCancelCause(stream.Context())
+	if len(metadata.ValueFromIncomingContext(ctx, beatsHeader)) > 0 {
+		ctx = route.Impatient(ctx)
+	}
 	router := s.db.Router()
 	b := &batchStream{
 		batchService: s, ctx: ctx, caller: auth.CallerOf(ctx), node: wire.NodeOf(router.Node().Self),

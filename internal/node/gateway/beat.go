@@ -5,12 +5,15 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 const (
 	// beatEvery is how often a node with nothing to say shows that it is there.
 	beatEvery = 400 * time.Millisecond
-	// beatsHeader asks for beats over HTTP. They take the answer's status, so the caller must go by its body alone.
+	// beatsHeader says that the caller waits while the node beats, and so wants a call back that the node cannot pass on.
+	// Over HTTP only such a caller gets beats, since they take the answer's status.
 	beatsHeader = "Waybill-Beats"
 )
 
@@ -56,7 +59,7 @@ func (s *service) beating(next http.HandlerFunc) http.HandlerFunc {
 		b.mu.Unlock()
 		defer r.Body.Close() // In full duplex, the server leaves the rest of the body to the handler.
 		defer b.halt()
-		next(b, r)
+		next(b, r.WithContext(route.Impatient(r.Context()))) // Only a copy may change while a beat looks at the request.
 	}
 }
 

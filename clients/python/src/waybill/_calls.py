@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from waybill import _data as data
+from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
 from waybill._nodes import Nodes
@@ -85,6 +86,7 @@ class Calls:
             self.nodes.hints.learn(answer.hint)
         return answer
 
+    @_fork.cut_only_once
     async def ask(self, deadline: Deadline, key: bytes | None = None, *, own_id: bool = False, **request: Any) -> batch_pb2.Answer:
         """Makes a call that changes nothing, as often as it takes."""
         stream = None
@@ -136,6 +138,7 @@ class Calls:
         status = (await self.ask(deadline, own_id=own_id, status=kv_pb2.TxnStatusRequest(id=txn_id))).status
         return data.Outcome(cast(Any, kv_pb2.TxnStatusResponse.State.Name(status.state).lower()), status.timestamp, status.known_since)
 
+    @_fork.cut_only_once
     async def txn(
         self,
         writes: Iterable[data.Put | data.Delete | data.Add],

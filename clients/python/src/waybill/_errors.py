@@ -36,6 +36,9 @@ class Code(enum.StrEnum):
 class WaybillError(Exception):
     """A failed call. With OUTCOME_UNKNOWN, `txn_id` is for `txn_status`. With NOT_COVERED, `windows` has the times that are covered."""
 
+    # A signal's handler has raised it within another call, about which it says nothing.
+    _from_handler = False
+
     def __init__(self, code: Code, message: str, txn_id: str | None = None, windows: tuple[tuple[int, int], ...] = ()) -> None:
         super().__init__(code, message)
         self.code, self.message, self.txn_id, self.windows = code, message, txn_id, windows
@@ -66,7 +69,7 @@ def leaves_doubt(error: WaybillError) -> bool:
 
 def passes(error: WaybillError) -> bool:
     """Reports whether another try, perhaps at another node, may do better."""
-    return error.code in (Code.UNAVAILABLE, Code.OVERLOADED, Code.OUTCOME_UNKNOWN)
+    return error.code in (Code.UNAVAILABLE, Code.OVERLOADED, Code.OUTCOME_UNKNOWN) and not error._from_handler
 
 
 def from_node(error: error_pb2.Error) -> WaybillError:

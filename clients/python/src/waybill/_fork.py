@@ -1,16 +1,19 @@
 """Forks. gRPC cannot work in a child unless nothing of it was in use at the fork, so all clients hang up for that moment."""
 
+import functools
 import os
 import sys
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from pathlib import Path
-from typing import Protocol
+from typing import Any, ParamSpec, Protocol, TypeVar
 
 from waybill._errors import invalid
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 class Connected(Protocol):
@@ -23,11 +26,13 @@ class Connected(Protocol):
         """It has been inherited by a child."""
 
 
-_MOMENT = 0.25
+_MOMENT, _GRACE = 0.25, 2.0
 
 _lock = threading.RLock()
 _clients: set[Connected] = set()
-_in_transaction = ContextVar("in_transaction", default=False)
+# The calls under way. One that a fork has cut has the time until which further forks wait for it.
+_calls: dict[object, list[float]] = {}
+_hung_up = False
 # How long a fork waits for gRPC to stop. It is zero until there has been a client.
 _patience = 0.0
 # The fork under way, or the one that made this process, found gRPC in use.
@@ -51,14 +56,27 @@ def unregister(client: Connected) -> None:
             client.hang_up()
 
 
-@contextmanager
-def staying_connected() -> Iterator[None]:
-    """A transaction whose function forks would otherwise lose its node in every run."""
-    token = _in_transaction.set(True)
-    try:
-        yield
-    finally:
-        _in_transaction.set(token.old_value is True)  # A coroutine that is dropped ends in another context, where reset fails.
+def cut_only_once(call: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[Any, Any, T]]:
+    """A call would never end in a program that forks more often than that takes, or a transaction whose function forks."""
+
+    @functools.wraps(call)
+    async def listed(*args: P.args, **options: P.kwargs) -> T:
+        name = object()
+        try:
+            _calls[name] = []
+            return await call(*args, **options)
+        finally:
+            _calls.pop(name, None)
+
+    return listed
+
+
+def _await_cut_calls() -> bool:
+    while ends := [end for cut in _calls.copy().values() for end in cut]:
+        if time.monotonic() > min(ends):
+            return False
+        time.sleep(0.002)
+    return True
 
 
 def _grpc_runs() -> bool:
@@ -82,18 +100,21 @@ def _await_grpc() -> bool:
 
 
 def _before() -> None:
-    global _busy
+    global _busy, _hung_up
     _lock.acquire()
-    _busy = _in_transaction.get()
-    if _patience and not _busy:
+    _busy, _hung_up = bool(_patience), False
+    if _busy and _await_cut_calls():
+        _hung_up = True
         for client in _clients:
             client.hang_up()
+        for cut in _calls.copy().values():
+            cut.append(time.monotonic() + _GRACE)
         _busy = not _await_grpc()
 
 
 def _in_parent() -> None:
     try:
-        if not _in_transaction.get():
+        if _hung_up:
             for client in _clients:
                 client.connect()
     finally:
@@ -103,6 +124,7 @@ def _in_parent() -> None:
 def _in_child() -> None:
     global _lock, _spoilt
     _lock, _spoilt = threading.RLock(), _spoilt or _busy
+    _calls.clear()
     while _clients:
         _clients.pop().disown()
 

@@ -41,7 +41,7 @@ class Stream:
         self._quiet, self._let_down = 0.0, -math.inf
         self._tunnel = None if certs_dir is None else Tunnel(address, certs_dir, self.close)
         self._channel = grpc.insecure_channel(self._tunnel.target if self._tunnel else address, _OPTIONS)
-        metadata = (("waybill-pieces", "1"), *([("waybill-cluster", cluster)] if cluster else []))
+        metadata = (("waybill-pieces", "1"), ("waybill-beats", "1"), *([("waybill-cluster", cluster)] if cluster else []))
         self._reader = threading.Thread(target=self._serve, args=(metadata,), name=f"waybill {address}", daemon=True)
         self._reader.start()
 
@@ -148,27 +148,34 @@ class Stream:
 
     async def call(self, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
         """Makes a call once, and waits for as long as the stream lasts. That keeps the call, so it must not change afterwards."""
+        answer = await self._exchange(call, deadline)
+        if isinstance(answer, WaybillError):
+            deadline.failure = answer
+            raise answer
+        return answer
+
+    async def _exchange(self, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer | WaybillError:
         if (size := call.ByteSize()) > _CALL_ROWS and (size > _CALL_BYTES or _rows(call) > _CALL_ROWS):
-            raise invalid(f"the call is over the limit of 16 MiB, or of {_CALL_ROWS} rows; split it, or use an import")
+            return invalid(f"the call is over the limit of 16 MiB, or of {_CALL_ROWS} rows; split it, or use an import")
         if not deadline.left():
-            raise WaybillError(Code.UNAVAILABLE, "the call's time is up")
+            return WaybillError(Code.UNAVAILABLE, "the call's time is up")
         slot: Slot[batch_pb2.Answer] = Slot(deadline.waiter)
         try:
             if not self.send(call, (slot, deadline.patience())):
-                raise WaybillError(Code.UNAVAILABLE, f"the connection to {self.address} has ended")
+                return WaybillError(Code.UNAVAILABLE, f"the connection to {self.address} has ended")
             answer = await slot.take(deadline.left())
         finally:
             self._pending.pop(call.id, None)
         if answer is None:
             self.let_down()
-            raise no_answer(f"no answer from {self.address} in time" + (": it is cut off from its cluster" if self.beat.cut_off else ""))
+            return no_answer(f"no answer from {self.address} in time" + (": it is cut off from its cluster" if self.beat.cut_off else ""))
         if not answer.id:
-            raise no_answer(f"the connection has ended: {self.failure and self.failure.message}")
+            return no_answer(f"the connection has ended: {self.failure and self.failure.message}")
         if answer.HasField("error"):
             error = from_node(answer.error)
             if error.code in (Code.UNAVAILABLE, Code.OUTCOME_UNKNOWN):
                 self.let_down()
-            raise error
+            return error
         return answer
 
     def changes(self, request: kv_pb2.ChangesRequest) -> "grpc._CallIterator[kv_pb2.ChangesResponse]":

@@ -156,16 +156,16 @@ class Run:
                 await self._step(batch_pb2.Step(name=self._first_written), self._first_written)
             sent = self._first_written is not None
             timestamp = (await self._step(batch_pb2.Step(commit=True), None)).timestamp
-        except WaybillError as error:
+        except BaseException as error:
+            if not isinstance(error, WaybillError) or (sent and error is not session.deadline.failure and not isinstance(error, _Again)):
+                if sent:
+                    error.add_note(f"Waybill's transaction {self._txn_id} may or may not have committed.")
+                raise
             if not (sent and leaves_doubt(error)):
                 self._fail(error)
                 raise
             session.abandon()
             timestamp = await self._settle(error)
-        except BaseException as error:
-            if sent:
-                error.add_note(f"Waybill's transaction {self._txn_id} may or may not have committed.")
-            raise
         session.over = True
         return data.Committed(value, timestamp or await session.calls.now(session.deadline))
 
@@ -187,6 +187,7 @@ def _has_yet_to_run(value: object) -> bool:
     return lazy or (isinstance(value, Future | asyncio.Future) and not value.done())
 
 
+@_fork.cut_only_once
 async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_only: bool, timeout: float | None) -> data.Committed[T]:
     deadline = calls.deadline(timeout)
     session = _Session(calls, deadline, read_only, None)
@@ -194,8 +195,7 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
         while True:
             run = Run(session)
             try:
-                with _fork.staying_connected():
-                    return await run.commit(await function(run))
+                return await run.commit(await function(run))
             except Exception:
                 failure = run.failure
                 if isinstance(failure, _Again):

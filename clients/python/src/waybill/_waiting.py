@@ -8,6 +8,8 @@ import time
 from collections.abc import AsyncGenerator, Coroutine, Generator
 from typing import Any, Generic, Protocol, TypeAlias, TypeVar, cast
 
+from waybill._errors import WaybillError
+
 T = TypeVar("T")
 
 
@@ -42,8 +44,13 @@ class Blocking:
         self._rung.put(None)
 
     async def wait(self, seconds: float) -> None:
-        with contextlib.suppress(queue.Empty):
+        try:
             self._rung.get(timeout=min(seconds, _LONGEST))
+        except queue.Empty:
+            pass
+        except WaybillError as error:
+            error._from_handler = True
+            raise
 
 
 class OnLoop:
@@ -106,6 +113,8 @@ class Deadline:
         self._end = self._began + seconds
         self._shortest = min(_SHORTEST_TRY, seconds / 10)
         self.failures = 0
+        # That of its last request. Any other error, even a WaybillError, may be from a signal's handler.
+        self.failure: WaybillError | None = None
 
     def left(self) -> float:
         return max(self._end - time.monotonic(), 0)

@@ -45,6 +45,7 @@ final class Connection extends ClientCall.Listener<Answers> {
   private static final long QUIET = TimeUnit.SECONDS.toNanos(1);
   /** How long a node that has failed a call comes after those that have not. */
   private static final long GRUDGE = TimeUnit.SECONDS.toNanos(10);
+  private static final Metadata.Key<String> BEATS = Metadata.Key.of("waybill-beats", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> PIECES = Metadata.Key.of("waybill-pieces", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> CLUSTER = Metadata.Key.of("waybill-cluster", Metadata.ASCII_STRING_MARSHALLER);
   private static final MethodDescriptor<Calls, Answers> STREAM =
@@ -83,6 +84,7 @@ final class Connection extends ClientCall.Listener<Answers> {
     stream = channel.newCall(STREAM, CallOptions.DEFAULT);
     Metadata headers = naming(expected);
     headers.put(PIECES, "1");
+    headers.put(BEATS, "1");
     stream.start(this, headers);
     stream.request(Integer.MAX_VALUE);
   }
