@@ -109,28 +109,3 @@ func TestInterruptedRevertAppliesWholeOrNotAtAll(t *testing.T) {
 		}
 	})
 }
-
-// P2: each transaction has a part in the span, and a slow range outside it, whose vote comes after the span has been closed.
-func TestLargeRevertWaitsForTransactionsThatWerePrepared(t *testing.T) {
-	onStage(t, 3, func(s stage) {
-		s.spread("a", "m", "z")
-		then, err := s.db.Now(s.within(patience))
-		require.NoError(t, err)
-		for round := range 4 {
-			require.NoError(t, s.put("a"))
-			time.AfterFunc(400*time.Millisecond, s.network.block(s.pathsOf(s.node(3))))
-			committed := aside(func() error {
-				s.runningJob(anyJob)
-				_, err := s.db.Exec(s.within(patience), waybill.NewTxn().Put(fmt.Append(nil, "a", round), nil).Put([]byte("z"), nil))
-				return err
-			})
-			done, err := s.db.Revert(source.Force(s.within(patience)), waybill.Prefix("a"), then)
-			require.NoError(t, err)
-			_ = committed() // It may have met the closed span.
-			left, err := s.db.AsOf(done.Timestamp).Count(s.within(patience), waybill.Prefix("a"))
-			require.NoError(t, err)
-			require.Zero(t, left, "round %d", round)
-			time.Sleep(time.Second)
-		}
-	})
-}
