@@ -9,7 +9,8 @@ A large one is a job that the nodes run themselves. It closes the span to writer
 
 **Not built.** Replacing the span with all its old rows needs no new protocol, but rewrites the rows that never changed. Checking afterwards that nothing was written would fail every large revert under load.
 
-**Cost.** The span refuses writes during a large revert. That needs cluster version 6, since an earlier owner would take the job for an import of no rows. A small one may read its span up to twelve times.
+**Cost.** The span refuses writes during a large revert. That needs cluster version 6, since an earlier owner would take the job for an import of no rows. A small one may read its span many times, and yields after a minute and twelve runs.
+At first it yielded after twelve runs alone, which a recorded run under load used up in 1.7 s.
 
-**Tests.** `TestSmallRevertIsSerializable` and `TestLargeRevertIsSerializable`, beside counters, imports and purges. The recorded workload's `revert-under-writes` fails the simulator's usual seeds without the fix;
+**Tests.** `TestSmallRevertOutlastsACrowdOfWriters`. `TestSmallRevertIsSerializable` and `TestLargeRevertIsSerializable`, beside counters, imports and purges. The recorded workload's `revert-under-writes` fails the simulator's usual seeds without the fix;
 its earlier reverts had their keys to themselves.

@@ -109,3 +109,35 @@ func TestInterruptedRevertAppliesWholeOrNotAtAll(t *testing.T) {
 		}
 	})
 }
+
+// X10: the revert loses many runs to writers that are older than it, and then has its turn.
+func TestSmallRevertOutlastsACrowdOfWriters(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		keys := numbered(12)
+		s.spread(keys...)
+		then, err := s.db.Now(s.within(patience))
+		require.NoError(t, err)
+		handles := s.handles(24)
+		writers := s.crowd(len(handles), func(ctx context.Context, caller int) error {
+			_, err := handles[caller].Update(ctx, func(tx *waybill.Tx) error {
+				for _, i := range rand.Perm(len(keys))[:2] {
+					if _, err := tx.GetForUpdate([]byte(keys[i])); err != nil && !errors.Is(err, waybill.ErrNotFound) {
+						return err
+					}
+					time.Sleep(rand.N(40 * time.Millisecond))
+					if err := tx.Put([]byte(keys[i]), number()); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			return err
+		})
+		defer writers.disperse()
+		for range 10 {
+			time.Sleep(time.Second)
+			_, err := s.db.Revert(s.within(time.Minute), waybill.Span{}, then)
+			require.NoError(t, err)
+		}
+	})
+}

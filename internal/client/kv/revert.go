@@ -12,8 +12,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// revertRuns is how often a revert compares its span before it yields to the span's writers. The later runs lock it.
-const revertRuns = 12
+// A revert yields to its span's writers once it has lost so many runs, and tried for so long. The later runs lock the span.
+const revertRuns, revertPatience = 12, time.Minute
 
 // Undo calls write, in key order, with what gives each key of the span that has changed between to and from the state that it had
 // at to. A from of zero is the present. For a row that has not changed, it calls write with nil. It stops at write's first error.
@@ -32,11 +32,11 @@ func (db *DB) Revert(ctx context.Context, s span.Span, to hlc.Timestamp, fits fu
 	}
 	ctx, moved, cancel := db.whileMoving(ctx)
 	defer cancel()
-	runs := 0
+	runs, began := 0, time.Now()
 	at, err = db.Update(ctx, func(tx *Tx) error {
 		runs++
-		if runs > revertRuns {
-			return api.Errorf(api.Code_CONFLICT, "the span was written during each of %d tries, and nothing was reverted; stop its writers, or revert fewer keys", revertRuns)
+		if runs > revertRuns && time.Since(began) > revertPatience {
+			return api.Errorf(api.Code_CONFLICT, "the span was written during each of %d tries, and nothing was reverted; stop its writers, or revert fewer keys", runs-1)
 		}
 		writes = nil
 		size := 0
