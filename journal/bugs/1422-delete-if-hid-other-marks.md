@@ -6,7 +6,9 @@
 
 **Cause.** A condition on `deleted` turned off every other reading of that column.
 
-**Fix.** Plain marks still delete or, with `--key`, are refused. An unknown word counts as "no" only if all records that stay have that same word.
+**Fix.** A plain "true" beside the condition is refused. An unknown word counts as "no" only if all records that stay have that same word.
+
+**What failed.** At first such a mark deleted. A tester then gave `--delete-if deleted=2` for a file in which 1 means no, and every row was deleted.
 
 **Test.** `TestConditionOnDeletedHidesNoOtherMark`.
 

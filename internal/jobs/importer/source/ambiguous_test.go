@@ -65,7 +65,12 @@ func TestFlagsSettleWhatAFileLeavesOpen(t *testing.T) {
 
 func TestConditionOnDeletedHidesNoOtherMark(t *testing.T) {
 	german := &api.ImportFormat{DeleteIf: "deleted=WAHR"}
-	assertRows(t, german, "key,value,deleted\na,,TRUE\nb,,WAHR\nc,1,FALSCH\n", row{"a", gone, 2}, row{"b", gone, 3}, row{"c", "1", 4})
+	assertRows(t, german, "key,value,deleted\nb,,WAHR\nc,1,FALSCH\n", row{"b", gone, 2}, row{"c", "1", 3})
+	for _, mark := range []string{"WAHR", "2", "0"} {
+		assertRefused(t, &api.ImportFormat{DeleteIf: "deleted=" + mark}, map[string]string{
+			"key,value,deleted\na,,1\nb,," + mark: "line 2: the field \"deleted\" is true",
+		})
+	}
 	assertRefused(t, german, map[string]string{
 		"key,value,deleted\na,1,FALSCH\nb,,VRAI\n":                                   "line 3: the field \"deleted\" has another word here than on line 2",
 		`{"key":"a","value":"1"}` + "\n" + `{"key":"b","value":"","deleted":"VRAI"}`: "line 2: the field \"deleted\" has another word",

@@ -42,7 +42,7 @@ func (r *rowMaker) deletes(line uint64) (bool, error) {
 		case has && sameName(f.text, strings.TrimSpace(c.value)), f.null && sameName(c.value, "null"):
 			return false, fmt.Errorf("the field %q differs from the %q of --delete-if only in case or spaces", c.column, c.value)
 		case sameName(c.column, "deleted"):
-			return r.deletesByOtherMark(f.text, line)
+			return false, r.noteOtherMark(f.text, line)
 		}
 	}
 	if r.templated() {
@@ -65,19 +65,18 @@ func readMark(mark string) (yes, plain bool) {
 	return false, false
 }
 
-// deletesByOtherMark reads a field "deleted" that does not meet a condition on it.
-func (r *rowMaker) deletesByOtherMark(mark string, line uint64) (bool, error) {
+// noteOtherMark is for a field "deleted" that does not meet a condition on it.
+func (r *rowMaker) noteOtherMark(mark string, line uint64) error {
 	yes, plain := readMark(mark)
 	switch {
-	case yes && r.templated():
-		return false, fmt.Errorf(`the field "deleted" is true, but --delete-if names %q; mark all deletions alike`, r.deleteIf.value)
 	case yes:
+		return fmt.Errorf(`the field "deleted" is true, but --delete-if names %q; mark all deletions alike or, if this record stays, rename the column`, r.deleteIf.value)
 	case plain:
 		r.marks.keep(keptMark{"", line})
 	default:
 		r.marks.keep(keptMark{mark, line})
 	}
-	return yes, nil
+	return nil
 }
 
 // marks is what some records have in the column of a condition.
