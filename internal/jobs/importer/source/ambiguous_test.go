@@ -95,9 +95,11 @@ func TestRecordWithNoKeyIsNotTakenForAFeedsPosition(t *testing.T) {
 func TestLeftoversOfCrashesAndOtherToolsAreNotStored(t *testing.T) {
 	assertRefused(t, nil, map[string]string{
 		"key,value\na,1" + strings.Repeat("\x00", 4096) + "9\nz,2\n": "line 2: it has a NUL byte",
-		"key,value\na,1\x00":               "line 2: it has a NUL byte",
-		"key,value,deleted;;\na,,true;;\n": "line 1: the column \"deleted;;\" has another delimiter",
-		"key,value\n---,-----\na,1\n":      "line 2: this line looks like a rule",
+		"\x00\x00\nkey,value\na,1\n":                                 "line 1: it has a NUL byte",
+		"key,value\n\n---,-----\n":                                   "line 3: this line looks like a rule",
+		"key,value\na,1\x00":                                         "line 2: it has a NUL byte",
+		"key,value,deleted;;\na,,true;;\n":                           "line 1: the column \"deleted;;\" has another delimiter",
+		"key,value\n---,-----\na,1\n":                                "line 2: this line looks like a rule",
 	})
 	assertRefused(t, byID, map[string]string{"id\n1\n2\n(2 rows)\n": "line 4: this last line looks like a row of totals"})
 	assertRows(t, nil, "\ufeff\ufeffdeleted,key,value\ntrue,a,\n", row{"a", gone, 2})

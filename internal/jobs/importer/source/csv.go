@@ -171,7 +171,7 @@ func (f *csvParser) checkCells(cells []string, line uint64) error {
 	case len(cells) > width || filled(cells[len(names):]) > 0:
 		return fmt.Errorf("the header has %d columns, and this line has %d; put a field that contains %q in quotes, and end no line with one more than the header",
 			len(names), len(cells), f.header.delimiter)
-	case line == f.header.nextLine && !f.header.named && isRule(cells[:len(names)]):
+	case line == f.header.firstRow && !f.header.named && isRule(cells[:len(names)]):
 		return errors.New("this line looks like a rule below the header; remove it or, if it is data, pass --header-line")
 	}
 	for i, name := range names {

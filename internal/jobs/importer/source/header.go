@@ -23,6 +23,8 @@ type header struct {
 	columns []int
 	// width is how many cells each record must have.
 	width int
+	// firstRow is the line of the first record that is not blank, if that is near the top.
+	firstRow uint64
 	// named says that the caller has named its line, so that no other can be it.
 	named bool
 }
@@ -82,7 +84,7 @@ func (h *header) narrow(rows []byte) {
 			return
 		}
 		if filled(r.cells) > 0 {
-			h.width = min(h.width, max(len(r.cells), len(h.names)))
+			h.width, h.firstRow = min(h.width, max(len(r.cells), len(h.names))), h.nextLine+r.linesBefore
 			return
 		}
 	}

@@ -9,6 +9,9 @@ import (
 
 // checkTitles refuses a line above the header that may be a row, as sorting a file leaves them.
 func (h *header) checkTitles(in Input, head []byte, m mapping) error {
+	if nul := bytes.IndexByte(head[:h.offset], 0); nul >= 0 {
+		return in.errorAt(1+uint64(bytes.Count(head[:nul], newline)), errNUL)
+	}
 	if h.named {
 		return nil
 	}
