@@ -85,6 +85,15 @@ func TestWhoVouchesForARestart(t *testing.T) {
 			w.crash(a)
 			w.start(a, b)
 		}},
+		"not for the run after next, though it has stayed up": {script: func(w *world, a, _, c *store) {
+			w.crash(c)
+			w.stop(a)
+			w.isolate(a)
+			w.start(a)
+			w.crash(a)
+			w.heal()
+			w.start(a)
+		}},
 		"not twice for one stop": {bound: true, stale: true, script: func(w *world, a, b, c *store) {
 			w.crash(c)
 			w.stop(a)

@@ -1,6 +1,7 @@
 package servertest
 
 import (
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -18,12 +19,23 @@ type port struct {
 
 func newPort(listener net.Listener) *port {
 	p := &port{listener: listener}
-	p.open().Close()
+	p.replace().Close()
 	p.wg.Go(p.accept)
 	return p
 }
 
+// open first has the connections closed that still wait to be accepted, as the kernel would for a process that has ended.
+// They would bring the new node calls from nodes that have stopped since. The queue is in order, so one more marks its end.
 func (p *port) open() net.Listener {
+	p.current.Load().Close()
+	if last, err := net.Dial("tcp", p.listener.Addr().String()); err == nil {
+		_, _ = io.Copy(io.Discard, last)
+		last.Close()
+	}
+	return p.replace()
+}
+
+func (p *port) replace() net.Listener {
 	t := rpc.NewListener(p.listener.Addr())
 	p.current.Store(t)
 	return t
