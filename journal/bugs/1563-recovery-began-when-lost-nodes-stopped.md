@@ -8,4 +8,6 @@
 
 **Fix.** A survivor that sees a lost node running stores that in its share. The plan is then void until `apply` is run again, and the node no longer shows it to other survivors.
 
-**Test.** `TestRecoveryDoesNotBeginBesideALostNodeThatRuns`.
+The same tester found that a running node was passed over if no survivor had heard of it. Three that were serving then set their stores aside. Now any running store of the cluster that was not surveyed voids the plan.
+
+**Tests.** `TestRecoveryDoesNotBeginBesideALostNodeThatRuns`, `TestRecoveryDoesNotBeginBesideANodeThatNoSurvivorKnew`.

@@ -133,3 +133,16 @@ func TestFinishedRecoveryIsNotRepeated(t *testing.T) {
 	survey.Members = append(survey.Members, 4)
 	require.Zero(t, must(rescue.NewPlan([]*rescue.Survey{survey}, []uint32{2, 3, 4})).Whole)
 }
+
+// R21: node 4 joined while the survivor was down, so nobody could name it.
+func TestRecoveryDoesNotBeginBesideANodeThatNoSurvivorKnew(t *testing.T) {
+	c := start(t, 3)
+	c.awaitHealth()
+	c.Stop(0)
+	c.Restart(c.Add())
+	c.Stop(1)
+	c.Stop(2)
+	c.apply(c.plan([]*rescue.Survey{c.survey(0)}, 2, 3), 0)
+	c.Launch(0)
+	c.awaitUnready(0, c.Endpoints()[3]+" has been running with its disk")
+}

@@ -80,3 +80,12 @@ func TestWholeTimeIsBeforeTheLinksThatASurvivorMissed(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 40, plan.Whole)
 }
+
+// S9: they are no standby's, so they never have a promotion.
+func TestClustersOwnTablesMissNoPromotion(t *testing.T) {
+	tables := on(1, 2, 1, "", "", 1, 2, 3)
+	tables.Range().Start, tables.Range().End = keys.Systems.Start, keys.Systems.End
+	plan := Plan{Changes: []Change{{Span: keys.Systems, From: tables}}, standbyEnd: share.Standby{Job: 7, Created: 10, Complete: 60, Ended: true}}
+	plan.doubtRestored(nil)
+	require.NoError(t, plan.ChoosePartial(false))
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 )
 
@@ -35,7 +36,7 @@ func (p *Plan) findStandbyEnd(pieces []Change) {
 }
 
 func (p *Plan) missedPromotion(r *Replica) bool {
-	return p.standbyEnd.Complete != 0 && r.Standby.Missed(p.standbyEnd)
+	return p.standbyEnd.Complete != 0 && r.overlaps(keys.BackedUp) && r.Standby.Missed(p.standbyEnd)
 }
 
 // completeUntil returns the time up to which a replica lacks nothing. A standby's floor follows its own clock, and so does not tell.

@@ -62,10 +62,10 @@ func (m *muster) conclude(sightings []enrol.Sighting) bool {
 		m.hear(s.GetRoll())
 		switch store := max(s.GetStore(), s.GetRoll().GetFrom()); {
 		case s.GetCluster() != m.cluster || s.Roll.GetPlan() == m.share.Order.Plan:
-		case member.Among(m.share.Lost, store):
-			running = s.Address
 		case slices.Contains(m.share.Survivors, store):
 			dissenter = s.Address
+		case store != 0:
+			running = s.Address
 		}
 	}
 	m.mu.Lock()
@@ -89,7 +89,7 @@ func (m *muster) explain() error {
 	switch plan := m.share.Order.Plan; {
 	case m.begun:
 	case m.share.Refuted != "":
-		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since the node at %s has been running with its disk, though it was named in --lost: %s",
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since the node at %s has been running with its disk, though it was named in --lost or not at all: %s",
 			plan, m.share.Refuted, planAgain)
 	case m.dissenter != "":
 		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x cannot begin, since the node at %s has another plan, or none: %s", plan, m.dissenter, planAgain)

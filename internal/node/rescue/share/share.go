@@ -28,7 +28,7 @@ type Share struct {
 	Survivors, Lost []wire.StoreID
 	// Addresses are where any survivor last knew the members to be.
 	Addresses []string
-	// Refuted, unless empty, is where a lost node was seen running with its disk. The plan is then void.
+	// Refuted, unless empty, is where a node that is no survivor was seen running with its disk. The plan is then void.
 	Refuted string
 	// Version is the cluster version from now on.
 	Version uint32
