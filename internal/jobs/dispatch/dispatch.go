@@ -68,7 +68,7 @@ var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience, share: limits.Share,
-		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}}
+		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}, failures: map[wire.StoreID]int{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
@@ -143,6 +143,7 @@ type run struct {
 	queues   map[wire.StoreID][]Task // by Near
 	failed   map[wire.StoreID]time.Time
 	latest   map[wire.StoreID]error // the result of each store's last task
+	failures map[wire.StoreID]int
 	rotation int
 }
 
@@ -167,7 +168,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	var lastTry time.Time
 	watcher := retry.WatcherOf(ctx)
 	for failures := 1; ; failures++ {
-		store := r.choose(near)
+		store, earlier := r.choose(near)
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
 			err = task.Do(retry.WithPatience(ctx, 0), conn) // The patience is spent here, where another node can be tried.
@@ -178,7 +179,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 				watcher.Recovered()
 			}
 		}
-		denied := r.note(store, err)
+		denied := r.note(store, earlier, err)
 		if api.HasCode(err, api.Code_PERMISSION_DENIED) && ctx.Err() == nil {
 			if denied == len(r.stores) || failures >= maxDenials {
 				return Blame(store, err)
@@ -204,8 +205,8 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 }
 
 // choose returns near unless it failed lately. Otherwise the stores that did not take turns or, if all
-// did, the one whose failure is the oldest.
-func (r *run) choose(near wire.StoreID) wire.StoreID {
+// did, the one whose failure is the oldest. It also returns how many tasks that store has failed.
+func (r *run) choose(near wire.StoreID) (_ wire.StoreID, failures int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	best := near
@@ -218,7 +219,7 @@ func (r *run) choose(near wire.StoreID) wire.StoreID {
 			best = other
 		}
 	}
-	return best
+	return best, r.failures[best]
 }
 
 func (r *run) shun(store wire.StoreID) {
@@ -227,11 +228,17 @@ func (r *run) shun(store wire.StoreID) {
 	r.failed[store] = time.Now()
 }
 
-// note records a task's result, and returns how many stores are denied access.
-func (r *run) note(store wire.StoreID, err error) (denied int) {
+// note records a task's result, and returns how many stores are denied access. A success counts only if
+// its store has failed no task since this one began, with so many earlier failures.
+func (r *run) note(store wire.StoreID, earlier int, err error) (denied int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.latest[store] = err
+	if err != nil {
+		r.latest[store] = err
+		r.failures[store]++
+	} else if r.failures[store] == earlier {
+		r.latest[store] = nil
+	}
 	for store := range r.latest {
 		if r.denied(store) {
 			denied++

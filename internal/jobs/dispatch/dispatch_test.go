@@ -129,3 +129,24 @@ func TestSlowNodeIsGivenOneTask(t *testing.T) {
 		require.EqualValues(t, 1, atSlowNode.Load())
 	})
 }
+
+// A task with nothing to store succeeds on a node that cannot use the storage.
+func TestTaskThatWasUnderWayDoesNotClearItsNodesFailure(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		empty := Task{Near: 2, Do: func(context.Context, grpc.ClientConnInterface) error {
+			time.Sleep(2 * time.Second)
+			return nil
+		}}
+		storing := Task{Near: 2, Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+			time.Sleep(time.Second)
+			if c.(conn).store == 2 {
+				return api.Errorf(api.Code_PERMISSION_DENIED, "unknown key")
+			}
+			return nil
+		}}
+		var leftOut []wire.StoreID
+		limits := Limits{PerNode: 2, LeftOut: func(store wire.StoreID, _ error) { leftOut = append(leftOut, store) }}
+		require.NoError(t, Run(t.Context(), threeNodes{}, limits, []Task{empty, storing}))
+		require.Equal(t, []wire.StoreID{2}, leftOut)
+	})
+}
