@@ -25,7 +25,7 @@ var txnBugs = []bug{
 	},
 	{
 		"X2", "an inherited part is given its whole time again",
-		[]edit{{"internal/ranges/holder/part.go", "in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)", "in.Due"}},
+		[]edit{{"internal/ranges/holder/part.go", "in.Due-time.Duration(max(h.env.Clock.Now(), part.Vote)-part.Vote)", "in.Due-time.Duration(0)"}},
 		storeTests, "TestInheritedPartIsSettledByItsAge",
 	},
 	{
