@@ -114,7 +114,9 @@ func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (
 		c.until = now.Add(refetchGap)
 	case errors.As(failure, new(profileError)) && c.value.Expiration.IsZero():
 		return credentials.Value{}, failure
-	case c.expected || errors.Is(failure, errProcessHung):
+	case errors.Is(failure, errProcessHung):
+		return credentials.Value{}, failure
+	case c.expected:
 		// A source that has worked, or is known to be there, is tried again, so the kind of its failure is dropped.
 		return credentials.Value{}, errors.New("fetching credentials: " + failure.Error())
 	default:

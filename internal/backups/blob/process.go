@@ -17,6 +17,12 @@ const processLimit = 20 * time.Second
 
 var errProcessHung = errors.New("the credential_process did not end in time")
 
+// slowError tells a job that a node whose credential_process works may need a while to show that.
+type slowError struct{ error }
+
+func (e slowError) Unwrap() error          { return e.error }
+func (slowError) TakesUpTo() time.Duration { return processLimit }
+
 // runProcess asks a credential_process for a key. Its errors quote neither the arguments nor the output, which may be secret.
 func runProcess(line string, limit time.Duration) (credentials.Value, error) {
 	words, err := shellquote.Split(line)

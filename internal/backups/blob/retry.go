@@ -56,6 +56,9 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 				failure.Message += ", which could not be fetched: " + fetch.failure.Error()
 			}
 		}
+		if errors.Is(err, errProcessHung) {
+			return slowError{failure}
+		}
 		return failure
 	})
 }

@@ -29,7 +29,7 @@ func (t *task) takeUpload(ctx context.Context) (*upload, error) {
 	if first, ok := t.uploads.LoadAndDelete(t.job.ID()); ok {
 		return first.(*upload), nil
 	}
-	if t.spec.Resends {
+	if t.spec.Resends && t.canCompare() {
 		ctx, cancel := context.WithTimeout(ctx, resendWithin)
 		defer cancel()
 		v := &vacancy{t.spec, make(chan *upload), ctx.Done()}
@@ -45,6 +45,16 @@ func (t *task) takeUpload(ctx context.Context) (*upload, error) {
 		}
 	}
 	return nil, api.Errorf(api.Code_UNAVAILABLE, "the import's input was lost with its connection or its node, and nothing was imported; run it again")
+}
+
+// canCompare is false if the job has settled on rows of which it has no checksum, as a node of protocol 5 leaves them.
+func (t *task) canCompare() bool {
+	for i, sum := range t.saved.Checksums {
+		if t.spec.Inputs[i].Streamed && sum != 0 {
+			return true
+		}
+	}
+	return t.saved.Checksums == nil
 }
 
 // fillVacancy reports whether a job with this spec was waiting here for a stream, and has taken it.

@@ -39,6 +39,12 @@ type fileError interface {
 	File() string
 }
 
+// slowError is the failure of a step that takes long even on a sound node.
+type slowError interface {
+	error
+	TakesUpTo() time.Duration
+}
+
 type passError struct {
 	error
 	heir uint32
@@ -64,7 +70,11 @@ func (h *Handle) PassOrFail(ctx context.Context, failure error) error {
 	}
 	router := h.table.db.Router()
 	self := router.Node().Self
-	heir := betterNode(ctx, router, self, need)
+	within := compareWithin
+	if slow, ok := errors.AsType[slowError](failure); ok {
+		within += slow.TakesUpTo()
+	}
+	heir := betterNode(ctx, router, self, need, within)
 	if denied || heir != 0 {
 		failure = dispatch.Blame(self, failure)
 	}
@@ -80,13 +90,13 @@ func (h *Handle) PassOrFail(ctx context.Context, failure error) error {
 }
 
 // betterNode returns one of a few other nodes that succeeds at a URL at which a store's own fails, or zero.
-func betterNode(ctx context.Context, nodes dispatch.Nodes, self wire.StoreID, need *wire.TryStorageRequest) uint32 {
+func betterNode(ctx context.Context, nodes dispatch.Nodes, self wire.StoreID, need *wire.TryStorageRequest, within time.Duration) uint32 {
 	others := slices.DeleteFunc(slices.Clone(nodes.Stores()), func(store wire.StoreID) bool { return store == self })
 	if len(others) == 0 {
 		return 0
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	ctx, cancel := context.WithTimeout(ctx, compareWithin)
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	succeeds := func(store wire.StoreID) bool {
 		conn, err := nodes.Conn(ctx, store)
