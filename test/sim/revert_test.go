@@ -141,3 +141,31 @@ func TestSmallRevertOutlastsACrowdOfWriters(t *testing.T) {
 		}
 	})
 }
+
+// P6: the caller leaves at each step in turn. After a plain error, nothing may apply later.
+func TestRevertWhoseCallerLeavesAppliesWholeOrNotAtAll(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "b")
+		empty, err := s.db.Now(s.within(patience))
+		require.NoError(t, err)
+		inDoubt := map[bool]bool{}
+		for step := range 16 {
+			require.NoError(t, errors.Join(s.put("a"), s.put("b")))
+			ctx, leave := context.WithCancel(s.within(patience))
+			time.AfterFunc(time.Duration(step*step)*4*time.Millisecond, leave)
+			_, err := s.db.Revert(source.Force(ctx), waybill.Span{}, empty)
+			time.Sleep(6 * time.Second)
+			switch left := len(s.rowsAt(0)); {
+			case err == nil:
+				require.Zero(t, left)
+			case errors.Is(err, waybill.ErrOutcomeUnknown):
+				inDoubt[true] = true
+				require.NotEqual(t, 1, left)
+			default:
+				inDoubt[false] = true
+				require.Equal(t, 2, left, err)
+			}
+		}
+		require.Len(t, inDoubt, 2)
+	})
+}

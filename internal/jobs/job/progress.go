@@ -90,12 +90,12 @@ func (t *tracker) progress() *api.Progress {
 	defer t.mu.Unlock()
 	shown := cmp.Or(t.blocked, t.reported)
 	stalled := cmp.Or(shown.CloneVT(), new(api.Progress))
-	switch {
-	case t.failing() && t.failedLast.Sub(t.failedFirst) >= failingFor:
-		stalled.StalledFor = int64(time.Since(t.failedFirst))
+	switch silent := time.Since(t.moved); {
+	case t.failing() && (t.failedLast.Sub(t.failedFirst) >= failingFor || silent >= silentFor):
+		stalled.StalledFor = int64(max(time.Since(t.failedFirst), silent))
 		stalled.LastError = &api.Error{Code: api.AsError(t.failure).Code, Message: printable(t.failure.Error())}
-	case time.Since(t.moved) >= silentFor:
-		stalled.StalledFor = int64(time.Since(t.moved))
+	case silent >= silentFor:
+		stalled.StalledFor = int64(silent)
 	default:
 		return shown
 	}
