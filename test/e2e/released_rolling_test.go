@@ -109,6 +109,8 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	}
 	for i := range nodes {
 		goOn()
+		_, err := db.ImportFiles(ctx, []string{filepath.Join(c.dir, "rows.csv")}, waybill.ImportOptions{HeaderLine: 1, DryRun: true})
+		require.ErrorIs(t, err, waybill.ErrRefused, "an old node would drop the header's line")
 		restart(i)
 	}
 	awaitClusterVersion(t, c.store(0), protocol.Newest)
