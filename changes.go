@@ -71,7 +71,7 @@ func (db *DB) Follow(ctx context.Context, s Span, since Timestamp) iter.Seq2[Eve
 // on after that time. Scan the snapshot that it returns: the cursor does not answer for rows that were read before the call.
 func (s Snapshot) WithCursor(ctx context.Context, span Span) (Snapshot, Cursor, error) {
 	at, cursor, err := feed.CursorAt(ctx, s.db.kv, span.tagged(), uint64(s.at), func(uint64) error { return nil })
-	return s.db.AsOf(Timestamp(at)), Cursor(cursor), err
+	return Snapshot{db: s.db, at: Timestamp(at), ofPresent: s.at == 0 || s.ofPresent}, Cursor(cursor), err
 }
 
 func events(batches iter.Seq2[feed.Batch, error]) iter.Seq2[Event, error] {

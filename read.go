@@ -74,10 +74,12 @@ func scanOptions(at Timestamp, opts []ScanOption) kv.ScanOptions {
 type Snapshot struct {
 	db *DB
 	at Timestamp
+	// ofPresent says that the caller did not name at, but asked for the present.
+	ofPresent bool
 }
 
 // AsOf returns the database as of a timestamp. With zero, each call on the result reads the present.
-func (db *DB) AsOf(at Timestamp) Snapshot { return Snapshot{db, at} }
+func (db *DB) AsOf(at Timestamp) Snapshot { return Snapshot{db: db, at: at} }
 
 // Get returns a key's value, or [ErrNotFound].
 func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) { return db.AsOf(0).Get(ctx, key) }
@@ -178,7 +180,7 @@ func userRowList(found []*wire.Row, err error) ([]Row, error) {
 // Scan is [DB.Scan] as of the snapshot.
 func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.Seq2[Row, error] {
 	o := scanOptions(s.at, opts)
-	o.KeysOnly = slices.Contains(opts, KeysOnly())
+	o.KeysOnly, o.OfPresent = slices.Contains(opts, KeysOnly()), s.ofPresent
 	return scannedRows(s.db.kv.Scan(ctx, span.tagged(), o), opts)
 }
 

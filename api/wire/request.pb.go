@@ -3040,8 +3040,10 @@ type ImportStep struct {
 	// For RELEASE: where the cluster's own times begin.
 	OwnFrom uint64 `protobuf:"fixed64,42,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	// For RELEASE: the keys that the backup had, and the time from which it had them all.
-	Mirrored      []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
-	MirroredFrom  uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
+	Mirrored     []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
+	MirroredFrom uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
+	// For RELEASE: those of mirrored that the backup got after the first load.
+	Widened       []*Span `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3186,6 +3188,13 @@ func (x *ImportStep) GetMirroredFrom() uint64 {
 		return x.MirroredFrom
 	}
 	return 0
+}
+
+func (x *ImportStep) GetWidened() []*Span {
+	if x != nil {
+		return x.Widened
+	}
+	return nil
 }
 
 // Offer names a block of rows that a store keeps ready.
@@ -3993,7 +4002,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xa3\a\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xd1\a\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4014,7 +4023,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bcomplete\x18) \x01(\x06R\bcomplete\x12\x19\n" +
 	"\bown_from\x18* \x01(\x06R\aownFrom\x12.\n" +
 	"\bmirrored\x18+ \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
-	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\"\xd1\x01\n" +
+	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\x12,\n" +
+	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\"\xd1\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -4219,14 +4229,15 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	3,  // 51: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	31, // 52: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
 	43, // 53: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	4,  // 54: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	44, // 55: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	39, // 56: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	43, // 54: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	4,  // 55: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	44, // 56: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	39, // 57: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

@@ -151,7 +151,9 @@ type StandbyCheckpoint struct {
 	// Set with promoting: the order whose terms were met.
 	Obeyed *api.PromoteStandbyRequest `protobuf:"bytes,20,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
 	// The time from which it has all of scope, if that has grown.
-	ScopeFrom     uint64 `protobuf:"fixed64,21,opt,name=scope_from,json=scopeFrom,proto3" json:"scope_from,omitempty"`
+	ScopeFrom uint64 `protobuf:"fixed64,21,opt,name=scope_from,json=scopeFrom,proto3" json:"scope_from,omitempty"`
+	// The keys by which scope has grown.
+	Widened       []*chainpb.Span `protobuf:"bytes,22,rep,name=widened,proto3" json:"widened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *StandbyCheckpoint) GetScopeFrom() uint64 {
 	return 0
 }
 
+func (x *StandbyCheckpoint) GetWidened() []*chainpb.Span {
+	if x != nil {
+		return x.Widened
+	}
+	return nil
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +354,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
 	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
-	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\xb8\x03\n" +
+	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\xe7\x03\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -361,7 +370,8 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bown_from\x18\v \x01(\x06R\aownFrom\x129\n" +
 	"\x06obeyed\x18\x14 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\x12\x1d\n" +
 	"\n" +
-	"scope_from\x18\x15 \x01(\x06R\tscopeFrom\"S\n" +
+	"scope_from\x18\x15 \x01(\x06R\tscopeFrom\x12-\n" +
+	"\awidened\x18\x16 \x03(\v2\x13.waybill.chain.SpanR\awidened\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +
@@ -399,12 +409,13 @@ var file_api_wire_standby_proto_depIdxs = []int32{
 	6, // 4: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
 	4, // 5: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
 	3, // 6: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	7, // 7: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 7: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
+	7, // 8: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_standby_proto_init() }

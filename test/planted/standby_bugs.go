@@ -115,7 +115,7 @@ var standbyBugs = []bug{
 	},
 	{
 		"S8", "a promoted standby is read as of a time that it lacks",
-		[]edit{{"internal/ranges/command/eras.go", "{WhileEmpty, LeftWithPrimary}", "{WhileEmpty}"}},
+		[]edit{{"internal/ranges/command/eras.go", "{WhileEmpty, LeftWithPrimary,", "{WhileEmpty,"}},
 		"./test/sim", standbyLoss,
 	},
 	{

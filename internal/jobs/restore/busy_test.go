@@ -149,3 +149,17 @@ func TestScanThatBeganDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, failureOf(pages.Recv()), "when this scan began")
 }
+
+// I10.
+func TestScanWithACursorFromDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	c.write(state{"a": "old"})
+	c.backUp()
+	job, reading := c.stalledRestore()
+	snapshot, _, err := c.db.AsOf(0).WithCursor(t.Context(), waybill.Span{})
+	require.NoError(t, err)
+	reading.open()
+	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
+	require.ErrorIs(t, endOf(snapshot.Scan(t.Context(), waybill.Span{})), waybill.ErrSpanBusy)
+}

@@ -120,3 +120,21 @@ func TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss(t *testing.T) {
 	_, err := c.resume(lost)
 	require.Error(t, err, "the feed went on from lost history")
 }
+
+func TestLossThatABackupFoundHoldsForKeysOutsideIt(t *testing.T) {
+	if known.Issue(t, "A backup of some keys finds a loss only for their ranges", `the feed went on from lost history`) {
+		return
+	}
+	c := seeded(t, 1)
+	c.split("b")
+	saved := c.coldCopy()
+	c.write(state{"k/ghost": "lost"})
+	some := waybill.BackupOptions{Span: new(waybill.Prefix("a/"))}
+	lost, err := c.db.Backup(t.Context(), chainURL, some)
+	require.NoError(t, err)
+	c.putBack(saved)
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, some)))
+
+	require.ErrorIs(t, endOf(c.db.Changes(t.Context(), *some.Span, lost.End, 0)), waybill.ErrNotCovered)
+	require.Error(t, endOf(c.db.Changes(t.Context(), waybill.Prefix("k/"), lost.End, 0)), "the feed went on from lost history")
+}

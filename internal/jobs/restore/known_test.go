@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // B14, in all of this file.
@@ -68,4 +69,20 @@ func TestLostLastLinkStaysKnownAfterTheNextFullBackup(t *testing.T) {
 	c.requireRestores(within[2], c.at("the latest", waybill.Latest))
 	putBack()
 	require.NoError(t, c.verify())
+}
+
+func TestStatusNamesALostLastLinkAfterTwoFullBackups(t *testing.T) {
+	if known.Issue(t, "`status` forgets a chain's lost last link after two full backups", `status names no damage`) {
+		return
+	}
+	c := seeded(t, 1)
+	c.threeLinks()
+	last := c.catalog()[0].Last()
+	c.remove(last.Name(), last.ID().HeadName())
+	c.backUpInFull()
+	c.backUpInFull()
+
+	problems, notes := c.health()
+	require.ErrorContains(t, c.verify(), last.Name())
+	require.Contains(t, problems+notes, "An earlier chain", "status names no damage")
 }

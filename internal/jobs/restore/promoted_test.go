@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // B10. The link is made as release c0f6c2cb made it. It has only some keys, and so no events that would show the promotion.
@@ -100,4 +103,28 @@ func TestPromotedStandbyTakesAReadTimestampOnlyWithItsClustersID(t *testing.T) {
 	require.Equal(t, primary.record, c.scan(""))
 	status, _ = commit(c, c.now("").at, own)
 	require.Equal(t, http.StatusOK, status)
+}
+
+// S11, I12.
+func TestImportTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
+	if known.Issue(t, "A program's import can take the old primary's time for the promoted cluster's own", `the import has overwritten a write`) {
+		return
+	}
+	primary := seeded(t, 1)
+	primary.backUp()
+	c := start(t, 1, primary.blobs)
+	require.NoError(t, failureOf(c.db.StartStandby(t.Context(), chainURL)))
+	require.NoError(t, failureOf(c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})))
+	c.write(state{"sum": "500"})
+	written := c.now("").at
+	var read waybill.Timestamp
+	primary.eventually("a later time", func() bool {
+		read = primary.exec(waybill.NewTxn().Put([]byte("other"), nil)).Timestamp
+		return read > written
+	})
+
+	file := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(file, []byte("key,value\nsum,1\n"), 0o600))
+	_, err := c.db.ImportFiles(t.Context(), []string{file}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting, UnchangedSince: read})
+	require.Error(t, err, "the import has overwritten a write")
 }

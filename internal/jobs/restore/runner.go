@@ -26,7 +26,7 @@ type run struct {
 	saved  *wire.RestoreCheckpoint
 	// linkLacksOwnIDs says that the plan's layers have no outcomes, though the restore replaces those.
 	linkLacksOwnIDs bool
-	// usedIDs, if set, reads the outcomes of another cluster, of which only some keys are restored.
+	// usedIDs, if set, reads the outcomes in a backup of which only some keys are restored.
 	usedIDs *chainpb.Plan
 	// stretch is set in a standby.
 	stretch *chain.Stretch

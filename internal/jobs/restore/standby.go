@@ -300,13 +300,10 @@ func (s *standby) checkpoint(ctx context.Context) error {
 func (s *standby) promote(ctx context.Context) error {
 	s.handle.Report("promoting", 0, 0, "")
 	at := s.saved.Standby.Applied
-	var mirrored []*wire.Span
-	for _, part := range s.saved.Standby.Scope {
-		mirrored = append(mirrored, wire.NewSpan(part.Span()))
-	}
 	for _, step := range []wire.ImportStep_Step{wire.ImportStep_REWIND, wire.ImportStep_RELEASE} {
 		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{
-			Step: step, Timestamp: at, OwnFrom: s.saved.Standby.OwnFrom, Mirrored: mirrored, MirroredFrom: s.saved.Standby.ScopeFrom,
+			Step: step, Timestamp: at, OwnFrom: s.saved.Standby.OwnFrom,
+			Mirrored: wireSpans(s.saved.Standby.Scope), MirroredFrom: s.saved.Standby.ScopeFrom, Widened: wireSpans(s.saved.Standby.Widened),
 		}); err != nil {
 			return err
 		}
@@ -336,6 +333,13 @@ func (s *standby) end(ctx context.Context, promoted uint64) error {
 func (s *standby) tell(ctx context.Context, part span.Span, step *wire.ImportStep) error {
 	step.Import, step.Created = s.handle.ID(), s.handle.Created()
 	return s.Protocol.Tell(ctx, part, step)
+}
+
+func wireSpans(parts []*chainpb.Span) (spans []*wire.Span) {
+	for _, part := range parts {
+		spans = append(spans, wire.NewSpan(part.Span()))
+	}
+	return spans
 }
 
 // follower returns how far the standby has come, as package chain needs it.

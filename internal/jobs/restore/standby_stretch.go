@@ -149,8 +149,8 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 		return api.Errorf(api.Code_DAMAGED, "the rows of %v do not come to the fingerprint that the primary recorded", next.Link.ID()) // B15
 	}
 	at := s.saved.Standby
-	if at.Complete != 0 && len(chain.Minus(chain.UsersOf(chainpb.Set(plan.Spans)), chainpb.Set(at.Scope))) > 0 {
-		at.ScopeFrom = at.Complete + 1
+	if added := chain.Minus(chain.UsersOf(chainpb.Set(plan.Spans)), chainpb.Set(at.Scope)); at.Complete != 0 && len(added) > 0 {
+		at.ScopeFrom, at.Widened = at.Complete+1, append(at.Widened, chainpb.Spans(added)...)
 	}
 	at.Complete, at.Scope, at.Chain, at.Link, at.Problem = plan.AsOf, plan.Spans, next.Link.Chain, next.Link.Link, nil
 	s.saved, s.published = &wire.RestoreCheckpoint{Standby: at, Pin: s.saved.Pin}, false

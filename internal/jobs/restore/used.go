@@ -14,14 +14,15 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// A restore of some keys from another cluster may bring any part of a transaction. Its repeat can then neither be acknowledged
-// nor applied, so each own ID that had been used there is refused here (X6).
+// A restore of some keys may bring any part of a transaction. Its repeat can then neither be acknowledged
+// nor applied, so each own ID that had been used is refused, unless the cluster has its outcome (X6). Even the backup's own
+// cluster may have lost that.
 
 const refuseAtOnce = 1000
 
 // planUsedIDs finds none in a link from before protocol 6 that lacks some keys.
 func (r *run) planUsedIDs(chains chain.Part, plan *chainpb.Plan) (err error) {
-	if r.req.DryRun || len(r.req.IntoPrefix) > 0 || r.restoresOwnIDs() || plan.Cluster == r.DB.Router().Node().Cluster {
+	if r.req.DryRun || len(r.req.IntoPrefix) > 0 || r.restoresOwnIDs() {
 		return nil
 	}
 	if r.usedIDs, err = chains.PlanAt(plan.AsOf, span.Set{keys.Txns}); api.HasCode(err, api.Code_NOT_COVERED) {

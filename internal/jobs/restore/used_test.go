@@ -51,3 +51,21 @@ func TestRepeatAfterSomeKeysCameFromABackupIsRefused(t *testing.T) {
 	part.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some})
 	requireRefusals(part)
 }
+
+// X6
+func TestRepeatIsRefusedAfterAClusterRestoredSomeKeysThatItHadLost(t *testing.T) {
+	t.Parallel()
+	c, some := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open)), new(waybill.Prefix("p"))
+	kept := c.exec(pay("kept"))
+	saved := c.coldCopy()
+	c.exec(pay("lost"))
+	_, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: some})
+	require.NoError(t, err)
+	c.putBack(saved)
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
+
+	_, err = c.db.Exec(t.Context(), pay("lost"))
+	require.ErrorIs(t, err, waybill.ErrTooOld, "the repeat has applied")
+	require.Equal(t, kept, c.exec(pay("kept")))
+	require.Equal(t, state{"paid": "200"}, c.scan(""))
+}

@@ -167,7 +167,7 @@ func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send
 		return err
 	}
 	plain := req.CloneVT()
-	plain.AsOf, plain.WithCursor = last.ReadTimestamp, false
+	plain.AsOf, plain.WithCursor, plain.OfPresent = last.ReadTimestamp, false, req.AsOf == 0 || req.OfPresent
 	if err := s.scan(ctx, plain, send); err != nil {
 		return err
 	}

@@ -344,8 +344,10 @@ type Standby struct {
 	// The values that complete has had up to then, in order. Only links that were under way at the start end so early.
 	CompletedEarly []uint64 `protobuf:"fixed64,8,rep,packed,name=completed_early,json=completedEarly,proto3" json:"completed_early,omitempty"`
 	// From RELEASED on: the keys that the backup had, and the time from which it had them all.
-	Mirrored      []*wire.Span `protobuf:"bytes,9,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
-	MirroredFrom  uint64       `protobuf:"fixed64,10,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
+	Mirrored     []*wire.Span `protobuf:"bytes,9,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
+	MirroredFrom uint64       `protobuf:"fixed64,10,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
+	// Those of mirrored that the backup got after the first load.
+	Widened       []*wire.Span `protobuf:"bytes,11,rep,name=widened,proto3" json:"widened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *Standby) GetMirroredFrom() uint64 {
 		return x.MirroredFrom
 	}
 	return 0
+}
+
+func (x *Standby) GetWidened() []*wire.Span {
+	if x != nil {
+		return x.Widened
+	}
+	return nil
 }
 
 // Witnessed records that all versions of some keys up to a link's end lie earlier in the log.
@@ -1818,7 +1827,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\bforfeits\x18# \x03(\v2\x15.waybill.wire.ForfeitR\bforfeits\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\x97\x03\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xc5\x03\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
@@ -1831,7 +1840,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x0fcompleted_early\x18\b \x03(\x06R\x0ecompletedEarly\x12.\n" +
 	"\bmirrored\x18\t \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
 	"\rmirrored_from\x18\n" +
-	" \x01(\x06R\fmirroredFrom\">\n" +
+	" \x01(\x06R\fmirroredFrom\x12,\n" +
+	"\awidened\x18\v \x03(\v2\x12.waybill.wire.SpanR\awidened\">\n" +
 	"\x05Phase\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\r\n" +
 	"\tREWINDING\x10\x01\x12\f\n" +
@@ -2012,39 +2022,40 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	3,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
 	0,  // 7: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
 	21, // 8: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	21, // 9: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	21, // 10: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	19, // 11: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 12: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	21, // 13: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	21, // 14: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	22, // 15: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	10, // 16: waybill.command.Command.writes:type_name -> waybill.command.Version
-	11, // 17: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 18: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 19: waybill.command.Command.right:type_name -> waybill.command.State
-	12, // 20: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	13, // 21: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	16, // 22: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 23: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	21, // 24: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	21, // 25: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	21, // 26: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 27: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	21, // 28: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	23, // 29: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	24, // 30: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	25, // 31: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	26, // 32: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	21, // 33: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	10, // 34: waybill.command.Part.writes:type_name -> waybill.command.Version
-	24, // 35: waybill.command.Part.results:type_name -> waybill.wire.Row
-	10, // 36: waybill.command.Part.adds:type_name -> waybill.command.Version
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 9: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	21, // 10: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	21, // 11: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	19, // 12: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 13: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	21, // 14: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	21, // 15: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	22, // 16: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	10, // 17: waybill.command.Command.writes:type_name -> waybill.command.Version
+	11, // 18: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 19: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 20: waybill.command.Command.right:type_name -> waybill.command.State
+	12, // 21: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	13, // 22: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	16, // 23: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	14, // 24: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	21, // 25: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	21, // 26: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	21, // 27: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	15, // 28: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	21, // 29: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	23, // 30: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	24, // 31: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	25, // 32: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	26, // 33: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	21, // 34: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	10, // 35: waybill.command.Part.writes:type_name -> waybill.command.Version
+	24, // 36: waybill.command.Part.results:type_name -> waybill.wire.Row
+	10, // 37: waybill.command.Part.adds:type_name -> waybill.command.Version
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -27,6 +28,8 @@ const (
 	LeftWithPrimary
 	// Unmirrored lies before a promotion, for keys that the backup did not have then. A reader may have seen the primary's rows.
 	Unmirrored
+	// BeforeWidening lies before a promoted standby's backup last got more keys, for all that it got late. Those came without their past.
+	BeforeWidening
 )
 
 // Use is what a request does with a time.
@@ -48,10 +51,10 @@ const (
 
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Era{
-	ReadAt:     {WhileEmpty, LeftWithPrimary},
+	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary},
+	FollowBare: {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	WriteOn:    {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored},
 }
 
@@ -81,6 +84,10 @@ func (s *State) isIn(era Era, ts hlc.Timestamp, of span.Span) bool {
 		return len(early) > 0 && early[0] < ts && ts <= min(standby.EmptyUntil, standby.Complete) && !slices.Contains(early, ts)
 	case era == LeftWithPrimary:
 		return standby.Complete < ts && ts < standby.OwnFrom
+	case era == BeforeWidening:
+		return ts < standby.MirroredFrom && slices.ContainsFunc(standby.Widened, func(late *wire.Span) bool {
+			return late.Span().Overlaps(of) || late.Span().Contains(of.Start) // A read of one key has no end.
+		})
 	default:
 		users := of.Intersect(keys.Users)
 		return ts < standby.OwnFrom && len(standby.Mirrored) > 0 && !users.Empty() &&
@@ -97,7 +104,7 @@ func (s *State) absorbEras(right *State) {
 			ours.EmptyUntil, ours.CompletedEarly = theirs.EmptyUntil, theirs.CompletedEarly
 		}
 		if len(ours.Mirrored) == 0 {
-			ours.Mirrored, ours.MirroredFrom = theirs.Mirrored, theirs.MirroredFrom
+			ours.Mirrored, ours.MirroredFrom, ours.Widened = theirs.Mirrored, theirs.MirroredFrom, theirs.Widened
 		}
 	}
 }

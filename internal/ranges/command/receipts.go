@@ -26,7 +26,7 @@ func Doubted(since, recovery hlc.Timestamp, digest []byte) []byte {
 	return Encode(&Outcome{Timestamp: since, Digest: digest, Refusal: refusal})
 }
 
-var errBare = api.Errorf(api.Code_TOO_OLD, "this ID was used in a cluster of which only some keys came here: check the keys' history")
+var errBare = api.Errorf(api.Code_TOO_OLD, "this ID was used in a backup of which only some keys came here: check the keys' history")
 
 // Bare returns an outcome's row as a refusal of its ID, for a cluster that may have only some of its writes (X6).
 func Bare(row []byte) ([]byte, error) {

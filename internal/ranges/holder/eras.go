@@ -39,7 +39,7 @@ func checkEra(state *command.State, use command.Use, ts hlc.Timestamp, of span.S
 		return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: this cluster took over as of %s, and lacks what its primary wrote from then until %s. "+
 			"If that was nothing, as in a planned switch, name the time of the takeover; otherwise %s",
 			showTime(ts), showTime(standby.Complete), showTime(standby.OwnFrom), remedy(use))
-	case command.Unmirrored:
+	case command.Unmirrored, command.BeforeWidening:
 		return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: the backup that this cluster followed did not have all of these keys then: %s",
 			showTime(ts), remedy(use))
 	default:

@@ -291,7 +291,8 @@ func (h *importer) release(c *Call, now hlc.Timestamp) verdict {
 	}
 	state := h.state.WithStandby(func(s *command.Standby) { s.Phase, s.OwnFrom = command.Standby_RELEASED, step.OwnFrom })
 	if h.recordsEras() {
-		state.Standby.Mirrored, state.Standby.MirroredFrom = step.CloneVT().Mirrored, step.MirroredFrom
+		told := step.CloneVT()
+		state.Standby.Mirrored, state.Standby.MirroredFrom, state.Standby.Widened = told.Mirrored, told.MirroredFrom, told.Widened
 	}
 	return h.change(&command.Command{Timestamp: step.OwnFrom, State: state})
 }
