@@ -8,6 +8,8 @@
 
 **Fix.** The calls of a run take turns. A run whose function returns while one of its calls is under way fails as `invalid`, and so does one that returns an unfinished future. A later call is refused.
 
-**Tests.** `TestGoroutinesShareATransaction`, and the scenes `manyThreads` and `strayCall` of `TestRules`.
+**What failed.** At first the body of a scan's loop did not count as a call under way, and a tester got Go to commit half of one.
+
+**Tests.** `TestRunCannotCommitInTheMiddleOfAGoroutinesScan`, `TestGoroutinesShareATransaction`, and the scenes `manyThreads` and `strayCall` of `TestRules`.
 
 **Cost.** One uncontended lock for each call. A function that returns after the first of several reads, as with `Promise.race`, must now wait for the others.

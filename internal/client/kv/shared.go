@@ -59,6 +59,8 @@ func (tx *Tx) ReadEach(scan iter.Seq2[*wire.Row, error]) iter.Seq2[*wire.Row, er
 			give(nil, tx.err)
 			return
 		}
+		tx.loops++
+		defer func() { tx.loops-- }()
 		scan(give)
 	}
 }
@@ -67,8 +69,11 @@ func (tx *Tx) ReadEach(scan iter.Seq2[*wire.Row, error]) iter.Seq2[*wire.Row, er
 func (tx *Tx) lend(fn func(*Tx) error) (err error) {
 	tx.turn.Unlock()
 	defer func() {
-		if !tx.turn.TryLock() { // That goroutine's writes would be left out.
+		inCall := !tx.turn.TryLock()
+		if inCall {
 			tx.turn.Lock()
+		}
+		if inCall || tx.loops > 0 { // That goroutine's further writes would be left out.
 			err = cmp.Or(err, error(errUnderWay))
 		}
 	}()

@@ -2,6 +2,7 @@ package kv_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -97,4 +98,27 @@ func TestNoCommitIsSentAfterTheDeadline(t *testing.T) {
 	_, err := f.Put(overdue{f.ctx}, []byte("late"), nil)
 	require.ErrorIs(t, err, waybill.ErrUnavailable)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestRunCannotCommitInTheMiddleOfAGoroutinesScan(t *testing.T) {
+	f := start(t, 1, nil)
+	f.put("order/1", "", "order/2", "")
+	halfway, ended := make(chan struct{}), make(chan struct{})
+	var stray errgroup.Group
+	_, err := f.Update(f.ctx, func(tx *waybill.Tx) error {
+		stray.Go(func() (err error) {
+			for row, failed := range tx.Scan(waybill.Prefix("order/")) {
+				err = errors.Join(failed, tx.Delete(row.Key))
+				close(halfway)
+				<-ended
+				break
+			}
+			return err
+		})
+		<-halfway
+		return nil
+	})
+	close(ended)
+	require.NoError(t, stray.Wait())
+	require.ErrorIs(t, err, waybill.ErrInvalid)
 }

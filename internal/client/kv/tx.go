@@ -22,6 +22,8 @@ const unlockTimeout = time.Second
 // them on top of one snapshot. Goroutines that share it must take turns: see [Tx.InTurn].
 type Tx struct {
 	turn sync.Mutex
+	// loops counts the scans whose bodies are running, out of turn.
+	loops int
 
 	db       *DB
 	ctx      context.Context
