@@ -6,7 +6,7 @@
 
 **Fix.** An answer must begin within 25 s, which is a failure that net/http does not repeat. One failure after a silence is now a problem in `status`.
 
-**Left.** A try makes three attempts of two requests each, so a promotion over storage that hangs is refused only after about 150 s, by arithmetic.
+**Left.** A try makes three attempts of two requests each, so a promotion over storage that hangs is refused only after about 150 s, and a real run took 151 s. That is open: `TestStandbyWhoseStorageHangsRefusesItsPromotionSoon` is expected to fail.
 
 **Cost.** Storage has 5 s less to begin an answer.
 

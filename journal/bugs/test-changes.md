@@ -495,3 +495,35 @@ Someone who wrote none of them read these, up to 165f6765.
 | `TestMoveToAStoreWithoutLeaveStopsNoRange` is no longer expected to fail (3d9c699c) | Stricter: it also requires the refusal, and that no learner stays |
 | `TestOddReplicaThatMustWinAnElectionDoesNotServe` loses the holder twice (0e4e33f6) | Stricter. Without the fix it fails in 10 runs of 10 |
 | `TestMergeIsGivenUpIfItsHolderTurnsOutOdd` writes to the thawed range (165f6765) | Stricter |
+
+## With the fixes from 1301 on
+
+Someone who wrote none of them read these, up to f9aeaa0d.
+
+| Change | Verdict |
+|---|---|
+| A new test overwrote `TestStartingNodeRefusesARevokedCertificate` and `TestReturningNodeRefusesWhatWasRevokedMeanwhile` (1fa6ff4b) | A slip. Both are back, unchanged (c3507812) |
+| `TestLargeRevertAppliesAtOneTimestampOrNotAtAll` fails its revert with a held purge, and no longer interrupts the caller | **A little looser, without need.** A new test restarts the node and cancels the job, but none interrupts the caller |
+| The rolling upgrade no longer requires a refused restore | Follows D4, but **a little looser, without need.** No order of protocol 6 took its place, so only simulated old nodes test that refusal |
+| The simulator's operator no longer raises the oldest time of own IDs | Looser, with need. It ignored the backups' hold, which the real collector obeys, and every backup now has those rows. That collector still runs with a short history in a third of the seeds. No check changed |
+| `TestWhoVouchesForARestart`: a voucher that has crashed resumes nobody | Stricter on safety, and looser on availability. Bug 1325 needs it, and D2 trusts only nodes that stayed up. A new case keeps the run after next covered |
+| `TestExpiryDeletesNoManifestWithoutItsMarker` lets the first manifest go on full storage | Looser by one file, which bug 1356 needs. The rest must match exactly, and a new test checks the listed times |
+| The doomed commit of `stall` fails on a stale read, not on a condition | As strict. No run may see the old kind any more (bug 1405), and a new test requires that. Runs must still see the pending write and be thrown away |
+| The checker's `write-order` excuses two adds only while clocks are wrong. The load also aborts imports and reverts under writes | Stricter. Old seeds run differently |
+| `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` also restores the standby's own backup | Stricter |
+| An import that loses its node must keep its job, in two tests | Follows D15. Both still prove that the fault struck |
+| `TestLedgerUnderFaults` counts only commits that succeed | Stricter. Only the new test with short timeouts excuses failed calls |
+| `loseAnswer` also loses the answers to questions about a commit. The drivers take more orders | As strict. The fault is wider, and the assertions are the same |
+| A failed read fails its transaction, in `TestTxGetMany` and in TypeScript. An aborted put gives `AbortError` | Follows D17 |
+| `TestOddReplicaNeverServes` replaces `TestRangeWhoseReplicasAreAllOddIsServed` | Follows D19 |
+| Four CSV cases have full rows or explicit flags. Three messages quote no data | The cases follow D19. The messages still give line and cause |
+| `TestStandbyKeepsHistoryFromBeforeItsOwnLastCollection` completes a time before it reads there | Follows D16 |
+| Four tests of working beside protocol 4 are gone. The last release is now protocol 5 | Follows D4. The upgrade by a whole stop now covers 72cf4eef too |
+| A cursor that cannot keep its proof must be refused | Stricter. The size limit is the same |
+| Tests of `recover` carry a plan out after `apply`, give the lost nodes' addresses, and use the new survey format | As strict |
+| A known issue's test names its failure. The test of replacing an authority takes the manual's steps | Stricter |
+| Two tests of the console have no silent nodes. A missing credential program has another message | As strict |
+| Test stores get a shelf by size. A test node's port drops waiting connections before the next start | As strict. The kernel does the same for a process that ends |
+| Planted bugs follow moved code | As strict. The five of leases were run again, and are caught |
+
+Both that were looser without need have since been made good: by `TestRevertWhoseCallerLeavesAppliesWholeOrNotAtAll`, and by an import with a header's line in the rolling upgrade.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // withStandbyBehind gives a standby a fault, and then its primary one more link.
@@ -77,4 +78,22 @@ func TestCancelOfAStandbyIsRefused(t *testing.T) {
 			require.ErrorIs(site.t, err, waybill.ErrRefused)
 		}
 	}, promotesAtOnce)
+}
+
+func TestStandbyWhoseStorageHangsRefusesItsPromotionSoon(t *testing.T) {
+	if known.Issue(t, "A standby whose storage hangs is slow to say so", "the promotion was not refused in time") {
+		return
+	}
+	withStandbyBehind(t, func(site stage) {
+		site.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+			if call.Op == blobtest.OpGetRange {
+				pace.Sleep(ctx, 150*time.Second) // So long do a real store's attempts take.
+				return blobtest.Unreachable()
+			}
+			return nil
+		})
+	}, func(site stage, _ waybill.Link) {
+		_, err := site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
+		require.ErrorIs(site.t, err, waybill.ErrRefused, "the promotion was not refused in time")
+	})
 }
