@@ -122,3 +122,23 @@ func TestRunCannotCommitInTheMiddleOfAGoroutinesScan(t *testing.T) {
 	require.NoError(t, stray.Wait())
 	require.ErrorIs(t, err, waybill.ErrInvalid)
 }
+
+// Its answers could otherwise overtake the cancellation, now and then.
+func TestCancelledGetManyNeverSucceeds(t *testing.T) {
+	f := start(t, 1, nil)
+	f.put("a", "1")
+	ctx, cancel := context.WithCancel(f.ctx)
+	cancel()
+	for range 40 {
+		_, err := f.GetMany(slowToTell{ctx}, byteKeys("a", "a"))
+		require.ErrorIs(t, err, context.Canceled)
+	}
+}
+
+// slowToTell is a context whose caller is held up whenever it is about to wait, as on a busy machine.
+type slowToTell struct{ context.Context }
+
+func (c slowToTell) Done() <-chan struct{} {
+	time.Sleep(2 * time.Millisecond)
+	return c.Context.Done()
+}

@@ -13,7 +13,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 	sessions, waiters, bundles := make([]*session, len(reads)), make([]*waiter, len(reads)), map[*session][]*waiter{}
 	for i, req := range reads {
 		hint := r.table.Hint(req.Key, false)
-		if hint.Holder() == 0 || r.isSelf(hint.Holder()) {
+		if hint.Holder() == 0 || r.isSelf(hint.Holder()) || r.ended(ctx) != nil {
 			continue
 		}
 		if s := r.link(hint.Holder()).up(); s != nil {
