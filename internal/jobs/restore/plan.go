@@ -35,7 +35,7 @@ func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.P
 	if plan, failure = r.planAgain(catalog); failure != nil {
 		return nil, nil, err
 	}
-	if err := r.markReplacement(ctx, store, catalog, plan); err != nil {
+	if err := r.completePlan(ctx, store, catalog, plan); err != nil {
 		return nil, nil, err
 	}
 	stopRenewing, _, err = r.pin(ctx, store, from)
@@ -62,16 +62,21 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 		return nil, nil, err
 	}
 	if err = tooLate; err == nil {
-		err = r.markReplacement(ctx, store, chain.Part(catalog), plan)
-	}
-	if err == nil {
-		err = r.planUsedIDs(chain.Part(catalog), plan)
+		err = r.completePlan(ctx, store, chain.Part(catalog), plan)
 	}
 	if err != nil {
 		stopRenewing()
 		return nil, nil, err
 	}
 	return plan, stopRenewing, nil
+}
+
+// completePlan takes all else that the job needs from the links that its plan came from.
+func (r *run) completePlan(ctx context.Context, store blob.Store, chains chain.Part, plan *chainpb.Plan) error {
+	if err := r.markReplacement(ctx, store, chains, plan); err != nil {
+		return err
+	}
+	return r.planUsedIDs(chains, plan)
 }
 
 // checkExpected fails unless the heads that the caller has kept prove the backup (B13). A later owner is bound to

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
 // X6
@@ -68,4 +69,37 @@ func TestRepeatIsRefusedAfterAClusterRestoredSomeKeysThatItHadLost(t *testing.T)
 	require.ErrorIs(t, err, waybill.ErrTooOld, "the repeat has applied")
 	require.Equal(t, kept, c.exec(pay("kept")))
 	require.Equal(t, state{"paid": "200"}, c.scan(""))
+}
+
+// X6, B9
+func TestRestoreThatGoesOnFromAnExpiredChainRefusesItsUsedIDs(t *testing.T) {
+	t.Parallel()
+	lost := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	lost.exec(pay("first"))
+	old := lost.backUp().End
+	lost.write(state{"other": "row"})
+	end, c := lost.backUpInFull().End, start(t, 3, lost.blobs)
+
+	marking, expired := lost.gate(1, func(call blobtest.Call) bool {
+		return (call.Op == blobtest.OpPut || call.Op == blobtest.OpPutIfAbsent) && call.Name == chain.ExpiredName(1)
+	}), make(chan error)
+	go func() {
+		_, err := lost.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: end, Apply: true})
+		expired <- err
+	}()
+	marking.await(t)
+	reading := lost.gate(1, calls(blobtest.OpGetRange, "data/", false))
+	id, err := c.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: old, Span: new(waybill.Prefix("p"))})
+	require.NoError(t, err)
+	reading.await(t)
+	marking.open()
+	require.NoError(t, <-expired)
+	c.crashOwner(id)
+	reading.open()
+	_, err = c.db.WaitRestore(t.Context(), id, nil)
+	require.NoError(t, err)
+
+	_, err = c.db.Exec(t.Context(), pay("first"))
+	require.ErrorIs(t, err, waybill.ErrTooOld, "the repeat has applied")
+	require.Equal(t, state{"paid": "100"}, c.scan(""))
 }
