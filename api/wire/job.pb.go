@@ -175,7 +175,9 @@ type JobRecord struct {
 	// That of the job's claim, so that a checkpoint is fenced without the roster.
 	Token uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
 	// How many owners in a row have ended while they ran the job.
-	OwnersLost    uint32 `protobuf:"varint,9,opt,name=owners_lost,json=ownersLost,proto3" json:"owners_lost,omitempty"`
+	OwnersLost uint32 `protobuf:"varint,9,opt,name=owners_lost,json=ownersLost,proto3" json:"owners_lost,omitempty"`
+	// How often the job was passed on for showing no progress.
+	Silences      uint32 `protobuf:"varint,10,opt,name=silences,proto3" json:"silences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *JobRecord) GetToken() uint64 {
 func (x *JobRecord) GetOwnersLost() uint32 {
 	if x != nil {
 		return x.OwnersLost
+	}
+	return 0
+}
+
+func (x *JobRecord) GetSilences() uint32 {
+	if x != nil {
+		return x.Silences
 	}
 	return 0
 }
@@ -957,7 +966,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x0eRunsJobRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"%\n" +
 	"\x0fRunsJobResponse\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\bR\x04runs\"\x8f\x02\n" +
+	"\x04runs\x18\x01 \x01(\bR\x04runs\"\xab\x02\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -970,7 +979,9 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x14\n" +
 	"\x05token\x18\b \x01(\x06R\x05token\x12\x1f\n" +
 	"\vowners_lost\x18\t \x01(\rR\n" +
-	"ownersLost\"\x80\x02\n" +
+	"ownersLost\x12\x1a\n" +
+	"\bsilences\x18\n" +
+	" \x01(\rR\bsilences\"\x80\x02\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xa1\x01\n" +

@@ -67,6 +67,7 @@ func (m *JobRecord) CloneVT() *JobRecord {
 	r.Cancelled = m.Cancelled
 	r.Token = m.Token
 	r.OwnersLost = m.OwnersLost
+	r.Silences = m.Silences
 	if rhs := m.Job; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Job }); ok {
 			r.Job = vtpb.CloneVT()
@@ -464,6 +465,11 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Silences != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Silences))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.OwnersLost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnersLost))
@@ -1274,6 +1280,9 @@ func (m *JobRecord) SizeVT() (n int) {
 	if m.OwnersLost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnersLost))
 	}
+	if m.Silences != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Silences))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1916,6 +1925,25 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwnersLost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Silences", wireType)
+			}
+			m.Silences = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Silences |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3726,6 +3754,25 @@ func (m *JobRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwnersLost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Silences", wireType)
+			}
+			m.Silences = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Silences |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -202,6 +202,7 @@ func (m *Manager) launch(s *state) {
 	h.record.Store(s.record)
 	m.owned[h.token] = h
 	t := execution{h, m.log.With("job", strconv.FormatUint(h.id, 10), "kind", s.claim.Kind), m.note}
+	m.tasks.Go(func() { t.leaveIfSilent(ctx, m.limits.Silence) })
 	m.tasks.Go(func() {
 		t.drive(ctx)
 		defer m.acquit(h)

@@ -123,9 +123,12 @@ func betterNode(ctx context.Context, nodes dispatch.Nodes, self wire.StoreID, ne
 	return better.Load()
 }
 
-// pass leaves a claim that has lapsed and has no token. It still names this node, which comes last: see [lapsesAt].
+// pass leaves a job that has been cancelled meanwhile with its owner, since undoing it needs no storage.
 func (s *state) pass(heir uint32) {
 	if s.record.Job.Error == nil {
-		s.claim.Token, s.claim.Due, s.claim.Heir = 0, s.now, heir
+		s.resign(heir)
 	}
 }
+
+// resign leaves a claim that has lapsed and has no token. It still names this node, which comes last: see [lapsesAt].
+func (s *state) resign(heir uint32) { s.claim.Token, s.claim.Due, s.claim.Heir = 0, s.now, heir }

@@ -84,6 +84,16 @@ func (t *tracker) Moved() {
 
 func (t *tracker) failing() bool { return t.failure != nil && time.Since(t.failedLast) < failureLasts }
 
+// silence returns for how long the job has given no sign. One that is blocked waits for an operator.
+func (t *tracker) silence() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.blocked != nil {
+		return 0
+	}
+	return min(time.Since(t.moved), time.Since(t.failedLast))
+}
+
 // progress returns what users see, which may be nil.
 func (t *tracker) progress() *api.Progress {
 	t.mu.Lock()

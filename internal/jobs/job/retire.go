@@ -21,11 +21,13 @@ const (
 	retireAtOnce = 64
 )
 
-// Limits says when jobs are retired. A zero field takes its default.
+// Limits says when jobs are retired or passed on. A zero field takes its default.
 type Limits struct {
 	Keep Retention
 	// RetireEvery is how often the whole cluster, whatever its size, looks for jobs to retire.
 	RetireEvery time.Duration
+	// Silence is how long a job may show neither progress nor a failure before it is first passed on.
+	Silence time.Duration
 }
 
 // Retention says which finished jobs the cluster keeps: the Newest, and all that ended within Time.
