@@ -6,8 +6,8 @@
 
 **Fix.** After that kind of failure they also get the 20 s that the program may take.
 
-**Left.** Only the program is ended, not its children. In a process group of its own it could not ask at a terminal.
+A program that was ended also left its children, once for each try. It now has a process group of its own, unless there is a terminal at which it may have to ask.
 
 **Cost.** Such a job moves up to 20 s later.
 
-**Test.** `TestJobWaitsForAnotherNodeToFetchItsKey`.
+**Tests.** `TestJobWaitsForAnotherNodeToFetchItsKey`, `TestCredentialProcessThatIsEndedLeavesNoChild`.

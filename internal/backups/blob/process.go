@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"time"
 
@@ -24,7 +25,7 @@ func (e slowError) Unwrap() error          { return e.error }
 func (slowError) TakesUpTo() time.Duration { return processLimit }
 
 // runProcess asks a credential_process for a key. Its errors quote neither the arguments nor the output, which may be secret.
-func runProcess(line string, limit time.Duration) (credentials.Value, error) {
+func runProcess(line string, limit time.Duration, mayAsk bool) (credentials.Value, error) {
 	words, err := shellquote.Split(line)
 	if err != nil || len(words) == 0 {
 		return credentials.Value{}, errors.New("its credential_process is no whole command")
@@ -32,6 +33,9 @@ func runProcess(line string, limit time.Duration) (credentials.Value, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	process := exec.CommandContext(ctx, words[0], words[1:]...)
+	if !mayAsk {
+		endWithChildren(process)
+	}
 	process.WaitDelay = time.Second // A child of the process may keep its output open.
 	output, err := process.Output()
 	if ctx.Err() != nil {
@@ -45,4 +49,10 @@ func runProcess(line string, limit time.Duration) (credentials.Value, error) {
 		return credentials.Value{}, errors.New("the output of its credential_process is not the JSON of a key")
 	}
 	return value, nil
+}
+
+// hasTerminal reports whether there may be a person whom a credential_process can ask.
+func hasTerminal() bool {
+	terminal, err := os.Open("/dev/tty")
+	return err == nil && terminal.Close() == nil
 }

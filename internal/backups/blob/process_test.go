@@ -4,8 +4,10 @@ package blob
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -26,8 +28,26 @@ func TestCredentialProcessMayBeQuotedOrHaveNoArgument(t *testing.T) {
 }
 
 func TestCredentialProcessThatHangsIsEnded(t *testing.T) {
-	_, err := runProcess("sleep 600", time.Millisecond)
+	_, err := runProcess("sleep 600", time.Millisecond, true)
 	require.ErrorIs(t, err, errProcessHung)
+}
+
+func TestCredentialProcessThatIsEndedLeavesNoChild(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	process := exec.CommandContext(ctx, "sh", "-c", "sleep 60 & echo; wait")
+	endWithChildren(process)
+	output, err := process.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, process.Start())
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	began := time.Now()
+	end()
+	_, err = io.ReadAll(output) // The child has the pipe too.
+	require.NoError(t, err)
+	require.Less(t, time.Since(began), 50*time.Second)
+	require.Error(t, process.Wait())
 }
 
 // hungSource gives its key only once it is let go.

@@ -63,7 +63,7 @@ func (p *profileSource) retrieve(cc *credentials.CredContext, settings map[strin
 	if line == "" || cmp.Or(settings["aws_access_key_id"], settings["aws_secret_access_key"], settings["sso_role_name"]) != "" {
 		return p.FileAWSCredentials.RetrieveWithCredContext(cc)
 	}
-	return runProcess(line, processLimit)
+	return runProcess(line, processLimit, hasTerminal())
 }
 
 // readProfile returns a profile's settings from both shared files.
