@@ -6,8 +6,11 @@
 
 **Fix.** An answer must begin within 25 s, which is a failure that net/http does not repeat. One failure after a silence is now a problem in `status`.
 
-**Left.** A try makes three attempts of two requests each, so a promotion over storage that hangs is refused only after about 150 s, and a real run took 151 s. That is open: `TestStandbyWhoseStorageHangsRefusesItsPromotionSoon` is expected to fail.
+That left 150 s, since a try made three attempts of two requests each. So a call that is no job's own is not repeated once a request has hung, a standby tries a task twice,
+and `standby status` shows the job's last error without waiting for the end of the try.
 
-**Cost.** Storage has 5 s less to begin an answer.
+**Not chosen.** Refusing a promotion after a mere silence. A large unit over a slow link is silent too, and the refusal would point to `--as-applied`, which loses rows.
 
-**Tests.** `TestReadThatHangsIsNotSilentlySentAgain`, `TestOneFailureIsShownOnlyAfterASilence`.
+**Cost.** Storage has 5 s less to begin an answer. A command that reads a backup fails after one request that hangs, not two.
+
+**Tests.** `TestReadThatHangsIsNotSilentlySentAgain`, `TestOneFailureIsShownOnlyAfterASilence`, `TestCallThatHangsIsGivenUpAfterOneRequest`, `TestStandbyWhoseStorageHangsRefusesItsPromotionSoon`.

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // withStandbyBehind gives a standby a fault, and then its primary one more link.
@@ -81,19 +81,20 @@ func TestCancelOfAStandbyIsRefused(t *testing.T) {
 }
 
 func TestStandbyWhoseStorageHangsRefusesItsPromotionSoon(t *testing.T) {
-	if known.Issue(t, "A standby whose storage hangs is slow to say so", "the promotion was not refused in time") {
-		return
-	}
 	withStandbyBehind(t, func(site stage) {
 		site.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
 			if call.Op == blobtest.OpGetRange {
-				pace.Sleep(ctx, 150*time.Second) // So long do a real store's attempts take.
+				pace.Sleep(ctx, blob.AnswerWithin) // See TestCallThatHangsIsGivenUpAfterOneRequest.
 				return blobtest.Unreachable()
 			}
 			return nil
 		})
 	}, func(site stage, _ waybill.Link) {
-		_, err := site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
+		time.Sleep(namedWithin)
+		status, err := site.db.Standby(site.within(patience))
+		require.NoError(site.t, err)
+		require.ErrorIs(site.t, status.Problem, waybill.ErrUnavailable)
+		_, err = site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
 		require.ErrorIs(site.t, err, waybill.ErrRefused, "the promotion was not refused in time")
 	})
 }

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -26,16 +27,19 @@ const (
 func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) error {
 	began := time.Now()
 	p := retry.Policy{First: firstPause, Max: lastPause, Patience: max(patience, retry.PatienceOf(ctx)), Budget: s.budget}
-	var transient bool
+	var transient, hung bool
 	// A server that has never answered is more likely a mistake in the URL than an outage.
 	again := func(err error) bool {
 		if transient {
 			retry.WatcherOf(ctx).Failed(err)
 		}
-		return transient && (s.answered.Load() || time.Since(began) < patience)
+		// A request that hung has outlasted the patience of a call that is no job's. A job's task then goes to another node.
+		return transient && (s.answered.Load() || time.Since(began) < patience) && (!hung || retry.PatienceOf(ctx) > 0)
 	}
 	return p.Do(ctx, again, func() error {
 		err := withCredentials(ctx, attempt)
+		var timeout net.Error
+		hung = errors.As(err, &timeout) && timeout.Timeout()
 		reply, replied := errors.AsType[minio.ErrorResponse](err)
 		if err == nil || replied {
 			s.answered.Store(true)

@@ -51,12 +51,14 @@ type Limits struct {
 	Share bool
 	// Patience is how long after its first failure a task is still tried. The default is that of the job.
 	Patience time.Duration
+	// Attempts is how often a task is tried however long each try takes. The default is three.
+	Attempts int
 	// LeftOut, unless nil, is told at the end of each node whose last task another had to do, and why.
 	LeftOut func(wire.StoreID, error)
 }
 
 const (
-	minAttempts = 3
+	defaultAttempts = 3
 	// shunFor is how long a node that failed a task gets no other. One that was denied access gets none while another can.
 	shunFor = 5 * time.Second
 	// maxDenials is how many nodes must be denied access for one task, unless all are, before the fault is taken to be no node's own.
@@ -67,7 +69,7 @@ var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
-	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience, share: limits.Share,
+	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience, attempts: cmp.Or(limits.Attempts, defaultAttempts), share: limits.Share,
 		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}, failures: map[wire.StoreID]int{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
@@ -137,6 +139,7 @@ type run struct {
 	nodes    Nodes
 	stores   []wire.StoreID
 	patience time.Duration
+	attempts int
 	share    bool
 
 	mu       sync.Mutex
@@ -192,7 +195,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		if failures == 1 {
 			lastTry = time.Now().Add(cmp.Or(r.patience, retry.PatienceOf(ctx)))
 		}
-		if failures >= minAttempts && time.Now().After(lastTry) {
+		if failures >= r.attempts && time.Now().After(lastTry) {
 			return err
 		}
 		r.shun(store)

@@ -39,6 +39,10 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 	p := &progress{run: r, total: archive.Total(sections), narrower: archive.NewNarrower(store), saver: job.NewSaver(r.Limits.SaveEvery)}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
 	p.report(0)
+	limits := dispatch.Limits{PerNode: r.Limits.Merges, Share: true, Patience: r.Limits.Patience}
+	if r.stretch != nil {
+		limits.Attempts = 2 // A standby tries again by itself, and a promotion may be waiting for the answer.
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(sectionsAtOnce + sectionsAhead)
 	cutting, merging := semaphore.NewWeighted(sectionsAtOnce), semaphore.NewWeighted(sectionsAtOnce)
@@ -68,7 +72,7 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 			if err != nil {
 				return err
 			}
-			return dispatch.Run(ctx, r.DB.Router(), dispatch.Limits{PerNode: r.Limits.Merges, Share: true, Patience: r.Limits.Patience}, tasks)
+			return dispatch.Run(ctx, r.DB.Router(), limits, tasks)
 		})
 	}
 	return group.Wait()

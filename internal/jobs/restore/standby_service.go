@@ -46,6 +46,12 @@ func (s *Service) StartStandby(ctx context.Context, req *api.StartStandbyRequest
 // GetStandby implements api.StandbyServer.
 func (s *Service) GetStandby(ctx context.Context, _ *api.GetStandbyRequest) (*api.StandbyStatus, error) {
 	status, _, err := s.standing(ctx)
+	if err != nil || status.State == api.StandbyStatus_PROMOTED || status.Problem != nil {
+		return status, err
+	}
+	// The checkpoint has a failure only once a whole try is over.
+	shown, err := s.cfg.Jobs.Get(ctx, status.Job)
+	status.Problem = shown.GetProgress().GetLastError()
 	return status, err
 }
 
