@@ -10,6 +10,6 @@ A chain that had lost all files of its last link passed for sound after the next
 **Fix.** `status` lists all chains, and has a note for any damage to an earlier one. The console lists that too. `verify` says when nobody else will know. Readers hold a chain against the reach that later ones name.
 `status` also names a newest chain that goes on across a promotion (bug 1302).
 
-**Cost.** Each `status` lists all manifests of a URL, and each node reads each once. If its second runs out, the last finding stands. It assembles no catalog, and so does not say which times are lost.
+**Cost.** Each `status` lists all manifests of a URL, and each node reads each once. If its second runs out, the last finding stands. [1615](1615-status-forgets-a-lost-last-link.md) has the rest.
 
 **Tests.** `TestStatusNamesDamageUntilItIsMendedOrExpired`, `TestVerifySaysIfItCouldLeaveNoNote`, `TestLostLastLinkStaysKnownAfterTheNextFullBackup`, `TestDamageToAChainThatIsNotDrawnIsShown`.

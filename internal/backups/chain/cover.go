@@ -47,6 +47,12 @@ func (c Catalog) Cover(want span.Set, from, until hlc.Timestamp) (Cover, error) 
 	return worst, c.refusal(api.Code_NOT_COVERED, want, problem)
 }
 
+// DamageCostsTimes reports whether a link that is lost or spoilt may have had a time that no other has.
+func (c Catalog) DamageCostsTimes() bool {
+	cover, _ := c.Cover(nil, 0, hlc.Max)
+	return cover == Damaged
+}
+
 // hole is a period outside all windows, with both its ends. It has no time at all where one history ends and another begins a nanosecond later.
 type hole struct {
 	from, until hlc.Timestamp

@@ -123,19 +123,3 @@ func (l Layout) Needs(f File) bool {
 		return over == f
 	}
 }
-
-// Gap returns the first link for which no manifest is listed, in a chain up to a link that is known to have existed.
-func (l Layout) Gap(listed []File, through ID) (ID, bool) {
-	present := map[File]bool{}
-	for _, f := range listed {
-		present[f] = true
-	}
-	for id := (ID{Chain: through.Chain}); id.Link <= through.Link; {
-		over := l.manifestOver(id)
-		if !present[over] {
-			return id, true
-		}
-		id.Link = over.Last + 1
-	}
-	return ID{}, false
-}

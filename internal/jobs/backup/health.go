@@ -35,6 +35,8 @@ type Health struct {
 	Damage, Unchecked error
 	// Earlier is what an earlier chain has lost since this one began, and Older is any other damage to those.
 	Earlier, Older error
+	// CostsTimes says that no other chain stands in for some of the damage.
+	CostsTimes bool
 	// Without says which nodes the last backup had to do without, and why.
 	Without []string
 	// Schedule may be nil.
@@ -103,12 +105,12 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	if err != nil {
 		return err
 	}
-	promoted, err := ownFrom(ctx, s.cfg.DB, s.cfg.ReadPolicy)
+	promoted, err := OwnFrom(ctx, s.cfg.DB, s.cfg.ReadPolicy)
 	if err != nil {
 		return err
 	}
 	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
 	found, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p), promoted)
-	h.Damage, h.Earlier, h.Older = found.Newest, found.Recent, found.Older
+	h.Damage, h.Earlier, h.Older, h.CostsTimes = found.Newest, found.Recent, found.Older, found.CostsTimes
 	return err
 }

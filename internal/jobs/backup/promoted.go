@@ -16,8 +16,8 @@ import (
 // No chain goes on across a standby's promotion (B10). The ranges see to that for a link's parent. This file is about the
 // chains that release c0f6c2cb has taken across, of which only the cluster can always tell.
 
-// ownFrom returns where the own times of a promoted standby begin, or zero in any other cluster. All ranges of users' keys agree on that.
-func ownFrom(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error)) (hlc.Timestamp, error) {
+// OwnFrom returns where the own times of a promoted standby begin, or zero in any other cluster. All ranges of users' keys agree on that.
+func OwnFrom(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error)) (hlc.Timestamp, error) {
 	p, err := readPolicy(ctx)
 	if err != nil || p.GetStandby() == nil {
 		return 0, err
@@ -31,7 +31,7 @@ func ownFrom(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*
 
 // EndAtPromotion cuts short the cluster's own chains that cross its promotion.
 func EndAtPromotion(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error), catalog chain.Catalog) error {
-	promoted, err := ownFrom(ctx, db, readPolicy)
+	promoted, err := OwnFrom(ctx, db, readPolicy)
 	for i, c := range catalog {
 		if len(c.Links) > 0 && c.Last().Cluster == db.Router().Node().Cluster {
 			catalog[i].EndBefore(promoted)

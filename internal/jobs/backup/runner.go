@@ -167,7 +167,7 @@ func (r *run) load(ctx context.Context) (catalog chain.Part, err error) {
 	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
 		return nil, err
 	}
-	if r.ownFrom, err = ownFrom(ctx, r.DB, r.ReadPolicy); err != nil {
+	if r.ownFrom, err = OwnFrom(ctx, r.DB, r.ReadPolicy); err != nil {
 		return nil, err
 	}
 	// The chain before the newest may end later. Older ones have no say unless there is damage, and a URL may hold

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // B14, in all of this file.
@@ -72,9 +71,6 @@ func TestLostLastLinkStaysKnownAfterTheNextFullBackup(t *testing.T) {
 }
 
 func TestStatusNamesALostLastLinkAfterTwoFullBackups(t *testing.T) {
-	if known.Issue(t, "`status` forgets a chain's lost last link after two full backups", `status names no damage`) {
-		return
-	}
 	c := seeded(t, 1)
 	c.threeLinks()
 	last := c.catalog()[0].Last()

@@ -7,6 +7,8 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -93,10 +95,16 @@ func TestEveryQueryOfADamagedBackupAnswersWhollyOrFails(t *testing.T) {
 	link(c.backUp)
 	times = append(times, waybill.Latest)
 	require.Len(t, c.catalog(), 3)
-	whole := askAll(t.Context(), c.auditorsCopy(), times)
+	whole, windows := askAll(t.Context(), c.auditorsCopy(), times), fmt.Sprint(c.catalog().Windows(nil))
 
 	answered, refused := 0, 0
 	check := func(damage string) {
+		problems, notes := c.health()
+		damaged := slices.ContainsFunc(c.catalog(), func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
+		assert.Equal(t, damaged, strings.Contains(problems+notes, "is damaged"), "status, with %s: %s %s", damage, problems, notes)
+		if strings.Contains(notes, "Other chains have all its times") {
+			assert.Equal(t, windows, fmt.Sprint(c.catalog().Windows(nil)), "status, with %s", damage)
+		}
 		for query, given := range askAll(t.Context(), c.auditorsCopy(), times) {
 			if given.err == nil {
 				answered++

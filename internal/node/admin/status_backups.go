@@ -39,10 +39,13 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	default:
 		r.note("The backup at %s is %v old.", b.URL, age)
 	}
-	if b.Earlier != nil && b.Damage == nil {
+	switch {
+	case b.Earlier != nil && b.Damage == nil:
 		r.problem("An earlier chain at %s is damaged: %v. Put that back, or give its times up with 'waybill backup expire'.", b.URL, b.Earlier)
-	} else if b.Older != nil {
+	case b.Older != nil && b.CostsTimes:
 		r.note("An earlier chain at %s is damaged: %v. 'waybill backup windows' shows which times are left.", b.URL, b.Older)
+	case b.Older != nil:
+		r.note("An earlier chain at %s is damaged: %v. Other chains have all its times.", b.URL, b.Older)
 	}
 	for _, why := range b.Without {
 		r.note("The last backup to %s went on without a node that failed, %s.", b.URL, why)

@@ -28,8 +28,8 @@ type backup struct {
 	Windows []*api.Window
 	// Narrower is what the chains that are drawn can restore beyond those, for fewer keys.
 	Narrower []narrowWindow
-	// Damaged says that some chain is.
-	Damaged bool
+	// Damaged says that some chain is, and CostsTimes that no other stands in for it.
+	Damaged, CostsTimes bool
 	// Chains is newest first, and Older counts those left out.
 	Chains []timeline
 	Older  int
@@ -69,6 +69,7 @@ func (b *backup) drawn() chain.Catalog {
 func (b *backup) draw(now hlc.Timestamp) {
 	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
 	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
+	b.CostsTimes = b.Catalog.Value.DamageCostsTimes()
 	for _, ch := range b.Catalog.Value[:b.Older] {
 		if damage := ch.KnownDamage(); damage != nil {
 			b.OlderDamage = append(b.OlderDamage, damage)
