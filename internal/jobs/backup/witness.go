@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -73,7 +74,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 		draft.Start, draft.Reason = max(draft.Start, lacking+1), reasonDiverged
 		if lacking < parentEnd {
 			draft.Reason = reasonUnlinked // Ranges also drop the records of chains that are long past.
-		} else if _, err := r.witness(ctx, &wire.Witness{End: end, Parent: parentEnd, Chain: draft.Chain, LossFound: true}, scope, nil); err != nil {
+		} else if err := r.tellOfLoss(ctx, end); err != nil {
 			return err
 		}
 	}
@@ -92,6 +93,17 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 		draft.LostFrom, draft.LostUntil = draft.Start, lost
 	}
 	return nil
+}
+
+// tellOfLoss has the ranges doubt all earlier times (S11). Those outside the backup lay on the same disks, and have no other witness.
+func (r *run) tellOfLoss(ctx context.Context, found hlc.Timestamp) error {
+	if has, err := r.Has(ctx, protocol.Eras); !has {
+		return err
+	}
+	err := r.DB.Router().Each(ctx, keys.Users, observeAtOnce, func(s span.Span) *wire.Request {
+		return &wire.Request{Key: s.Start, End: s.End, Witness: &wire.Witness{End: found, LossFound: true}}
+	}, func(span.Span, *wire.Response) error { return nil })
+	return blameClocks(err, found)
 }
 
 // proof has the ranges of scope record a link under a chain's number, and asks those of parentScope for the record that ends at parent.

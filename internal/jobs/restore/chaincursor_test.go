@@ -122,9 +122,6 @@ func TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss(t *testing.T) {
 }
 
 func TestLossThatABackupFoundHoldsForKeysOutsideIt(t *testing.T) {
-	if known.Issue(t, "A backup of some keys finds a loss only for their ranges", `the feed went on from lost history`) {
-		return
-	}
 	c := seeded(t, 1)
 	c.split("b")
 	saved := c.coldCopy()
