@@ -42,6 +42,9 @@ type ImportOptions struct {
 	// UnchangedSince, unless it is zero, fails the import with [ErrConflict] if by its commit one of its keys, or any key
 	// of ReplaceSpan, was written or deleted after this time. The time must be within the cluster's history.
 	UnchangedSince Timestamp
+	// ReadIn is [DB.Cluster] of the DB that gave UnchangedSince. The import fails with [ErrRefused] in any other cluster. A promoted
+	// standby needs it for any time since its promotion, because those of an old primary that still runs look like its own.
+	ReadIn string
 	// ReplaceSpan, unless it is nil, holds the import's rows afterwards, and no others. It must have a bound and contain
 	// them all. Until the import is decided, it can be read, but writes to it fail with [ErrSpanBusy].
 	ReplaceSpan *Span
@@ -98,7 +101,7 @@ func (s *Span) importKeys() *api.ImportSpec_Keys {
 
 func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 	return &api.ImportSpec{
-		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun, UnchangedSince: uint64(o.UnchangedSince), ReplaceSpan: o.ReplaceSpan.importKeys(),
+		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun, UnchangedSince: uint64(o.UnchangedSince), ReadIn: o.ReadIn, ReplaceSpan: o.ReplaceSpan.importKeys(),
 		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
 		Format: &api.ImportFormat{
 			Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting, DeleteIf: o.DeleteIf,

@@ -531,7 +531,9 @@ type ImportSpec struct {
 	// its input" for 10 s. The caller then repeats RunImport at the job's node, with the same ID, spec and rows.
 	Resends bool `protobuf:"varint,10,opt,name=resends,proto3" json:"resends,omitempty"`
 	// Takes the place of the inputs. Nothing else goes with it.
-	Revert        *ImportSpec_Revert `protobuf:"bytes,11,opt,name=revert,proto3" json:"revert,omitempty"`
+	Revert *ImportSpec_Revert `protobuf:"bytes,11,opt,name=revert,proto3" json:"revert,omitempty"`
+	// The ID of the cluster in which unchanged_since was read. A promoted standby needs it for any time since its promotion.
+	ReadIn        string `protobuf:"bytes,12,opt,name=read_in,json=readIn,proto3" json:"read_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *ImportSpec) GetRevert() *ImportSpec_Revert {
 		return x.Revert
 	}
 	return nil
+}
+
+func (x *ImportSpec) GetReadIn() string {
+	if x != nil {
+		return x.ReadIn
+	}
+	return ""
 }
 
 // ImportFormat says how a file's records become rows. Every field may be left out.
@@ -1327,7 +1336,7 @@ const file_api_import_proto_rawDesc = "" +
 	"await_room\x18\x03 \x01(\bR\tawaitRoom\x1aF\n" +
 	"\x03End\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
-	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xb6\a\n" +
+	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xcf\a\n" +
 	"\n" +
 	"ImportSpec\x124\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1c.waybill.v1.ImportSpec.InputR\x06inputs\x120\n" +
@@ -1342,7 +1351,8 @@ const file_api_import_proto_rawDesc = "" +
 	"\x05purge\x18\t \x01(\v2\x1c.waybill.v1.ImportSpec.PurgeR\x05purge\x12\x18\n" +
 	"\aresends\x18\n" +
 	" \x01(\bR\aresends\x125\n" +
-	"\x06revert\x18\v \x01(\v2\x1d.waybill.v1.ImportSpec.RevertR\x06revert\x1a7\n" +
+	"\x06revert\x18\v \x01(\v2\x1d.waybill.v1.ImportSpec.RevertR\x06revert\x12\x17\n" +
+	"\aread_in\x18\f \x01(\tR\x06readIn\x1a7\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bstreamed\x18\x02 \x01(\bR\bstreamed\x1a.\n" +

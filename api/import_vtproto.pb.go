@@ -287,6 +287,7 @@ func (m *ImportSpec) CloneVT() *ImportSpec {
 	r.Purge = m.Purge.CloneVT()
 	r.Resends = m.Resends
 	r.Revert = m.Revert.CloneVT()
+	r.ReadIn = m.ReadIn
 	if rhs := m.Inputs; rhs != nil {
 		tmpContainer := make([]*ImportSpec_Input, len(rhs))
 		for k, v := range rhs {
@@ -1103,6 +1104,13 @@ func (m *ImportSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReadIn) > 0 {
+		i -= len(m.ReadIn)
+		copy(dAtA[i:], m.ReadIn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadIn)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.Revert != nil {
 		size, err := m.Revert.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1776,6 +1784,10 @@ func (m *ImportSpec) SizeVT() (n int) {
 	}
 	if m.Revert != nil {
 		l = m.Revert.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ReadIn)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3643,6 +3655,38 @@ func (m *ImportSpec) UnmarshalVT(dAtA []byte) error {
 			if err := m.Revert.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadIn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6225,6 +6269,42 @@ func (m *ImportSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Revert.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReadIn = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,4 +1,4 @@
-# 1610. An import took the old primary's time for the promoted cluster's own (open for Go and gRPC)
+# 1610. An import took the old primary's time for the promoted cluster's own
 
 **Found by** the tester of the fixes to standbys, feeds and restores.
 
@@ -6,10 +6,11 @@
 
 **Cause.** A timestamp does not name its cluster. [1360](1360-promoted-trusts-foreign-reads.md) asked for the cluster's ID only with a transaction.
 
-**Fix.** `import run` makes the same check as `txn`, and needs `--cluster` on a promoted standby.
+**Fix.** An import can name the cluster that gave its time, and any other refuses it. A promoted standby requires that for a time since its promotion (S11).
+The node that takes the call checks it, so the command's own check is gone.
 
-**Open.** `ImportOptions.UnchangedSince` and the gRPC call are not checked. A time that a program carries over from another `DB` looks like any other, so the caller would have to name its cluster. No fix has been tried.
+**Not chosen.** The header `waybill-cluster`, as for transactions. A `DB` sends its own ID with every call, so that says nothing of a time from another `DB`.
 
-**Cost.** One more request for the command, and one more flag after a promotion.
+**Cost.** On a promoted standby, a program must set `ReadIn`, and one that was built with `c0f6c2cb` cannot use `UnchangedSince`. A node of that release passes the field over.
 
-**Tests.** `TestPromotedStandbyTakesNoUnchangedSinceOfAnUnnamedCluster`. `TestImportTakesNoLaterTimeOfTheOldPrimary` is expected to fail.
+**Tests.** `TestPromotedStandbyTakesNoUnchangedSinceOfAnUnnamedCluster`, `TestImportTakesNoLaterTimeOfTheOldPrimary`.

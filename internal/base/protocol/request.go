@@ -31,6 +31,9 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ImportSpec.Revert.to":     V6,
 	"waybill.v1.ImportSpec.resends":       0,
 
+	// Only the node that takes the call checks it.
+	"waybill.v1.ImportSpec.read_in": 0,
+
 	// An earlier node founds the cluster at once, as the caller would have it do next.
 	"waybill.v1.InitRequest.dry_run": 0,
 }

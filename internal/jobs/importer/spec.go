@@ -20,6 +20,9 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
+	if err := s.checkReadIn(ctx, spec); err != nil {
+		return nil, err
+	}
 	return &api.CheckImportResponse{}, s.checkPast(ctx, max(spec.UnchangedSince, spec.Purge.GetBefore()))
 }
 

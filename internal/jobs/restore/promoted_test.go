@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/node/server"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // B10. The link is made as release c0f6c2cb made it. It has only some keys, and so no events that would show the promotion.
@@ -107,9 +106,6 @@ func TestPromotedStandbyTakesAReadTimestampOnlyWithItsClustersID(t *testing.T) {
 
 // S11, I12.
 func TestImportTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
-	if known.Issue(t, "A program's import can take the old primary's time for the promoted cluster's own", `the import has overwritten a write`) {
-		return
-	}
 	primary := seeded(t, 1)
 	primary.backUp()
 	c := start(t, 1, primary.blobs)
@@ -125,6 +121,11 @@ func TestImportTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
 
 	file := filepath.Join(t.TempDir(), "rows.csv")
 	require.NoError(t, os.WriteFile(file, []byte("key,value\nsum,1\n"), 0o600))
-	_, err := c.db.ImportFiles(t.Context(), []string{file}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting, UnchangedSince: read})
-	require.Error(t, err, "the import has overwritten a write")
+	load := func(since waybill.Timestamp, in string) error {
+		return failureOf(c.db.ImportFiles(t.Context(), []string{file}, waybill.ImportOptions{OnExisting: waybill.ReplaceExisting, UnchangedSince: since, ReadIn: in}))
+	}
+	require.ErrorIs(t, load(read, ""), waybill.ErrRefused)
+	require.ErrorIs(t, load(read, primary.db.Cluster()), waybill.ErrRefused)
+	require.Equal(t, "500", c.scan("")["sum"])
+	require.NoError(t, load(written, c.db.Cluster()))
 }

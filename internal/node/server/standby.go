@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
 )
 
@@ -25,6 +26,11 @@ func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.membe
 func (inc *incarnation) hadPrimary() bool {
 	p := inc.members.Policy()
 	return restore.Following(p) || p.GetStandby().GetPromoted() != 0
+}
+
+// ownFrom returns where a promoted standby's own times begin. Gossip's word will do, as for hadPrimary.
+func (inc *incarnation) ownFrom(ctx context.Context) (uint64, error) {
+	return backup.OwnFrom(ctx, inc.db, func(context.Context) (*wire.Policy, error) { return inc.members.Policy(), nil })
 }
 
 // standby returns nil if the cluster is none.

@@ -85,8 +85,8 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 			return cmp.Or(err, keys.check())
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
-			if err := a.checkReadsOwn(ctx, db, uint64(opts.UnchangedSince), "--unchanged-since"); err != nil {
-				return err
+			if opts.UnchangedSince != 0 {
+				opts.ReadIn = a.cluster
 			}
 			if i := slices.Index(files, "-"); i >= 0 {
 				files[i] = input.Stdin
