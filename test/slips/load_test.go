@@ -3,6 +3,7 @@ package slips
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -38,29 +39,27 @@ type load struct {
 	whole      waybill.Timestamp
 }
 
-func startLoad(t *testing.T, db *waybill.DB) *load {
+func (l *load) begin(t *testing.T, db *waybill.DB) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	l := &load{end: func() {
+	l.end = func() {
 		cancel()
 		running.Wait()
-	}}
+	}
 	t.Cleanup(l.end)
 	for range writers {
 		running.Go(func() {
 			for pace.Sleep(ctx, 50*time.Millisecond) {
-				l.writeOne(ctx, db)
+				l.write(ctx, db, [2]string{newKey(), newKey()})
 			}
 		})
 	}
-	return l
 }
 
-func (l *load) writeOne(ctx context.Context, db *waybill.DB) {
-	var w write
-	for i := range w.keys {
-		w.keys[i] = fmt.Sprintf("%c/%016x", prefixes[rand.N(len(prefixes))], rand.Uint64())
-	}
+func newKey() string { return fmt.Sprintf("%c/%016x", prefixes[rand.N(len(prefixes))], rand.Uint64()) }
+
+func (l *load) write(ctx context.Context, db *waybill.DB, keys [2]string) {
+	w := write{keys: keys}
 	first, second := []byte(w.keys[0]), []byte(w.keys[1])
 	result, err := db.Exec(ctx, waybill.NewTxn().Put(first, second).Put(second, first))
 	if err != nil {
@@ -78,12 +77,17 @@ func (l *load) acknowledged() []write {
 	return l.writes
 }
 
-// check ends the load, and holds the rows against it. Each row's value names the other of its transaction.
+// check ends the load, and holds the cluster's rows against it.
 func (r *run) check() {
 	r.awaitWrites()
 	r.end()
+	r.checkRows(r.db.Scan(r.ctx, waybill.Span{}))
+}
+
+// checkRows relies on each row's value, which names the other of its transaction.
+func (r *run) checkRows(scan iter.Seq2[waybill.Row, error]) {
 	rows := map[string]string{}
-	for row, err := range r.db.Scan(r.ctx, waybill.Span{}) {
+	for row, err := range scan {
 		require.NoError(r.t, err)
 		rows[string(row.Key)] = string(row.Value)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,20 @@ var scenes = []struct {
 	{"wrong volume unmounted", wrongVolumeUnmounted},
 	{"old disk mounted", oldDiskMounted},
 	{"wrong node decommissioned", wrongNodeDecommissioned},
+	{"zone removed before it returns", zoneRemovedBeforeItReturns},
+	{"zone mistaken", zoneMistaken},
+	{"restore interrupted and repeated", restoreRepeated},
+	{"clients come before the restore", clientsComeBeforeTheRestore},
+	{"restore from an outdated copy", restoreFromAnOutdatedCopy},
+	{"promotion interrupted and repeated", promotionRepeated},
+	{"switch while clients write", switchWhileClientsWrite},
+	{"switch after a failed backup", switchAfterAFailedBackup},
+	{"sites mixed up", sitesMixedUp},
+	{"history cut before the backup", historyCutBeforeTheBackup},
+	{"wrong backup released", wrongBackupReleased},
+	{"storage returns outdated", storageReturnsOutdated},
+	{"revert interrupted and repeated", revertRepeated},
+	{"rows imported twice", rowsImportedTwice},
 }
 
 func TestSlips(t *testing.T) {
@@ -65,7 +80,11 @@ func TestSlips(t *testing.T) {
 			t.Parallel()
 			port := <-ports
 			t.Cleanup(func() { ports <- port })
-			r := startRun(t, binary, port, seed)
+			zones := 0
+			if strings.HasPrefix(scene.name, "zone") {
+				zones = 3
+			}
+			r := startRun(t, binary, port, seed, zones)
 			scene.play(r)
 			r.check()
 		})

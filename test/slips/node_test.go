@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
-// These scenes follow the runbook's "Awaited node" and "Lost node", which give nothing up.
+// These scenes follow the runbook's "Awaited node", "Lost node" and "Lost zone", which give nothing up.
 
 func wrongNodeAbandoned(r *run) {
 	absent, back := r.lost[0], slices.Concat(r.survivors, r.lost[1:])
@@ -30,9 +30,9 @@ func wrongNodeAbandoned(r *run) {
 	r.await("status")
 }
 
-// swap exchanges a stopped node's store with another directory.
-func (r *run) swap(n *dev.Node, other string) {
-	for _, move := range [][2]string{{n.Store, other + ".swap"}, {other, n.Store}, {other + ".swap", other}} {
+// swap exchanges a stopped process's directory with another.
+func (r *run) swap(dir, other string) {
+	for _, move := range [][2]string{{dir, other + ".swap"}, {other, dir}, {other + ".swap", other}} {
 		require.NoError(r.t, os.Rename(move[0], move[1]))
 	}
 }
@@ -42,13 +42,13 @@ func (r *run) startOnWrongDisk(wrong string) {
 	dead, sound := r.lost[0], r.lost[1]
 	dead.Kill()
 	r.stop(sound)
-	r.swap(sound, wrong)
+	r.swap(sound.Store, wrong)
 	r.start(sound)
 	r.pauseUpTo(8 * time.Second)
 	r.stop(sound)
-	r.swap(sound, wrong)
+	r.swap(sound.Store, wrong)
 	r.start(sound)
-	r.swap(dead, r.t.TempDir())
+	r.swap(dead.Store, r.t.TempDir())
 	r.start(dead)
 	r.until("the cluster is healthy", func() bool {
 		printed, healthy := r.try("status")
@@ -65,7 +65,7 @@ func wrongVolumeUnmounted(r *run) { r.startOnWrongDisk(r.t.TempDir()) }
 func oldDiskMounted(r *run) {
 	n, old := r.lost[1], r.t.TempDir()
 	r.stop(n)
-	r.swap(n, old)
+	r.swap(n.Store, old)
 	r.start(n)
 	require.NoError(r.t, n.AwaitReady(r.ctx))
 	r.await("status")
@@ -79,5 +79,36 @@ func wrongNodeDecommissioned(r *run) {
 	r.try("node", "decommission", wrong, "--timeout", fmt.Sprint(1+r.dice.IntN(4), "s"))
 	r.try("node", "undrain", wrong)
 	r.start(dead)
+	r.await("status")
+}
+
+// zone returns the nodes of one, and the command that removes them.
+func (r *run) zone(i int) (nodes []*dev.Node, decommission []string) {
+	nodes = []*dev.Node{r.Nodes[i%3], r.Nodes[i%3+3]}
+	return nodes, []string{"node", "decommission", fmt.Sprint(nodes[0].ID), fmt.Sprint(nodes[1].ID)}
+}
+
+// The operator also forgets to start new nodes.
+func zoneRemovedBeforeItReturns(r *run) {
+	lost, decommission := r.zone(r.dice.IntN(3))
+	r.stop(lost...)
+	r.interrupt(decommission...)
+	r.pauseUpTo(5 * time.Second)
+	r.start(lost[0])
+	r.await(decommission...)
+	r.start(lost[1])
+	r.await("status")
+}
+
+func zoneMistaken(r *run) {
+	i := r.dice.IntN(3)
+	lost, _ := r.zone(i)
+	sound, decommission := r.zone(i + 1)
+	r.stop(lost...)
+	r.try(append(decommission, "--timeout", fmt.Sprint(1+r.dice.IntN(8), "s"))...)
+	for _, n := range sound {
+		r.try("node", "undrain", fmt.Sprint(n.ID))
+	}
+	r.start(lost...)
 	r.await("status")
 }

@@ -3,6 +3,7 @@ package slips
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -27,32 +28,50 @@ type run struct {
 	ctx         context.Context
 	dice        *rand.Rand
 	binary, dir string
+	port        int
 	db          *waybill.DB
 	// lost are two nodes that the scene may lose, and survivors the others.
 	lost, survivors []*dev.Node
 	choice          string
 }
 
-func startRun(t *testing.T, binary string, port, seed int) *run {
+func startRun(t *testing.T, binary string, port, seed, zones int) *run {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	r := &run{t: t, ctx: ctx, dice: rand.New(rand.NewPCG(uint64(seed), 0)), binary: binary, dir: t.TempDir()}
-	var err error
-	r.Cluster, err = dev.Start(ctx, dev.Config{Binary: binary, Dir: t.TempDir(), Nodes: 4 + r.dice.IntN(2), Port: port, Cache: "8MiB"})
-	require.NoError(t, err)
-	t.Cleanup(r.Close)
-	r.db, err = r.Open(ctx)
-	require.NoError(t, err)
-	t.Cleanup(func() { r.db.Close() })
+	r := &run{t: t, ctx: ctx, dice: rand.New(rand.NewPCG(uint64(seed), 0)), binary: binary, port: port, load: &load{}}
+	if zones == 0 {
+		r.found(dev.Config{Nodes: 4 + r.dice.IntN(2)})
+	} else {
+		r.found(dev.Config{Nodes: 2 * zones, Zones: zones})
+	}
 	r.choice = choices[r.dice.IntN(2)]
 	for _, prefix := range prefixes {
 		require.NoError(t, r.db.Split(ctx, []byte{byte(prefix)}))
 	}
 	r.await("status")
 	r.chooseLost()
-	r.load = startLoad(t, r.db)
+	r.begin(t, r.db)
 	r.awaitWrites()
 	return r
+}
+
+func (r *run) found(cfg dev.Config) {
+	r.dir = r.t.TempDir()
+	cfg.Binary, cfg.Dir, cfg.Port, cfg.Cache = r.binary, r.dir, r.port, "8MiB"
+	cluster, err := dev.Start(r.ctx, cfg)
+	require.NoError(r.t, err)
+	r.t.Cleanup(cluster.Close)
+	db, err := cluster.Open(r.ctx)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { db.Close() })
+	r.Cluster, r.db = cluster, db
+}
+
+// secondSite returns another, empty cluster, with no load.
+func (r *run) secondSite() *run {
+	site := &run{t: r.t, ctx: r.ctx, dice: r.dice, binary: r.binary, port: r.port + 50*min(r.port, 1)}
+	site.found(dev.Config{Nodes: 1 + 2*r.dice.IntN(2)})
+	return site
 }
 
 // chooseLost takes two nodes that share a range, so that their loss matters.
@@ -75,7 +94,7 @@ func (r *run) chooseLost() {
 
 func (r *run) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.ctx, r.binary, args...)
-	cmd.Env = []string{"WAYBILL_ENDPOINTS=" + strings.Join(r.Endpoints(), ",")}
+	cmd.Env = []string{"AWS_EC2_METADATA_DISABLED=true", "WAYBILL_ENDPOINTS=" + strings.Join(r.Endpoints(), ",")}
 	return cmd
 }
 
@@ -85,6 +104,42 @@ func (r *run) try(args ...string) (printed string, ok bool) {
 	output, err := r.command(args...).CombinedOutput()
 	r.t.Logf("waybill %s: %v\n%s", strings.Join(args, " "), err, output)
 	return string(output), err == nil
+}
+
+// must returns what a command that has to succeed wrote to its standard output.
+func (r *run) must(args ...string) []byte {
+	r.t.Helper()
+	var complaint strings.Builder
+	cmd := r.command(args...)
+	cmd.Stderr = &complaint
+	output, err := cmd.Output()
+	require.NoError(r.t, err, "waybill %s: %s", args, &complaint)
+	return output
+}
+
+// fails requires a command to say that it has applied nothing.
+func (r *run) fails(args ...string) {
+	r.t.Helper()
+	cmd := r.command(args...)
+	output, _ := cmd.CombinedOutput()
+	require.Contains(r.t, []int{1, 2}, cmd.ProcessState.ExitCode(), "waybill %q: %s", args, output)
+}
+
+// interrupt ends a command at some moment, as Ctrl-C or a lost terminal would.
+func (r *run) interrupt(args ...string) {
+	cmd := r.command(args...)
+	require.NoError(r.t, cmd.Start())
+	r.pauseUpTo(200 * time.Millisecond)
+	_ = cmd.Process.Signal([]os.Signal{os.Interrupt, os.Kill}[r.dice.IntN(2)]) // It may have ended.
+	_ = cmd.Wait()
+}
+
+func (r *run) awaitJobs() {
+	jobs, err := r.db.Jobs(r.ctx)
+	require.NoError(r.t, err)
+	for _, job := range jobs {
+		_, _ = r.db.WaitJob(r.ctx, job.ID, nil) // It may have been cancelled.
+	}
 }
 
 func (r *run) refused(args ...string) {
