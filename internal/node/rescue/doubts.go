@@ -34,6 +34,7 @@ func (p *Plan) findDoubts(pieces []Change) {
 		}
 	}
 	p.avoidEarlierRevert()
+	p.avoidPrimarysTimes()
 	for _, s := range p.surveys {
 		for id, at := range s.Commits {
 			if p.Whole != 0 && at > p.Whole {
@@ -79,7 +80,7 @@ func (p *Plan) qualifyWhole(pieces, admitted []Change) {
 		if p.Whole == 0 || !keys.BackedUp.Covers(piece.Span) || startedEmpty {
 			continue
 		}
-		p.Aged = p.Aged || piece.From.Oldest > p.Whole
+		p.Aged = p.Aged || !piece.From.canRead(p.Whole, piece.Span)
 		// The plans that this one completes have recovered ranges too, after the time that they named.
 		if at := piece.From.Recovered; at <= p.Whole || len(p.earlier.Generations) == 0 {
 			p.Earlier = max(p.Earlier, at)

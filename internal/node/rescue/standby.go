@@ -46,3 +46,10 @@ func (p *Plan) completeUntil(r *Replica) hlc.Timestamp {
 	}
 	return r.Floor
 }
+
+// avoidPrimarysTimes moves the whole time out of those that a promoted standby refuses (S8). It has no write among them.
+func (p *Plan) avoidPrimarysTimes() {
+	if end := p.standbyEnd; end.Complete != 0 && p.Whole != 0 && p.Whole < end.OwnFrom {
+		p.lowerWhole(end.Complete)
+	}
+}

@@ -113,3 +113,26 @@ func TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce(t *testing.T) {
 	c.pay(1)
 	require.Equal(t, "1", string(must(c.db.Get(c.ctx, key(1)))))
 }
+
+// S11: the revert could never read its time, and no node would serve again.
+func TestWholeTimeIsOneThatAPromotedStandbyCanRead(t *testing.T) {
+	c := start(t, 3)
+	p := c.startPrimary()
+	narrow := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: new(waybill.Prefix("k/"))}))
+	c.follow(p)
+	must(p.Put(c.ctx, []byte("late"), []byte("row")))
+	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: new(waybill.Prefix("late"))}))
+	promoted := must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+	c.put(key(2), "own")
+	c.lag(keys.User(key(3)), narrow.End)
+	require.ErrorContains(t, c.planFor(2, 3).ChooseWhole(), "no longer reaches back")
+
+	c.alter(keys.Users, func(store *server.Stopped, m command.Machine) {
+		m.Progress.Floor = uint64(promoted) + 1
+		require.NoError(t, replica.CommitLocals(store.Engine, replica.Locals(m)))
+	})
+	require.EqualValues(t, promoted, c.planFor(2, 3).Whole)
+	c.whole = true
+	c.rescue(2, 3)
+	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/node/rewind"
@@ -90,10 +91,17 @@ type Replica struct {
 	Reached  hlc.Timestamp   `json:",string"`
 	Restores []hlc.Timestamp `json:",omitempty"`
 	Standby  share.Standby   `json:",omitzero"`
+	// Eras says which times it refuses for having been a standby.
+	Eras *command.Standby `json:",omitempty"`
 }
 
 // Range returns the replica's last descriptor.
 func (r *Replica) Range() *wire.Descriptor { return r.Descriptors[len(r.Descriptors)-1] }
+
+// canRead reports whether the replica has the state of some keys at a time.
+func (r *Replica) canRead(at hlc.Timestamp, of span.Span) bool {
+	return r.Oldest <= at && (&command.State{Standby: r.Eras}).Refuses(command.ReadAt, at, of) == command.Own
+}
 
 // Take surveys the store in a stopped node's directory, and changes none of its data.
 func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
@@ -189,6 +197,7 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
+	r.Eras = m.State.Standby
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)
