@@ -14,6 +14,9 @@ var running struct {
 	bubbles, threads int
 }
 
+// Raced says whether the race detector is on, under which a test is many times slower.
+const Raced = true
+
 // Test is synctest.Test, with the process on one thread. All of a bubble's timers share one context of the race
 // detector, and a timer that is already due fires on its caller's thread, so two threads could corrupt that context.
 // The detector goes by the order of synchronisation, and so finds races on one thread too.

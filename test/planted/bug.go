@@ -14,7 +14,7 @@ import (
 type bug struct {
 	rule, name string
 	edits      []edit
-	// pkg is the test's package, and test an argument for go test -run.
+	// pkg is the test's package, followed by any flags for it. test is an argument for go test -run.
 	pkg, test string
 }
 
@@ -63,7 +63,8 @@ func (b bug) try() (output string, err error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "test", "-overlay", list, "-vet=off", "-count=1", "-failfast", "-run", b.test, b.pkg)
+	cmd := exec.Command("go", "test", "-overlay", list, "-vet=off", "-count=1", "-failfast", "-run", b.test)
+	cmd.Args = append(cmd.Args, strings.Fields(b.pkg)...)
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
 	printed, err := cmd.CombinedOutput()
 	switch output = string(printed); {

@@ -195,8 +195,7 @@ func (w *world) behave(random *rand.Rand, m *member) {
 	case n < 4:
 		m.sync()
 	case n < 8 && m.Status().Leads:
-		// A leader that is handing off refuses.
-		if m.node == nil || m.node.BasicStatus().LeadTransferee == 0 {
+		if m.takesProposals() {
 			m.propose()
 		}
 	case n == 8 && m.Status().Leads:

@@ -39,6 +39,12 @@ type member struct {
 }
 
 func newWorld(t *testing.T, size int) *world {
+	w := openWorld(t, size)
+	t.Cleanup(w.close)
+	return w
+}
+
+func openWorld(t *testing.T, size int) *world {
 	w := &world{t: t, leaders: map[uint64][2]int{}, chosen: map[uint64]string{}}
 	for i := range size {
 		w.members = append(w.members, &member{w: w, serial: uint32(i + 1), fs: vfs.NewCrashableMem()})
@@ -46,12 +52,13 @@ func newWorld(t *testing.T, size int) *world {
 	for _, m := range w.members {
 		m.open()
 	}
-	t.Cleanup(func() {
-		for _, m := range w.members {
-			require.NoError(t, m.shared.Close())
-		}
-	})
 	return w
+}
+
+func (w *world) close() {
+	for _, m := range w.members {
+		require.NoError(w.t, m.shared.Close())
+	}
 }
 
 // open starts the member as one whose engine has lost all that it applied.
@@ -128,6 +135,11 @@ func (w *world) choose(index, term uint64, data []byte) {
 		}
 	}
 	require.Greater(w.t, 2*copies, len(w.members), "entry %d was committed before a majority had synced it", index)
+}
+
+// takesProposals is false for a leader that is handing off.
+func (m *member) takesProposals() bool {
+	return m.Status().Leads && (m.node == nil || m.node.BasicStatus().LeadTransferee == 0)
 }
 
 func (m *member) propose() {

@@ -2,129 +2,144 @@ package store_test
 
 import (
 	"flag"
-	"fmt"
-	"iter"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
-var searchDepth = flag.Int("search-depth", 1, "how many moves each history with an old disk has")
+var searchDepth = flag.Int("search-depth", 1, "how many moves a history with an old disk has at most, where an interruption counts as one")
 
-// The search watches the key "k", which begins on stores 1 to 3, with its lease on store 1.
-var searchStores = []wire.StoreID{1, 2, 3, 4}
-
-// searchMove is one step of a history. It does nothing where it does not apply.
-type searchMove struct {
-	name string
-	make func(*Cluster)
-}
-
-func searchMoves() []searchMove {
-	order := func(name string, fill func(*wire.Request, *wire.Descriptor)) searchMove {
-		return searchMove{name, func(c *Cluster) {
-			if described, err := c.DoWithin(time.Second, &wire.Request{Key: Key("k"), Describe: &wire.Describe{}}); err == nil {
-				req := &wire.Request{Key: Key("k")}
-				fill(req, described.Routes[0].Range)
-				_, _ = c.DoWithin(time.Second, req)
-			}
-		}}
-	}
-	moves := []searchMove{
-		{"wait for a seal", func(*Cluster) { time.Sleep(6 * time.Second) }},
-		{"all return", func(c *Cluster) { bringBackAllBut(c, 0) }},
-		order("split", func(req *wire.Request, d *wire.Descriptor) {
-			req.Split = &wire.Split{Range: 1000, Generation: d.Generation}
-		}),
-		order("4 replaces 3", func(req *wire.Request, d *wire.Descriptor) {
-			req.ChangeReplicas = &wire.ChangeReplicas{Add: 4, Remove: 3, Generation: d.Generation}
-		}),
-		order("hand off to 2", func(req *wire.Request, _ *wire.Descriptor) { req.TransferLease = &wire.TransferLease{Store: 2} }),
-	}
-	for _, id := range searchStores[:3] {
-		moves = append(moves,
-			searchMove{fmt.Sprint("crash ", id), func(c *Cluster) { c.Crash(id) }},
-			searchMove{fmt.Sprint("cut ", id), func(c *Cluster) { c.Cut(id, true) }},
-			searchMove{fmt.Sprint("stop ", id), func(c *Cluster) {
-				if c.Running(id) {
-					c.Stop(id)
-				}
-			}})
-	}
-	return moves
-}
-
-func bringBackAllBut(c *Cluster, absent wire.StoreID) {
-	for _, id := range searchStores {
-		c.Cut(id, false)
-		if id != absent && !c.Running(id) {
-			c.Restart(id)
-		}
-	}
-}
-
-// histories yields every sequence of so many moves.
-func histories(depth int) iter.Seq[[]searchMove] {
-	return func(yield func([]searchMove) bool) {
-		if depth == 0 {
-			yield(nil)
-			return
-		}
-		for earlier := range histories(depth - 1) {
-			for _, last := range searchMoves() {
-				if !yield(append(slices.Clip(earlier), last)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// R6, R14 to R16. A write is tried after each move, and one disk is copied before one of those writes. In the end that copy is
-// put back, another store is lost, and the rest meet. They may wait, but must not serve without an acknowledged write.
+// R4, R6, R14 to R16. A history is an opening, some moves, and an ending that puts one disk back. One move may be interrupted:
+// what follows then begins at each of its messages and syncs in turn. journal/decisions/search.md says what that covers.
 func TestNoShortHistoryWithOneOldDiskLosesAWrite(t *testing.T) {
-	for history := range histories(*searchDepth) {
-		var names []string
-		for _, move := range history {
-			names = append(names, move.name)
-		}
-		for copiedAfter := range history {
-			for _, end := range []struct{ old, absent wire.StoreID }{{1, 2}, {2, 1}, {2, 3}} {
-				t.Run(fmt.Sprintf("%s/disk %d from move %d, without %d", strings.Join(names, ","), end.old, copiedAfter+1, end.absent), func(t *testing.T) {
-					t.Parallel()
-					Run(t, len(searchStores), func(c *Cluster) { playHistory(c, history, copiedAfter, end.old, end.absent) })
-				})
+	openings, depth := openings, *searchDepth
+	if bubble.Raced {
+		openings, depth = openings[:1], 0
+	}
+	for _, o := range openings {
+		t.Run(o.name, func(t *testing.T) {
+			t.Parallel()
+			history{opening: o, interrupted: -1, whereabouts: o.whereabouts}.search(t, depth)
+		})
+	}
+}
+
+type history struct {
+	opening opening
+	moves   []move
+	// interrupted is the index of a move, or -1.
+	interrupted int
+	whereabouts whereabouts
+}
+
+// search plays the history with each ending, and then each longer one.
+func (h history) search(t *testing.T, depth int) {
+	interrupting := len(h.moves) > 0 && h.interrupted == len(h.moves)-1
+	for _, e := range endings(h.whereabouts) {
+		t.Run(e.String(), func(t *testing.T) {
+			for moment := 1; h.play(t, e, moment); moment++ {
+				continue
 			}
+		})
+	}
+	for _, m := range moves(h.whereabouts) {
+		if depth == 0 || interrupting && m.kind == startsOrStops && h.moves[h.interrupted].kind == startsOrStops {
+			continue
+		}
+		longer := h
+		longer.moves, longer.whereabouts = append(slices.Clip(h.moves), m), m.leaves
+		longer.branch(t, m.name, depth-1)
+		if depth > 1 && h.interrupted < 0 && m.kind != passive {
+			longer.interrupted = len(h.moves)
+			longer.branch(t, "amid "+m.name, depth-2)
 		}
 	}
 }
 
-func playHistory(c *Cluster, history []searchMove, copiedAfter int, old, absent wire.StoreID) {
-	var acknowledged []string
-	var putBack func()
-	for i, move := range history {
-		move.make(c)
-		if i == copiedAfter {
-			putBack = c.CopyDisk(old)
+func (h history) branch(t *testing.T, name string, depth int) {
+	t.Run(name, func(t *testing.T) {
+		if len(h.moves) == 1 {
+			t.Parallel()
 		}
-		key := "k" + strconv.Itoa(i)
-		if _, err := c.DoWithin(3*time.Second, Put(key, "acknowledged")); err == nil {
-			acknowledged = append(acknowledged, key)
+		h.search(t, depth)
+	})
+}
+
+// play reports whether the interrupted move lasted until the given one of its moments.
+func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
+	Run(t, h.opening.stores, func(c *Cluster) {
+		c.T.Cleanup(func() {
+			if c.T.Failed() && h.interrupted >= 0 {
+				c.T.Log("interrupted at moment", moment)
+			}
+		})
+		h.opening.make(c)
+		s := newStage(c, h.whereabouts.stores())
+		defer s.moving.Wait()
+		for i, m := range h.moves {
+			if i == h.interrupted {
+				reached = s.interrupt(m, moment)
+				continue
+			}
+			m.make(s)
+			s.moving.Wait()
+			s.write(time.Second)
+		}
+		e.play(s, h.whereabouts)
+	})
+	return reached
+}
+
+// stage is a cluster in which messages and syncs take time, so that a fault can come between any two.
+type stage struct {
+	*Cluster
+	// stores leaves out those that are only keepers.
+	stores []wire.StoreID
+	// moments has a value offered at each range message, call and sync.
+	moments chan struct{}
+	moving  sync.WaitGroup
+	// writes counts the rounds of writes, and acknowledged has the keys that each range took.
+	writes       int
+	acknowledged [len(searchKeys)][]string
+}
+
+func newStage(c *Cluster, stores []wire.StoreID) *stage {
+	s := &stage{Cluster: c, stores: stores, moments: make(chan struct{})}
+	pass := func(after time.Duration) bool {
+		select {
+		case s.moments <- struct{}{}:
+		default:
+		}
+		time.Sleep(after)
+		return true
+	}
+	c.Delay(time.Millisecond)
+	c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool { return pass(0) })
+	c.SetSealFilter(func(*wire.SealRequest) bool { return pass(time.Millisecond) })
+	c.OnSync(func() { pass(100 * time.Microsecond) })
+	return s
+}
+
+// interrupt begins a move, and returns at the given one of its moments, or else false at its end.
+func (s *stage) interrupt(m move, moment int) bool {
+	ended := make(chan struct{})
+	s.moving.Go(func() {
+		defer close(ended)
+		time.Sleep(time.Nanosecond) // until the loop below listens
+		m.make(s)
+	})
+	for range moment {
+		select {
+		case <-s.moments:
+			time.Sleep(time.Nanosecond) // All that happens at one time is one moment.
+		case <-ended:
+			return false
 		}
 	}
-	c.Crash(absent)
-	putBack()
-	bringBackAllBut(c, absent)
-	for _, key := range acknowledged {
-		if read, err := c.DoWithin(6*time.Second, Get(key, 0)); err == nil {
-			require.Equal(c.T, "acknowledged", Value(read), key)
-		}
-	}
+	return true
 }

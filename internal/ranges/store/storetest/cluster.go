@@ -40,7 +40,10 @@ type Cluster struct {
 	filter     atomic.Pointer[Filter]
 	sealFilter atomic.Pointer[SealFilter]
 	// severed has the pairs of stores, the lower first, that cannot reach each other.
-	severed   sync.Map
+	severed sync.Map
+	// muted has the pairs of a sender and a receiver whose messages are lost.
+	muted     sync.Map
+	onSync    atomic.Pointer[func()]
 	delay     atomic.Int64
 	published atomic.Pointer[wire.Route]
 	tasks     sync.WaitGroup
@@ -120,7 +123,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	var err error
 	p.engine, err = mvcc.Open(mvcc.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeEngine)), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
-	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeLog)), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, ShelfBytes: max(c.ShelfBytes, 1), SideFileBytes: command.TableBytes, Logger: quiet})
+	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.Any(errorfs.InjectorFunc(n.beforeLog), errorfs.InjectorFunc(c.beforeAnyLog))), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, ShelfBytes: max(c.ShelfBytes, 1), SideFileBytes: command.TableBytes, Logger: quiet})
 	require.NoError(c.T, err)
 	if bootstrap {
 		require.NoError(c.T, store.Bootstrap(p.engine, n.id, clock.Now()))
@@ -253,6 +256,16 @@ func (c *Cluster) Stall(id wire.StoreID, stalled bool) { c.node(id).stalled.Stor
 func (n *node) beforeLog(op errorfs.Op) error {
 	for op.Kind == errorfs.OpFileSyncData && n.stalled.Load() {
 		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// OnSync has every later sync of a log call f first.
+func (c *Cluster) OnSync(f func()) { c.onSync.Store(&f) }
+
+func (c *Cluster) beforeAnyLog(op errorfs.Op) error {
+	if f := c.onSync.Load(); f != nil && op.Kind == errorfs.OpFileSyncData {
+		(*f)()
 	}
 	return nil
 }

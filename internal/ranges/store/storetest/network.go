@@ -30,6 +30,11 @@ func (c *Cluster) Delay(d time.Duration) { c.delay.Store(int64(d)) }
 // Lag makes range messages, but not heartbeats, take so much longer to reach a store.
 func (c *Cluster) Lag(id wire.StoreID, by time.Duration) { c.node(id).lag.Store(int64(by)) }
 
+// Mute drops the heartbeats and range messages of one store to another, or lets them pass again. Calls are not affected.
+func (c *Cluster) Mute(from, to wire.StoreID, muted bool) {
+	c.muted.Store([2]wire.StoreID{from, to}, muted)
+}
+
 // network is one process's view of the others.
 type network struct {
 	cluster *Cluster
@@ -51,7 +56,7 @@ func (n network) ended() bool {
 
 func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool)) {
 	p := n.reach(to)
-	if p == nil {
+	if muted, _ := n.cluster.muted.Load([2]wire.StoreID{n.node.id, to}); p == nil || muted == true {
 		return
 	}
 	position, due := n.process.log.Position(), time.Now().Add(time.Duration(n.cluster.delay.Load()))

@@ -1,0 +1,168 @@
+package store_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
+)
+
+// searchKeys has a key for each range that a history can have.
+var searchKeys = [...]string{"a", "k", "m"}
+
+// A write can be lost only if the old disk later makes a majority with a store that missed it, the witness. An ending tries to bring
+// that about. It takes the oldest copy that the witness cannot find out, which is from when that last heard of the disk.
+type ending struct {
+	plot         plot
+	old, witness wire.StoreID
+}
+
+type plot string
+
+const (
+	// The witness is cut off, and those that were away return.
+	abrupt plot = "abrupt"
+	// The same, but they cannot reach the old disk's store, so that only a fourth can lead them all.
+	roundabout plot = "roundabout"
+	// They return first, unseen by the witness and by store 4, which are cut off later.
+	gradual plot = "gradual"
+	// Nobody is cut off. All crash right after a write, and so lose what they had only in memory.
+	powerCut plot = "power cut"
+)
+
+func (e ending) String() string { return fmt.Sprintf("%s, old %d meets %d", e.plot, e.old, e.witness) }
+
+func endings(w whereabouts) (all []ending) {
+	voters := w.with(unused, 4).stores()
+	for _, old := range voters {
+		for _, witness := range without(voters, old) {
+			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness})
+			away := without(w.at(cutOff, down), witness)
+			if len(without(away, 4)) > 0 {
+				all = append(all, ending{gradual, old, witness})
+			}
+			if len(without(away, old)) > 0 {
+				all = append(all, ending{roundabout, old, witness})
+			}
+		}
+	}
+	return all
+}
+
+func without(stores []wire.StoreID, some ...wire.StoreID) []wire.StoreID {
+	return slices.DeleteFunc(slices.Clone(stores), func(id wire.StoreID) bool { return slices.Contains(some, id) })
+}
+
+func (e ending) play(s *stage, w whereabouts) {
+	witnesses := []wire.StoreID{e.witness}
+	var putBack func()
+	switch e.plot {
+	case abrupt, roundabout:
+		putBack = e.cutOffAtOnce(s, w)
+	case gradual:
+		witnesses = append(witnesses, without(s.stores, 1, 2, 3)...)
+		putBack = e.cutOffLater(s, w, witnesses)
+	case powerCut:
+		putBack = s.CopyDisk(e.old)
+		s.moving.Wait()
+	}
+	s.write(sealTime)
+	s.crash(without(s.stores, witnesses...)...)
+	if e.plot == powerCut {
+		s.crash(witnesses...)
+	}
+	putBack()
+	eachPair(s.stores, s.stores, s.Sever, false)
+	s.bringBack(append(witnesses, e.old)...)
+	s.read(shortSealTime) // They may wait.
+
+	s.bringBack(s.stores...)
+	for range 20 {
+		if s.FoundOld(e.old) {
+			s.Abandon(e.old) // as its node would have it replaced
+		}
+		if s.read(failoverTime) || s.FoundOld(e.old) && len(s.stores) == 2 {
+			return
+		}
+	}
+	s.T.Error("a range is not served, though all stores are back")
+}
+
+func (e ending) cutOffAtOnce(s *stage, w whereabouts) (putBack func()) {
+	// The witness still answers what is on its way.
+	eachPair(s.stores, []wire.StoreID{e.witness}, s.Mute, true)
+	putBack = s.CopyDisk(e.old)
+	time.Sleep(20 * time.Millisecond)
+	s.Cut(e.witness, true)
+	s.moving.Wait()
+	eachPair(s.stores, []wire.StoreID{e.witness}, s.Mute, false)
+	eachPair(w.at(cutOff, down), []wire.StoreID{e.old}, s.Sever, e.plot == roundabout)
+	s.bringBack(without(s.stores, e.witness)...)
+	return putBack
+}
+
+func (e ending) cutOffLater(s *stage, w whereabouts, witnesses []wire.StoreID) (putBack func()) {
+	s.moving.Wait()
+	putBack = s.CopyDisk(e.old)
+	away := without(w.at(cutOff, down), witnesses...)
+	eachPair(away, witnesses, s.Sever, true)
+	s.bringBack(s.stores...)
+	for _, holder := range without(w.at(inTouch), witnesses...) {
+		_, _ = s.DoWithin(failoverTime, handOffTo(holder)) // Only one that hears them can vouch for them.
+	}
+	time.Sleep(failoverTime)
+	eachPair(without(s.stores, witnesses...), witnesses, s.Sever, true)
+	if !slices.Contains(away, e.old) {
+		putBack = s.CopyDisk(e.old)
+	}
+	return putBack
+}
+
+// shared reports whether the range that has a key is known to have more than one voter.
+func (s *stage) shared(key string, limit time.Duration) bool {
+	if len(s.stores) > 2 {
+		return true
+	}
+	d := s.describe(key, limit)
+	return d != nil && !lease.Majority(d, func(id wire.StoreID) bool { return id == 1 })
+}
+
+// write tries a new key in each range. What an only voter takes is on no other disk, and so does not count.
+func (s *stage) write(limit time.Duration) {
+	s.writes++
+	var writers sync.WaitGroup
+	for i, prefix := range searchKeys {
+		writers.Go(func() {
+			key, shared := prefix+strconv.Itoa(s.writes), s.shared(prefix, limit)
+			if _, err := s.DoWithin(limit, Put(key, "acknowledged")); err == nil && shared {
+				s.acknowledged[i] = append(s.acknowledged[i], key)
+			}
+		})
+	}
+	writers.Wait()
+}
+
+// read fails the test if a range lacks an acknowledged write, and reports whether all were served.
+func (s *stage) read(limit time.Duration) bool {
+	var unserved atomic.Bool
+	var readers sync.WaitGroup
+	for i, prefix := range searchKeys {
+		for _, key := range append([]string{prefix}, s.acknowledged[i]...) {
+			readers.Go(func() {
+				if r, err := s.DoWithin(limit, Get(key, 0)); err != nil {
+					unserved.Store(true)
+				} else if key != prefix && Value(r) == "" {
+					s.T.Errorf("the write of %q is lost", key)
+				}
+			})
+		}
+	}
+	readers.Wait()
+	return !unserved.Load()
+}
