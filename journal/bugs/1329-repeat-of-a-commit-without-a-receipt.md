@@ -10,5 +10,7 @@
 the whole time is its floor, and `--keep-partial` needs `--allow-repeats`.
 
 **Limit.** Release `c0f6c2cb` did not note that first start. A store that heard of version 5 under it, and whose own IDs never caught up afterwards, is not recognised.
+That is open: `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` is expected to fail. Nothing that it stored has the time of that step.
+Doubting every store of protocol 5 would lower the whole time to the own IDs' floor, which is old wherever those are seldom used, and so lose more than it saves.
 
 **Test.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`.

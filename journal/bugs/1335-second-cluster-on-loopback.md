@@ -9,7 +9,8 @@
 **Fix.** Each node on loopback notes where its store is, in the user's cache directory, and `init` reads those stores too. A note proves nothing by itself, so a cluster whose stores were removed stands in nobody's way.
 `status` also says when another cluster has a member's address.
 
-**Limit.** Nodes of another user, or of one who cannot write a cache directory, are still found only beside the store.
+**Limit.** Nodes of another user, or of one who cannot write a cache directory, are still found only beside the store. Their stores cannot be read or found, and no node runs, so
+all that such a node sees is what the first node of a new cluster sees.
 
 **Not chosen.** Asking for `--assume-new` on loopback would break every script that starts one node.
 

@@ -11,7 +11,8 @@ They are periods and not amounts, so a jump that all nodes saw counts once.
 
 **Cost.** If the jump was a correction, deletions are late by at most its length, and at most their own age. That needs no operator, so there is no command to confirm a jump.
 
-**Limit.** A jump while no node runs looks like time that has passed. Nodes from before protocol 6 keep the old rule.
+**Limit.** No program could tell a jump while no node runs from time that has passed: the disks, the wall clocks and the monotonic clocks are the same in both cases.
+If it did pass, the purge is due. Leaving all downtime out of ages would keep rows for ever in a cluster that seldom runs. Nodes from before protocol 6 keep the old rule.
 
 **Not chosen.** Taking the lowest reading of the whole age would be lost at a restart, and one clock that was behind for a moment would hold deletions up for that long.
 

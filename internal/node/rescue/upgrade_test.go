@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // U3
@@ -48,6 +49,17 @@ func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 
 // X7: the survivor was stopped for its upgrade from protocol 4, and the commits that it missed have no receipts.
 func TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts(t *testing.T) {
+	requireNoRepeatWithoutReceipts(t, protocol.V4)
+}
+
+func TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion(t *testing.T) {
+	if !known.Issue(t, "A repeat can apply twice after `recover` within a day of an upgrade to protocol 5", "the partial recovery was allowed") {
+		requireNoRepeatWithoutReceipts(t, protocol.V5)
+	}
+}
+
+// requireNoRepeatWithoutReceipts takes the cluster version that the survivor has heard of.
+func requireNoRepeatWithoutReceipts(t *testing.T, heard uint32) {
 	c := start(t, 3)
 	c.awaitHealth()
 	c.Stop(0)
@@ -57,12 +69,12 @@ func TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts(t *testing.T) {
 		m.Progress.Floor = uint64(paid) + 1 // as if it had the write
 		require.NoError(t, replica.CommitLocals(store.Engine, replica.Locals(m)))
 		table := must(store.LoadMembers())
-		table.Policy.ClusterVersion = protocol.V4
+		table.Policy.ClusterVersion = heard
 		require.NoError(t, member.Save(store.Disk, store.Members, table))
 	})
 	for range 2 {
 		plan := c.planFor(2, 3)
-		require.ErrorContains(t, plan.ChoosePartial(false), "could apply twice")
+		require.ErrorContains(t, plan.ChoosePartial(false), "could apply twice", "the partial recovery was allowed")
 		require.Less(t, plan.Whole, uint64(paid))
 		c.Launch(0) // That raises the store's version, and brings it no outcome.
 	}
