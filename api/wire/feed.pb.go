@@ -32,7 +32,9 @@ type IdleRequest struct {
 	Reached         []*Reached              `protobuf:"bytes,7,rep,name=reached,proto3" json:"reached,omitempty"`
 	PositionRecords *PositionRecordsRequest `protobuf:"bytes,8,opt,name=position_records,json=positionRecords,proto3" json:"position_records,omitempty"`
 	// All the positions of a proof that their stores do not confirm. The node judges them by the cluster's own tables.
-	Unconfirmed   []*Reached `protobuf:"bytes,9,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed []*Reached `protobuf:"bytes,9,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The store says whether it was running at this time.
+	RunningAt     uint64 `protobuf:"fixed64,10,opt,name=running_at,json=runningAt,proto3" json:"running_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *IdleRequest) GetUnconfirmed() []*Reached {
 	return nil
 }
 
+func (x *IdleRequest) GetRunningAt() uint64 {
+	if x != nil {
+		return x.RunningAt
+	}
+	return 0
+}
+
 // IdleResponse says how the idle keys differ from those of the stream's last response, at first from none.
 type IdleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -128,7 +137,9 @@ type IdleResponse struct {
 	Lacked []uint32 `protobuf:"varint,7,rep,packed,name=lacked,proto3" json:"lacked,omitempty"`
 	Healed []uint32 `protobuf:"varint,8,rep,packed,name=healed,proto3" json:"healed,omitempty"`
 	// The run of the store that says whether it lacks a position.
-	Incarnation   uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The answer to running_at.
+	Was           Uptime_State `protobuf:"varint,10,opt,name=was,proto3,enum=waybill.wire.Uptime_State" json:"was,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +221,13 @@ func (x *IdleResponse) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *IdleResponse) GetWas() Uptime_State {
+	if x != nil {
+		return x.Was
+	}
+	return Uptime_UP
 }
 
 // RecordedLineage is a row of the cluster's own tables: a store's runs, up to the last that a range admitted.
@@ -692,7 +710,7 @@ var File_api_wire_feed_proto protoreflect.FileDescriptor
 
 const file_api_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\xa4\x02\n" +
+	"\x13api/wire/feed.proto\x12\fwaybill.wire\x1a\x17api/wire/liveness.proto\"\xc3\x02\n" +
 	"\vIdleRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -700,7 +718,10 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\x06R\x05until\x12/\n" +
 	"\areached\x18\a \x03(\v2\x15.waybill.wire.ReachedR\areached\x12O\n" +
 	"\x10position_records\x18\b \x01(\v2$.waybill.wire.PositionRecordsRequestR\x0fpositionRecords\x127\n" +
-	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xd7\x02\n" +
+	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmed\x12\x1d\n" +
+	"\n" +
+	"running_at\x18\n" +
+	" \x01(\x06R\trunningAtJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x85\x03\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12\x14\n" +
 	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
@@ -710,7 +731,9 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x10position_records\x18\x06 \x01(\v2%.waybill.wire.PositionRecordsResponseR\x0fpositionRecords\x12\x16\n" +
 	"\x06lacked\x18\a \x03(\rR\x06lacked\x12\x16\n" +
 	"\x06healed\x18\b \x03(\rR\x06healed\x12 \n" +
-	"\vincarnation\x18\t \x01(\x06R\vincarnation\x1a*\n" +
+	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12,\n" +
+	"\x03was\x18\n" +
+	" \x01(\x0e2\x1a.waybill.wire.Uptime.StateR\x03was\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xed\x01\n" +
@@ -771,23 +794,25 @@ var file_api_wire_feed_proto_goTypes = []any{
 	(*PositionRecordsResponse)(nil), // 6: waybill.wire.PositionRecordsResponse
 	(*IdleResponse_Step)(nil),       // 7: waybill.wire.IdleResponse.Step
 	(*RecordedLineage_Peer)(nil),    // 8: waybill.wire.RecordedLineage.Peer
-	(*LogPosition)(nil),             // 9: waybill.wire.LogPosition
+	(Uptime_State)(0),               // 9: waybill.wire.Uptime.State
+	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	3, // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	5, // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
-	3, // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
-	7, // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	6, // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
-	9, // 5: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	8, // 6: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
-	0, // 7: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1, // 8: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	5,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
+	3,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
+	7,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	6,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
+	9,  // 5: waybill.wire.IdleResponse.was:type_name -> waybill.wire.Uptime.State
+	10, // 6: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	8,  // 7: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	0,  // 8: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	1,  // 9: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	9,  // [9:10] is the sub-list for method output_type
+	8,  // [8:9] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }

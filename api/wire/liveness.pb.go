@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Uptime_State int32
+
+const (
+	// A release that keeps no record says this too.
+	Uptime_UP   Uptime_State = 0
+	Uptime_DOWN Uptime_State = 1
+	// The store did not exist yet.
+	Uptime_UNMADE Uptime_State = 2
+)
+
+// Enum value maps for Uptime_State.
+var (
+	Uptime_State_name = map[int32]string{
+		0: "UP",
+		1: "DOWN",
+		2: "UNMADE",
+	}
+	Uptime_State_value = map[string]int32{
+		"UP":     0,
+		"DOWN":   1,
+		"UNMADE": 2,
+	}
+)
+
+func (x Uptime_State) Enum() *Uptime_State {
+	p := new(Uptime_State)
+	*p = x
+	return p
+}
+
+func (x Uptime_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Uptime_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_liveness_proto_enumTypes[0].Descriptor()
+}
+
+func (Uptime_State) Type() protoreflect.EnumType {
+	return &file_api_wire_liveness_proto_enumTypes[0]
+}
+
+func (x Uptime_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Uptime_State.Descriptor instead.
+func (Uptime_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type ReadClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -699,7 +750,10 @@ type LivenessNote struct {
 	// The seals that bound the incarnation in stopped (R15).
 	Duties []*Seal `protobuf:"bytes,13,rep,name=duties,proto3" json:"duties,omitempty"`
 	// What is left of the promise that was made at a clean stop (R16).
-	Promise       *Promise `protobuf:"bytes,14,opt,name=promise,proto3" json:"promise,omitempty"`
+	Promise *Promise `protobuf:"bytes,14,opt,name=promise,proto3" json:"promise,omitempty"`
+	// When the earlier incarnations ran, and when this one began.
+	Uptimes       []*Uptime `protobuf:"bytes,30,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
+	Began         uint64    `protobuf:"fixed64,31,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +872,73 @@ func (x *LivenessNote) GetPromise() *Promise {
 	return nil
 }
 
+func (x *LivenessNote) GetUptimes() []*Uptime {
+	if x != nil {
+		return x.Uptimes
+	}
+	return nil
+}
+
+func (x *LivenessNote) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+// Uptime is a period in which a store may have let timestamps be served, with both its ends.
+type Uptime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uptime) Reset() {
+	*x = Uptime{}
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uptime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uptime) ProtoMessage() {}
+
+func (x *Uptime) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
+func (*Uptime) Descriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Uptime) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Uptime) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // PeerPosition is the furthest that a peer's log is known to have reached.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +951,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[9]
+	mi := &file_api_wire_liveness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +963,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[9]
+	mi := &file_api_wire_liveness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +976,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerPosition) GetStore() uint32 {
@@ -937,7 +1058,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb4\x03\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xfa\x03\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -951,7 +1072,17 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\astopped\x18\v \x01(\x06R\astopped\x12\x16\n" +
 	"\x06absent\x18\f \x03(\rR\x06absent\x12*\n" +
 	"\x06duties\x18\r \x03(\v2\x12.waybill.wire.SealR\x06duties\x12/\n" +
-	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"b\n" +
+	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12.\n" +
+	"\auptimes\x18\x1e \x03(\v2\x14.waybill.wire.UptimeR\auptimes\x12\x14\n" +
+	"\x05began\x18\x1f \x01(\x06R\x05beganJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Y\n" +
+	"\x06Uptime\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\"%\n" +
+	"\x05State\x12\x06\n" +
+	"\x02UP\x10\x00\x12\b\n" +
+	"\x04DOWN\x10\x01\x12\n" +
+	"\n" +
+	"\x06UNMADE\x10\x02\"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -971,40 +1102,44 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 	return file_api_wire_liveness_proto_rawDescData
 }
 
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_liveness_proto_goTypes = []any{
-	(*ReadClockRequest)(nil), // 0: waybill.wire.ReadClockRequest
-	(*ClockReading)(nil),     // 1: waybill.wire.ClockReading
-	(*Heartbeat)(nil),        // 2: waybill.wire.Heartbeat
-	(*SupportRequest)(nil),   // 3: waybill.wire.SupportRequest
-	(*Vitals)(nil),           // 4: waybill.wire.Vitals
-	(*SupportAnswer)(nil),    // 5: waybill.wire.SupportAnswer
-	(*Lineage)(nil),          // 6: waybill.wire.Lineage
-	(*LogPosition)(nil),      // 7: waybill.wire.LogPosition
-	(*LivenessNote)(nil),     // 8: waybill.wire.LivenessNote
-	(*PeerPosition)(nil),     // 9: waybill.wire.PeerPosition
-	(*Promise)(nil),          // 10: waybill.wire.Promise
-	(*Seal)(nil),             // 11: waybill.wire.Seal
+	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
+	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
+	(*ClockReading)(nil),     // 2: waybill.wire.ClockReading
+	(*Heartbeat)(nil),        // 3: waybill.wire.Heartbeat
+	(*SupportRequest)(nil),   // 4: waybill.wire.SupportRequest
+	(*Vitals)(nil),           // 5: waybill.wire.Vitals
+	(*SupportAnswer)(nil),    // 6: waybill.wire.SupportAnswer
+	(*Lineage)(nil),          // 7: waybill.wire.Lineage
+	(*LogPosition)(nil),      // 8: waybill.wire.LogPosition
+	(*LivenessNote)(nil),     // 9: waybill.wire.LivenessNote
+	(*Uptime)(nil),           // 10: waybill.wire.Uptime
+	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
+	(*Promise)(nil),          // 12: waybill.wire.Promise
+	(*Seal)(nil),             // 13: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
-	3,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
-	5,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	7,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	6,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	10, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
-	7,  // 6: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	6,  // 7: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	9,  // 8: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	11, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	10, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	0,  // 11: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	1,  // 12: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
+	6,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
+	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
+	12, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	8,  // 6: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	7,  // 7: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	11, // 8: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	13, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	12, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	10, // 11: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
+	1,  // 12: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	2,  // 13: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1018,13 +1153,14 @@ func file_api_wire_liveness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_liveness_proto_goTypes,
 		DependencyIndexes: file_api_wire_liveness_proto_depIdxs,
+		EnumInfos:         file_api_wire_liveness_proto_enumTypes,
 		MessageInfos:      file_api_wire_liveness_proto_msgTypes,
 	}.Build()
 	File_api_wire_liveness_proto = out.File

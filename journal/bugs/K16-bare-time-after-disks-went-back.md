@@ -6,11 +6,22 @@
 
 **Cause.** Cursors replaced the records by which the cluster judged bare times. Even after a backup had found the loss, only the chain knew of it.
 
-**Fix.** **In part.** A backup that finds a link's history lost records that in its ranges. They then refuse earlier bare times, and writes that rest on reads at them (S11). A cursor is still judged by its own proof.
+**Fix.** Two signs now refuse a bare time.
 
-**Cost.** After such a backup, earlier changes can be listed only from a cursor, such as that of `scan --as-of T --with-cursor`. It needs protocol 6.
+- Each store notes when its runs began and ended. To disks that were put back, the lost history is a time when no node ran, so the cluster cannot have given it (F5).
+  A feed asks the stores once, after its first export, so that its proof covers any loss from then on. Unlike the guard of `72cf4eef`, this has no table and no file of its own.
+- A backup that finds a link's history lost records that in the ranges. They then refuse earlier bare times, and writes that rest on reads at them (S11).
 
-**Open.** Until then, and if no link lay in the lost history, a bare time passes. To the cluster, disks that were put back look like a power cut, after which the same time is a good start.
-The old guard had each feed write a receipt for each position, which [cursors ended on purpose](../decisions/cursors.md). Bringing that back was not tried.
+**Cost.** A start at a bare time asks up to three nodes one question. A time that a program chose within a real outage of all nodes is refused, unless it is a whole millisecond. A Go program needs the new library.
+After a backup has found a loss, earlier changes can be listed only from a cursor, such as that of `scan --as-of T --with-cursor`.
 
-**Tests.** `TestBareTimeIsRefusedOnceABackupHasFoundTheLoss`. `TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss` is expected to fail.
+**Open.** Until a backup finds the loss, a bare time passes in three cases.
+
+| Case | Why |
+|---|---|
+| It is from the 2.3 s after a copy of running disks | A store's durable bound runs that far ahead. Take a power cut just after a time was given, and a copy from the last sync before it, with a write in between. Disks and time are the same in both, and the first must resume. Only a write for each time that is given would part them, and [a feed writes nothing](../decisions/cursors.md) |
+| It is a whole millisecond | That is taken for a time that somebody chose, which may lie in a real outage. One in a million of the cluster's timestamps is one |
+| Half of the nodes have been added or replaced since | Those that are gone may have been running. A table could keep their word. That was not tried |
+
+**Tests.** `TestBareTimeIsRefusedOnceABackupHasFoundTheLoss`, `TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss`, `TestBareTimeFromAfterACopyOfAllDisksIsRefused`, `TestBareTimeFromWhenOneNodeWasDownResumes`.
+`TestBareTimeFromMomentsAfterACopyOfRunningDisksIsRefused` is expected to fail.

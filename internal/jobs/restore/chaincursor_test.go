@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // F3 and F6, in all of this file.
@@ -109,16 +108,13 @@ func TestBareTimeIsRefusedOnceABackupHasFoundTheLoss(t *testing.T) {
 }
 
 func TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss(t *testing.T) {
-	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
-		return
-	}
 	c := seeded(t, 1)
 	saved := c.coldCopy()
 	c.write(state{"k/ghost": "lost"})
-	lost := c.now("").at
+	lost := c.now("").at | 1 // A whole millisecond would count as a chosen time.
 	c.putBack(saved)
 	_, err := c.resume(lost)
-	require.Error(t, err, "the feed went on from lost history")
+	require.ErrorIs(t, err, waybill.ErrNotCovered, "the feed went on from lost history")
 }
 
 func TestLossThatABackupFoundHoldsForKeysOutsideIt(t *testing.T) {

@@ -42,12 +42,14 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	lost, err := c.resume(kept)
 	require.NoError(t, err)
 
-	chosen := c.now("").at
+	given := c.now("").at | 1
+	chosen := waybill.At(given.Time().Truncate(time.Millisecond))
 	c.putBack(saved)
 	require.ErrorIs(t, <-ended, waybill.ErrNotCovered)
 	for range 2 {
 		_, err = c.resume(lost)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
+		require.ErrorIs(t, failureOf(c.resume(given)), waybill.ErrNotCovered)
 		c.coldCopy()
 	}
 	for _, since := range []waybill.Timestamp{kept, chosen, c.now("").at} {

@@ -13,7 +13,7 @@ import (
 func (inc *incarnation) serveFeeds(storeDir string) {
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Incarnation: inc.liveness.Incarnation, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks,
-		Recorded: inc.lineages().Judge,
+		Recorded: inc.lineages().Judge, StateAt: inc.stateAt,
 	})
 	inc.background(inc.lineages().Record, func(ctx context.Context) { inc.dropFeedRecords(ctx, storeDir) })
 }
@@ -32,4 +32,12 @@ func (inc *incarnation) dropFeedRecords(ctx context.Context, storeDir string) {
 	for _, table := range []string{"receipts", "receipts_swept", "outages"} {
 		inc.clearRows(ctx, keys.Table(table))
 	}
+}
+
+// stateAt says whether the store was running at a time. That does not matter for the times that a standby has from its primary.
+func (inc *incarnation) stateAt(at uint64) wire.Uptime_State {
+	if inc.mayBeStandby() || at <= inc.members.Policy().GetStandby().GetPromoted() {
+		return wire.Uptime_UP
+	}
+	return inc.liveness.StateAt(at)
 }

@@ -59,6 +59,7 @@ type machine struct {
 	time      *clustertime.Keeper
 	vouching  vouching
 	vitals    vitals
+	uptimes   uptimes
 	// promised counts the stores, this one included, that have a promise.
 	promised int
 

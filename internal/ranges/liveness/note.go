@@ -67,6 +67,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		checked:     promises.Checked,
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
+		uptimes:     newUptimes(identity, promises),
 	}
 	m.time = clustertime.NewKeeper(self, timedStore{m}, clustertime.Kept{Bound: promises.Bound, Absent: promises.Absent})
 	if identity.Incarnation != 0 {
@@ -86,7 +87,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		m.vouching = vouching{voucher: m.peer(promises.Voucher), named: promises.Stopped == identity.Incarnation, duties: promises.Duties}
 		m.vouching.run = m.vouching.voucher.seen.echo().GetIncarnation()
 	}
-	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
+	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage, Uptimes: m.uptimes.earlier})
 	return m, nil
 }
 
@@ -98,6 +99,7 @@ func (m *machine) flush(now instant) {
 	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}}
 	m.tickDue, m.dirty = false, false
 	m.time.BeginWrite(now.clocks())
+	m.uptimes.observe(now)
 	for _, p := range m.peers {
 		if p.session.open && !p.session.stored {
 			m.writing.meets[p] = p.seen
@@ -109,7 +111,7 @@ func (m *machine) flush(now instant) {
 
 func (m *machine) promises() *wire.LivenessNote {
 	kept := m.time.Kept()
-	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise}
+	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise, Began: m.uptimes.began}
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})

@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// checkBareStart refuses a timestamp that the cluster cannot have given, because none of its stores was running then (F5).
+// A whole millisecond is a time that somebody chose, and may well lie in an outage.
+func (f *reader) checkBareStart(ctx context.Context) error {
+	if f.Since%hlc.Timestamp(time.Millisecond) == 0 || !keys.Users.Covers(f.Span) {
+		return nil
+	}
+	try := 0
+	return f.persist(ctx, func(ctx context.Context) error {
+		for {
+			try++
+			if settled, err := f.askUptimes(ctx, try).judge(f.Since); settled || try >= silentTries {
+				return err
+			}
+			f.pulse()
+			backoff.Wait(ctx, try)
+			if ctx.Err() != nil {
+				return api.AsError(ctx.Err())
+			}
+		}
+	})
+}
+
+// roll counts what the stores say of a time.
+type roll struct {
+	stores, down, silent int
+	up                   bool
+}
+
+// askUptimes returns as soon as one store was running.
+func (f *reader) askUptimes(ctx context.Context, try int) roll {
+	defer f.Pool.awaitCheck(ctx)()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stores := f.router.Stores()
+	answers := make(chan *wire.IdleResponse, len(stores))
+	// A few nearly always settle it.
+	const first = 3
+	r := roll{stores: len(stores)}
+	if try == 1 && len(stores) > first {
+		from := int(f.Since % hlc.Timestamp(len(stores)-first+1))
+		stores, r.silent = stores[from:from+first], len(stores)-first
+	}
+	for _, id := range stores {
+		asking.Go(func() { answers <- f.askOnce(ctx, id, &wire.IdleRequest{RunningAt: f.Since}, try) })
+	}
+	for range stores {
+		switch resp := <-answers; {
+		case resp == nil:
+			r.silent++
+		case resp.Was == wire.Uptime_UP:
+			return roll{up: true}
+		case resp.Was == wire.Uptime_DOWN:
+			r.down++
+		}
+	}
+	return r
+}
+
+// judge returns the outcome if no more stores answer, and whether more could change it. Stores that were made since
+// may have replaced some that were running, so they do not count as down.
+func (r roll) judge(at hlc.Timestamp) (settled bool, _ error) {
+	switch {
+	case r.up || 2*(r.down+r.silent) <= r.stores:
+		return true, nil
+	case 2*r.down > r.stores:
+		return r.silent == 0, api.Errorf(api.Code_NOT_COVERED, "no node was running at %s, as far as the disks know. If the cluster gave that timestamp, "+
+			"they have been put back, and writes are lost: build the consumer again from a scan. If you chose it, round it to a millisecond", hlc.Format(at))
+	case r.down > 0:
+		return false, api.Errorf(api.Code_UNAVAILABLE, "only nodes that do not answer can tell whether %s is from a history that the cluster has lost: "+
+			"start or replace them", hlc.Format(at))
+	default:
+		return false, nil
+	}
+}
