@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -38,6 +39,18 @@ func replaceFiles(dir string, files ...file) error {
 		}
 	}
 	return syncDir(dir)
+}
+
+// lockDir makes a directory if need be, and waits until no other command is changing it. Closing the result lets the next one in.
+func lockDir(dir string) (io.Closer, error) {
+	if err := makeDir(dir); err != nil {
+		return nil, err
+	}
+	open, err := os.Open(dir)
+	if err == nil {
+		lock(open)
+	}
+	return open, err
 }
 
 func makeDir(dir string) error {

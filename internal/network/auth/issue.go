@@ -55,6 +55,11 @@ func Issue(dir, out string, s Subject) (string, error) {
 	if err := s.Check(); err != nil {
 		return "", err
 	}
+	locked, err := lockDir(dir)
+	if err != nil {
+		return "", err
+	}
+	defer locked.Close()
 	authority, err := openAuthority(dir)
 	if err != nil {
 		return "", err

@@ -105,6 +105,11 @@ func readRevoked(dir string) (serials []string, _ error) {
 
 // AddRevoked adds serial numbers to a directory's RevokedFile.
 func AddRevoked(dir string, serials ...string) error {
+	locked, err := lockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer locked.Close()
 	listed, err := readRevoked(dir)
 	if err != nil {
 		return err

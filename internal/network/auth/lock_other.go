@@ -1,0 +1,7 @@
+//go:build !unix
+
+package auth
+
+import "os"
+
+func lock(*os.File) {}
