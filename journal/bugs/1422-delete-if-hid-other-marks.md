@@ -6,10 +6,11 @@
 
 **Cause.** A condition on `deleted` turned off every other reading of that column.
 
-**Fix.** A plain "true" beside the condition is refused. An unknown word counts as "no" only if all records that stay have that same word.
+**Fix.** A plain "true" beside the condition is refused. So is any word that is not a known "no". The words of European spreadsheets are known.
 
 **What failed.** At first such a mark deleted. A tester then gave `--delete-if deleted=2` for a file in which 1 means no, and every row was deleted.
+Next, an unknown word counted as "no" if all records that stayed had it. A file with only `WAHR` and `VRAI` then kept the latter.
 
 **Test.** `TestConditionOnDeletedHidesNoOtherMark`.
 
-**Cost.** A file that has both blanks and `FALSCH` is refused.
+**Cost.** A file that says "no" in its own way, such as `active`, needs another name for the column.

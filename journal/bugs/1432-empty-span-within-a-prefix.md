@@ -6,7 +6,7 @@
 
 **Cause.** A scan of an empty span checks its time by reading a key, and took the first of all.
 
-**Fix.** It reads the span's own start.
+**Fix.** It reads the span's own start or, if that ends the caller's prefix, the key just below.
 
 **Test.** `TestEmptySpanWithinACallersPrefixHasNoRows`.
 

@@ -214,6 +214,14 @@ func TestRequestThatTakesTooLongIsNotCalledInvalid(t *testing.T) {
 func TestNullDoesNotMakeAnotherCall(t *testing.T) {
 	_, err := apijson.ReadTxn(strings.NewReader(`{"id":null,"then":[{"add":{"key":"a","delta":1}}]}`))
 	require.ErrorContains(t, err, `"id" is null`)
+	for _, field := range []string{"if", "reads", "read_timestamp"} {
+		for _, size := range []int{1, 100 << 10} { // A large request is read in pieces.
+			_, err = apijson.ReadTxn(strings.NewReader(`{"` + field + `":null,"then":[{"put":{"key":"a","value":"` + strings.Repeat("v", size) + `"}}]}`))
+			require.ErrorContains(t, err, "is null", field)
+		}
+	}
+	_, err = apijson.ReadScan(strings.NewReader(`{"limit":null}`))
+	require.ErrorContains(t, err, `"limit" is null`)
 	for _, field := range []string{"cursor", "since", "until", "part", "prefix", "from", "to", "prefix_base64"} {
 		_, err = apijson.ReadChanges(strings.NewReader(`{"follow":true,"` + field + `":null}`))
 		require.ErrorContains(t, err, "is null", field)

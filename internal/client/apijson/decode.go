@@ -83,9 +83,9 @@ var (
 	wholeEscape = regexp.MustCompile(`\\\\|\\u[dD][89abAB]..\\u[dD][c-fC-F]..`)
 )
 
-// neverNull lists the fields whose lack makes another call of a request, such as one on all keys or at another time. A null
+// neverNull lists the fields whose lack makes another call of a request, such as one on all keys or with no condition. A null
 // there is likely a value that the caller has failed to look up.
-var neverNull = []string{"id", "cursor", "since", "until", "as_of", "part", "prefix", "from", "to"}
+var neverNull = []string{"id", "cursor", "since", "until", "as_of", "part", "prefix", "from", "to", "limit", "if", "reads", "read_timestamp"}
 
 func hasLoneSurrogate(text []byte) bool {
 	return surrogate.Match(text) && surrogate.Match(wholeEscape.ReplaceAll(text, nil))

@@ -82,7 +82,7 @@ func (c *cutter) field(name string, list bool) error {
 	case err != nil:
 		return notValid(err)
 	case open == nil:
-		return nil
+		return c.piece("{", string(quoted), ":null}")
 	case open != json.Delim('['):
 		return invalid("the request's field %q must be a JSON array", name)
 	}

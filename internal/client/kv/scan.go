@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,12 +69,7 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			return
 		}
 		if c.done() {
-			// There are no rows, but the time must be covered, where the caller may read.
-			key := s.Start[:min(len(s.Start), 1+api.MaxKeyBytes)]
-			if len(key) == 1 {
-				key = span.Next(key)
-			}
-			_, at, err := db.Read(ctx, key, o.At)
+			at, err := db.readNothing(ctx, s.Start, o.At)
 			yield(Page{At: at}, err)
 			return
 		}
@@ -202,4 +198,20 @@ func (c *cursor) compare(a, b []byte) int {
 		return bytes.Compare(b, a)
 	}
 	return bytes.Compare(a, b)
+}
+
+// readNothing is the scan of an empty span. Its time must be covered all the same, so it reads a key beside the bound.
+func (db *DB) readNothing(ctx context.Context, bound []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
+	key := bound[:min(len(bound), 1+api.MaxKeyBytes)]
+	if len(key) == 1 {
+		key = span.Next(key)
+	}
+	_, read, err := db.Read(ctx, key, at)
+	if last := len(key) - 1; api.HasCode(err, api.Code_PERMISSION_DENIED) && key[last] > 0 { // The bound may end the caller's prefix.
+		below := slices.Concat(key[:last], []byte{key[last] - 1}, slices.Repeat([]byte{0xff}, api.MaxKeyBytes-last))
+		if _, read, belowErr := db.Read(ctx, below, at); !api.HasCode(belowErr, api.Code_PERMISSION_DENIED) {
+			return read, belowErr
+		}
+	}
+	return read, err
 }

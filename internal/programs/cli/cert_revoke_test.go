@@ -35,8 +35,11 @@ func TestEmptySpanWithinACallersPrefixHasNoRows(t *testing.T) {
 	s := startSecured(t)
 	s.ok(s.as("admin", "cert", "create", "--role", "write", "--prefix", "invoice/", "--out", s.dirs["write"])...)
 	s.ok(s.as("write", "put", "invoice/1", "v")...)
-	for _, command := range []string{"count", "fingerprint"} {
-		s.ok(s.as("write", command, "--from", "invoice/1", "--to", "invoice/1")...)
+	for _, bound := range []string{"invoice/", "invoice/1", "invoice0"} {
+		for _, command := range []string{"count", "fingerprint"} {
+			s.ok(s.as("write", command, "--from", bound, "--to", bound)...)
+		}
+		require.Empty(t, s.ok(s.as("write", "scan", "--from", bound, "--to", bound)...))
 	}
-	require.Empty(t, s.ok(s.as("write", "scan", "--from", "invoice/1", "--to", "invoice/1")...))
+	s.fails(1, "permission_denied", s.as("write", "scan", "--from", "payroll/", "--to", "payroll/")...)
 }

@@ -72,8 +72,10 @@ func TestConditionOnDeletedHidesNoOtherMark(t *testing.T) {
 		})
 	}
 	assertRefused(t, german, map[string]string{
-		"key,value,deleted\na,1,FALSCH\nb,,VRAI\n":                                   "line 3: the field \"deleted\" has another word here than on line 2",
-		`{"key":"a","value":"1"}` + "\n" + `{"key":"b","value":"","deleted":"VRAI"}`: "line 2: the field \"deleted\" has another word",
+		"key,value,deleted\na,1,FALSCH\nb,,VRAI\n":                                   "line 3: the field \"deleted\" is neither",
+		`{"key":"a","value":"1"}` + "\n" + `{"key":"b","value":"","deleted":"VRAI"}`: "line 2: the field \"deleted\" is neither",
+		"key,value,deleted\na,,VRAI\n":                                               "line 2: the field \"deleted\" is neither",
+		"key,value,deleted\na,,WAHR\nb,,VRAI\n":                                      "line 3: the field \"deleted\" is neither",
 	})
 	assertRefused(t, &api.ImportFormat{DeleteIf: "deleted=WAHR", KeyTemplate: "{id}"}, map[string]string{"id,deleted\na,TRUE\n": "line 2: the field \"deleted\" is true"})
 }

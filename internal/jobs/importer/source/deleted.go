@@ -31,7 +31,7 @@ func (m *mapping) setDeleteIf(text string) error {
 }
 
 // deletes reports whether the record in r.fields deletes its key.
-func (r *rowMaker) deletes(line uint64) (bool, error) {
+func (r *rowMaker) deletes() (bool, error) {
 	if c := r.deleteIf; c != nil {
 		f := r.fields[len(r.fields)-1]
 		has := f.present || f.null
@@ -42,7 +42,7 @@ func (r *rowMaker) deletes(line uint64) (bool, error) {
 		case has && sameName(f.text, strings.TrimSpace(c.value)), f.null && sameName(c.value, "null"):
 			return false, fmt.Errorf("the field %q differs from the %q of --delete-if only in case or spaces", c.column, c.value)
 		case sameName(c.column, "deleted"):
-			return false, r.noteOtherMark(f.text, line)
+			return false, c.checkOtherMark(f.text)
 		}
 	}
 	if r.templated() {
@@ -65,53 +65,32 @@ func readMark(mark string) (yes, plain bool) {
 	return false, false
 }
 
-// noteOtherMark is for a field "deleted" that does not meet a condition on it.
-func (r *rowMaker) noteOtherMark(mark string, line uint64) error {
-	yes, plain := readMark(mark)
-	switch {
+// foreignNoes has what spreadsheets write for false in other languages, and some of those languages' words for no.
+var foreignNoes = strings.Fields(`falsch faux falso fals onwaar falskt falsk usann epätosi fałsz nepravda hamis yanliş yanlış ложь хибність ψευδεσ
+	nein non não nee nej nei nie ne нет`)
+
+// checkOtherMark is for a field "deleted" that does not meet a condition on it. An unknown word may be another "true".
+func (c *condition) checkOtherMark(mark string) error {
+	switch yes, plain := readMark(mark); {
 	case yes:
-		return fmt.Errorf(`the field "deleted" is true, but --delete-if names %q; mark all deletions alike or, if this record stays, rename the column`, r.deleteIf.value)
-	case plain:
-		r.marks.keep(keptMark{"", line})
-	default:
-		r.marks.keep(keptMark{mark, line})
+		return fmt.Errorf(`the field "deleted" is true, but --delete-if names %q; mark all deletions alike or, if this record stays, rename the column`, c.value)
+	case !plain && !slices.Contains(foreignNoes, strings.ToLower(strings.TrimSpace(mark))):
+		return fmt.Errorf(`the field "deleted" is neither the %q of --delete-if nor a known word for "no"; if this record stays, write false or rename the column`, c.value)
 	}
 	return nil
 }
 
-// marks is what some records have in the column of a condition.
-type marks struct {
-	hadColumn, lackedColumn bool
-	// kept has the first two words by which records stay, if that column is "deleted". The plain ones count as one, which is empty.
-	kept []keptMark
-}
-
-type keptMark struct {
-	word string
-	line uint64
-}
-
-func (m *marks) keep(k keptMark) {
-	if len(m.kept) < 2 && !slices.ContainsFunc(m.kept, func(had keptMark) bool { return sameName(k.word, had.word) }) {
-		m.kept = append(m.kept, keptMark{strings.Clone(strings.TrimSpace(k.word)), k.line})
-	}
-}
+// marks says whether some records have the column of a condition.
+type marks struct{ hadColumn, lackedColumn bool }
 
 func (m *marks) add(more marks) {
 	m.hadColumn, m.lackedColumn = m.hadColumn || more.hadColumn, m.lackedColumn || more.lackedColumn
-	for _, k := range more.kept {
-		m.keep(k)
-	}
 }
 
-// check judges a whole file. A word that is not plain can be taken for "no" only if the file has no other.
+// check judges a whole file. Only the records that delete need the field, but if none has it, it may well be misspelt.
 func (m *marks) check(in Input, of mapping) error {
-	switch {
-	case m.lackedColumn && !m.hadColumn: // Only the records that delete need the field. If none has it, it may well be misspelt.
+	if m.lackedColumn && !m.hadColumn {
 		return api.Errorf(api.Code_INVALID, "no record of %s has the field %q, which --delete-if needs", in.Name, of.deleteIf.column)
-	case len(m.kept) > 1:
-		return in.errorAt(m.kept[1].line, fmt.Errorf(`the field "deleted" has another word here than on line %d, and neither is the %q of --delete-if, `+
-			"so one may mean a deletion; use one word for the records that stay", m.kept[0].line, of.deleteIf.value))
 	}
 	return nil
 }

@@ -135,7 +135,7 @@ func (r *rowMaker) addRecord(line uint64, object []byte) error {
 	if err := r.makeKey(); err != nil {
 		return r.in.errorAt(line, err)
 	}
-	deletes, err := r.deletes(line)
+	deletes, err := r.deletes()
 	switch {
 	case err != nil:
 		return r.in.errorAt(line, err)
