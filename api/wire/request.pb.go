@@ -2324,6 +2324,8 @@ type Commit struct {
 	Results []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
 	// Where this part's rows go among all. A node before protocol 6 leaves those out, and a client ignores a list that is short.
 	Places []uint32 `protobuf:"varint,20,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// With an own ID of a caller that has prefixes: the anchor that the ID has for callers without. A node before protocol 6 ignores it.
+	SharedAnchor []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
 	// Some part shares its counters, so the commit's timestamp must be in the anchor's slot.
 	Slotted       bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2440,6 +2442,13 @@ func (x *Commit) GetResults() []*Row {
 func (x *Commit) GetPlaces() []uint32 {
 	if x != nil {
 		return x.Places
+	}
+	return nil
+}
+
+func (x *Commit) GetSharedAnchor() []byte {
+	if x != nil {
+		return x.SharedAnchor
 	}
 	return nil
 }
@@ -2692,7 +2701,10 @@ type Settle struct {
 	// With an attempt, and without bar: bar it only if it began under an earlier lease, whose node coordinates it.
 	BarOrphan bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
 	// That of the commit. The answer then has the rows that were stored with the outcome.
-	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With a caller's own ID: as in its Commit and its Txn.
+	SharedAnchor  []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
+	Author        []byte `protobuf:"bytes,31,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,6 +2777,20 @@ func (x *Settle) GetBarOrphan() bool {
 func (x *Settle) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Settle) GetSharedAnchor() []byte {
+	if x != nil {
+		return x.SharedAnchor
+	}
+	return nil
+}
+
+func (x *Settle) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -3939,7 +3965,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xb1\x03\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xd6\x03\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -3953,7 +3979,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05parts\x18\x06 \x03(\fR\x05parts\x12)\n" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
 	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x16\n" +
-	"\x06places\x18\x14 \x03(\rR\x06places\x12\x18\n" +
+	"\x06places\x18\x14 \x03(\rR\x06places\x12#\n" +
+	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x18\n" +
 	"\aslotted\x18\f \x01(\bR\aslotted\"\x84\x02\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -3971,7 +3998,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\adivided\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
-	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xbd\x01\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xfa\x01\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
@@ -3979,7 +4006,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
 	"\n" +
 	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x16\n" +
-	"\x06digest\x18\x14 \x01(\fR\x06digest\"\xc1\x02\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\x12#\n" +
+	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x16\n" +
+	"\x06author\x18\x1f \x01(\fR\x06author\"\xc1\x02\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +

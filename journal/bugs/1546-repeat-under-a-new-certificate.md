@@ -1,12 +1,19 @@
-# 1546. A repeat applies again if its program restarted with a certificate that gained or lost prefixes
+# 1546. A repeat applied again if its program restarted with a certificate that gained or lost prefixes
 
-**Open.** Found by reading, while fixing bug 1311.
+**Found by** reading, while fixing bug 1311.
 
-**How it shows.** A program commits under an own ID, restarts with its first prefix, and repeats the ID. The transaction applies again.
+**How it showed.** A program committed under an own ID, restarted with its first prefix, and repeated the ID. The transaction applied again.
 
-**Cause.** Callers without prefixes share their IDs, and a caller with prefixes has its own. A new client cannot know which its predecessor had.
+**Cause.** Callers without prefixes share their IDs, and a caller with prefixes has its own. So an ID has two anchors for one name, and a commit looked only at the one that its certificate chose.
 
-**What a fix needs.** A commit under one of the two anchors would have to look at the other, and keep it from being used, in one step. The shared outcome would also have to say whose it is, or a limited caller could read another's.
-That changes stored outcomes and the commit across ranges. It has not been attempted.
+**Fix.** The two anchors differ only in their last 12 bytes, and a split now never falls between them. So one holder has both, and looks at both in the step that decides a commit or reports a status.
+An outcome's row already has an author. The shared one counts for a limited caller only if it is the author, so it learns nothing of others. A failed condition now has an author too.
 
-**Test.** `TestRepeatAfterARestartWithAFirstPrefix` is expected to fail.
+Some rows have none: those from before a cluster had TLS, an earlier release's failed conditions, and the refusals that a recovery or a partial restore writes. Such a row counts if it is for the same content. Where that cannot be told, the ID is `unknown`, and its use fails with `too_old`.
+The same holds for an unused ID whose anchors an earlier release has split apart, which is at most one for each range.
+
+**Not chosen.** A part in another range for the second anchor, which would cost each commit a round. A scan of all anchors of the ID, which needs no new field but cannot use the tables' filters.
+
+**Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`.
+
+**Cost.** Under TLS, one more point read for each commit under an own ID; not measured. Nothing stored has a new form. It takes upgraded nodes and, for a Go program that gains prefixes, the new library, which sends the shared anchor.

@@ -83,5 +83,19 @@ func Txn(name string) []byte {
 // IDSpaceBytes is the length of what sets one caller's own IDs apart from all others'.
 const IDSpaceBytes = 12
 
+// IDSpace returns the space of the callers that have this name and some prefixes.
+func IDSpace(name []byte) []byte {
+	sum := sha256.Sum256(name)
+	return sum[:IDSpaceBytes]
+}
+
+// Stem returns what an own ID's anchors have in common, in all spaces. Any other key is its own stem.
+func Stem(key []byte) []byte {
+	if n := 1 + sha256.Size - IDSpaceBytes; IsTxn(key) && len(key) > n {
+		return key[:n:n]
+	}
+	return key
+}
+
 // InIDSpace moves such an anchor into a caller's space, unless that is empty.
 func InIDSpace(anchor, space []byte) { copy(anchor[len(anchor)-len(space):], space) }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -17,19 +18,21 @@ func (db *DB) caller(ctx context.Context) auth.Caller {
 	return auth.CallerOf(ctx)
 }
 
-// sign makes the caller the author of a node's commit on users' keys (W1).
-func (db *DB) sign(ctx context.Context, txn *wire.Txn) {
-	if len(txn.Writes) > 0 && isUser(txn.Writes[0].Key) {
+// sign makes the caller the author of a node's commit on users' keys, or under its own ID (W1).
+func (db *DB) sign(ctx context.Context, txn *wire.Txn, ownID string) {
+	if ownID != "" || len(txn.Writes) > 0 && isUser(txn.Writes[0].Key) {
 		txn.Author = []byte(db.caller(ctx).Name)
 	}
 }
 
 // claim moves a limited caller's own ID into its space, and refuses it an ID that was generated for others' keys (W2).
-func (db *DB) claim(ctx context.Context, id *wire.TxnID) error {
+// It returns the anchor that it has moved the ID from, if any.
+func (db *DB) claim(ctx context.Context, id *wire.TxnID) (shared []byte, err error) {
 	caller := db.caller(ctx)
-	if id.Born == 0 {
+	if id.Born == 0 && len(db.router.IDSpace())+len(caller.IDSpace()) > 0 {
+		shared = bytes.Clone(id.Anchor)
 		keys.InIDSpace(id.Anchor, db.router.IDSpace())
 		keys.InIDSpace(id.Anchor, caller.IDSpace())
 	}
-	return auth.Report(ctx, caller.May(auth.Nobody, span.Span{Start: id.Anchor}))
+	return shared, auth.Report(ctx, caller.May(auth.Nobody, span.Span{Start: id.Anchor}))
 }

@@ -42,7 +42,7 @@ func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 
 // commit sends a transaction. ownID is the caller's name for it, if it has one.
 func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
-	db.sign(ctx, c.Txn)
+	db.sign(ctx, c.Txn, ownID)
 	if err := cmp.Or(checkTxnBytes(c.Txn.Bytes()), api.CheckTxnRows(c.Txn.Rows())); err != nil {
 		return nil, err
 	}

@@ -94,15 +94,16 @@ func (db *DB) identify(ctx context.Context, name string, txn *wire.Txn) (*wire.C
 		return c, nil
 	}
 	id, err := ownID(name)
-	if err == nil {
-		err = db.claim(ctx, id)
+	if err != nil {
+		return nil, err
 	}
+	shared, err := db.claim(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	content, err := txn.MarshalVT()
 	digest := sha256.Sum256(content)
-	return &wire.Commit{Id: id, Txn: txn, Digest: digest[:]}, err
+	return &wire.Commit{Id: id, SharedAnchor: shared, Txn: txn, Digest: digest[:]}, err
 }
 
 func (db *DB) anchorOf(txn *wire.Txn) []byte {

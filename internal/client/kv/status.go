@@ -16,13 +16,15 @@ import (
 // The lack of a commit counts only for the times of which the range has every outcome (X7).
 func (db *DB) Status(ctx context.Context, text string) (*api.TxnStatusResponse, error) {
 	id, cluster, err := parseID(text)
-	if err == nil {
-		err = db.claim(ctx, id)
-	}
 	if err != nil {
 		return nil, err
 	}
-	resp, err := db.router.Do(ctx, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id, Bar: id.Born != 0}})
+	shared, err := db.claim(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	settle := &wire.Settle{Id: id, Bar: id.Born != 0, SharedAnchor: shared, Author: []byte(db.caller(ctx).Name)}
+	resp, err := db.router.Do(ctx, &wire.Request{Key: id.Anchor, Settle: settle})
 	if err == nil {
 		return &api.TxnStatusResponse{State: api.TxnStatusResponse_COMMITTED, Timestamp: resp.Timestamp}, nil
 	}

@@ -63,7 +63,9 @@ func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response
 // barCall is bar for a caller's own ID, which must stay usable, so only this call's copies are barred.
 func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.Response, refusal error) (*wire.Response, error) {
 	probeSettled.Hit()
-	_, err := r.Do(ctx, &wire.Request{Key: req.Key, Settle: &wire.Settle{Id: req.Commit.Id, Bar: true, Began: req.Commit.Began}})
+	bar := req.Commit.Inquiry()
+	bar.Bar = true
+	_, err := r.Do(ctx, &wire.Request{Key: req.Key, Settle: bar})
 	if api.HasCode(err, api.Code_ABORTED) {
 		return refused, refusal
 	}

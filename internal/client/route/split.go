@@ -5,10 +5,11 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // Cut starts a range at key, unless one starts there, and returns once it serves.
-// Only a node's router can cut.
+// Only a node's router can cut. The anchors of one own ID stay in one range (W2).
 func (r *Router) Cut(ctx context.Context, key []byte, pinned bool) error {
 	if r.node == nil {
 		return api.Errorf(api.Code_PERMISSION_DENIED, "only a node can split a range; use the admin service")
@@ -22,7 +23,7 @@ func (r *Router) Cut(ctx context.Context, key []byte, pinned bool) error {
 		if split.Range, err = local.NewRangeID(ctx); err != nil {
 			return err
 		}
-		resp, err := r.Do(ctx, &wire.Request{Key: key, Split: split.CloneVT()})
+		resp, err := r.Do(ctx, &wire.Request{Key: keys.Stem(key), Split: split.CloneVT()})
 		if err == nil || len(resp.GetRoutes()) == 0 {
 			return err
 		}
@@ -32,6 +33,7 @@ func (r *Router) Cut(ctx context.Context, key []byte, pinned bool) error {
 
 // Split is Cut, and then waits until both halves serve and are in this node's table.
 func (r *Router) Split(ctx context.Context, key []byte, pinned bool) error {
+	key = keys.Stem(key)
 	if err := r.Cut(ctx, key, pinned); err != nil {
 		return err
 	}

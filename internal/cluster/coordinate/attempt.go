@@ -155,10 +155,16 @@ func precedence(failure error) int {
 	return 3
 }
 
+// anchorsCommit returns a commit of txn that names the client's call.
+func (a *attempt) anchorsCommit(txn *wire.Txn) *wire.Commit {
+	return &wire.Commit{Id: a.commit.Id, SharedAnchor: a.commit.SharedAnchor, Digest: a.commit.Digest, Began: a.commit.Began, Txn: txn}
+}
+
 // decide commits the anchor's part.
 func (a *attempt) decide() orders {
 	p := a.anchor
-	commit := &wire.Commit{Id: a.commit.Id, Txn: p.txn, Digest: a.commit.Digest, Began: a.commit.Began, Attempt: a.id, Slotted: a.shares, Parts: make([][]byte, len(a.others))}
+	commit := a.anchorsCommit(p.txn)
+	commit.Attempt, commit.Slotted, commit.Parts = a.id, a.shares, make([][]byte, len(a.others))
 	for i, other := range a.others {
 		commit.MinTimestamp, commit.Parts[i] = max(commit.MinTimestamp, other.resp.Timestamp), other.key
 		if until := other.resp.VoteUntil; until != 0 {
@@ -260,7 +266,7 @@ func (a *attempt) report(failure error) orders {
 	if a.failure = failure; a.commit.Id.Born == 0 && api.HasCode(failure, api.Code_CONDITION_FAILED) {
 		return a.storeFailedCondition()
 	}
-	return a.askAnchor(&a.inquiry, &wire.Request{Settle: &wire.Settle{Id: a.commit.Id, Began: a.commit.Began}}, (*attempt).heardOutcome)
+	return a.askAnchor(&a.inquiry, &wire.Request{Settle: a.commit.Inquiry()}, (*attempt).heardOutcome)
 }
 
 func (a *attempt) heardOutcome() orders {
@@ -283,7 +289,8 @@ func (a *attempt) heardOutcome() orders {
 
 // storeFailedCondition makes a failed condition the outcome of a caller's own ID, unless that has one.
 func (a *attempt) storeFailedCondition() orders {
-	commit := &wire.Commit{Id: a.commit.Id, Digest: a.commit.Digest, Began: a.commit.Began, Txn: &wire.Txn{}, ConditionFailed: true}
+	commit := a.anchorsCommit(&wire.Txn{Author: a.commit.Txn.Author})
+	commit.ConditionFailed = true
 	return a.askAnchor(&a.inquiry, &wire.Request{Commit: commit}, (*attempt).storedFailure)
 }
 

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"crypto/x509"
 	"net/url"
 	"slices"
@@ -54,8 +53,7 @@ func remitIn(cert *x509.Certificate, name string) *Remit {
 			writable = append(writable, under)
 		}
 	}
-	sum := sha256.Sum256([]byte(name))
-	return &Remit{span.NewSet(readable...), span.NewSet(writable...), sum[:keys.IDSpaceBytes]}
+	return &Remit{span.NewSet(readable...), span.NewSet(writable...), keys.IDSpace([]byte(name))}
 }
 
 // IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them with every caller that has no remit.

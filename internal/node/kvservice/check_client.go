@@ -17,6 +17,9 @@ func (st *stream) check(req *wire.Request) error {
 	if txn := req.Commit.GetTxn(); txn != nil && st.fromClient {
 		txn.Author = st.author
 	}
+	if req.Settle != nil && st.fromClient {
+		req.Settle.Author = st.author
+	}
 	err := st.checkRole(req)
 	if err == nil {
 		err = st.checkRemit(req)

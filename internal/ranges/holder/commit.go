@@ -31,8 +31,9 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	req := c.Request.Commit
 	var e evaluation
 	var unseen bool
+	asker := askerOf(req.Id, req.SharedAnchor, req.Txn.GetAuthor(), req.Digest)
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
-		if in := h.txns.Intents.Deciding(req.Id); in != nil {
+		if in := h.deciding(req.Id, asker); in != nil {
 			return await(in.Gone())
 		}
 		if h.awaitsOwnID(c, req.Id) {
@@ -47,7 +48,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	}); v.stops() {
 		return v
 	}
-	earlier, err := h.earlierAnswer(&e, req, unseen)
+	earlier, err := h.earlierAnswer(&e, req, asker, unseen)
 	if err != nil {
 		return waitFor(again)
 	}
@@ -100,7 +101,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		case req.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED):
 			// A caller's own ID keeps its first outcome, even this one.
 			outcome.Refusal = api.AsError(err)
-			return h.storeRefusal(c, req.Id, command.OutcomeRecord(req.Id), outcome)
+			return h.storeRefusal(c, req, outcome)
 		default:
 			return h.report(c, e, err)
 		}
@@ -129,19 +130,19 @@ func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, results
 	return h.proposeAs(&both.proposal, cmd)
 }
 
-func (h *committer) storeRefusal(c *Call, id *wire.TxnID, record *command.Record, outcome *command.Outcome) verdict {
-	cmd := &command.Command{Timestamp: outcome.Timestamp, Records: []*command.Record{record.With(outcome)}}
-	return h.store(c, id, cmd, nil, outcome.Refusal)
+func (h *committer) storeRefusal(c *Call, req *wire.Commit, outcome *command.Outcome) verdict {
+	cmd := &command.Command{Timestamp: outcome.Timestamp, Author: req.Txn.Author, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
+	return h.store(c, req.Id, cmd, nil, outcome.Refusal)
 }
 
 // earlierAnswer returns the response to a commit that must not be evaluated, or nil. If the transaction
 // is unseen, nothing is stored about it or its attempts, and the disk need not be asked. It fails only if a
 // brief try cannot tell.
-func (h *committer) earlierAnswer(e *evaluation, req *wire.Commit, unseen bool) (*wire.Response, error) {
+func (h *committer) earlierAnswer(e *evaluation, req *wire.Commit, asker *asker, unseen bool) (*wire.Response, error) {
 	if unseen {
 		return nil, nil
 	}
-	stored := outcomes{h.core, e.state, e.brief}
+	stored := outcomes{h.core, e.state, asker, e.brief}
 	outcome, err := stored.ofCall(req.Id, req.Began)
 	if outcome == nil && err == nil && req.Attempt != nil {
 		outcome, err = stored.ofAttempt(req.Id, req.Attempt)
@@ -182,9 +183,10 @@ func (h *committer) settle(c *Call) Wait {
 
 func (h *committer) findOrBar(c *Call) verdict {
 	req := c.Request.Settle
+	asker := askerOf(req.Id, req.SharedAnchor, req.Author, req.Digest)
 	var r reading
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
-		if in := h.txns.Intents.Deciding(req.Id); in != nil {
+		if in := h.deciding(req.Id, asker); in != nil {
 			return await(in.Gone())
 		}
 		if req.Attempt == nil && h.awaitsOwnID(c, req.Id) {
@@ -197,7 +199,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 	}
 	orphan := req.BarOrphan && req.Attempt != nil && req.Attempt.Born < h.since
 	record := command.OutcomeRecord(req.Id)
-	stored := outcomes{core: h.core, state: r.state}
+	stored := outcomes{core: h.core, state: r.state, asker: asker}
 	outcome, err := stored.ofCall(req.Id, req.Began)
 	if req.Began != 0 {
 		record = command.CallRecord(req.Id, req.Began)

@@ -152,7 +152,7 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 
 func (h *committer) validate(e *evaluation) error {
 	if e.source != nil {
-		outcome, err := outcomes{h.core, e.state, e.brief}.read(command.OutcomeRecord(e.source))
+		outcome, err := outcomes{h.core, e.state, nil, e.brief}.read(command.OutcomeRecord(e.source))
 		if err != nil {
 			return err
 		} else if outcome == nil || outcome.Refusal != nil {

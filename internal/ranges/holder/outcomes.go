@@ -10,10 +10,14 @@ import (
 type outcomes struct {
 	core  *core
 	state *command.State
+	asker *asker
 	brief bool
 }
 
 func (o outcomes) ofTxn(id *wire.TxnID) (*command.Outcome, error) {
+	if o.asker != nil {
+		return o.ofEitherAnchor(id)
+	}
 	if isOwn(id) {
 		return o.ofOwnID(id)
 	}
