@@ -155,6 +155,8 @@ func (c *goTalk) call(endless context.Context, op string, db goClient, a []strin
 	case "count":
 		rows, err := db.Count(ctx, waybill.Prefix(string(unhex(a[0]))))
 		return []any{rows}, err
+	case "scan":
+		return nil, c.scan(ctx, db, a)
 	case "cursor":
 		_, cursor, err := db.AsOf(0).WithCursor(ctx, waybill.Prefix(string(unhex(a[0]))))
 		return []any{cursor}, err
@@ -184,6 +186,23 @@ func (c *goTalk) call(endless context.Context, op string, db goClient, a []strin
 		return []any{uint64(at)}, err
 	}
 	return nil, errors.New("the Go driver has no " + op)
+}
+
+func (c *goTalk) scan(ctx context.Context, db goClient, a []string) error {
+	var options []waybill.ScanOption
+	if limit := int(number(a[2])); limit > 0 {
+		options = append(options, waybill.Limit(limit))
+	}
+	if a[3] == "reverse" {
+		options = append(options, waybill.Reverse())
+	}
+	for row, err := range db.Scan(ctx, waybill.Between(string(unhex(a[0])), string(unhex(a[1]))), options...) {
+		if err != nil {
+			return err
+		}
+		c.say("item", row.Key, row.Value, uint64(row.Timestamp))
+	}
+	return nil
 }
 
 func (c *goTalk) changes(ctx context.Context, db goClient, a []string) error {
@@ -239,6 +258,14 @@ func (c *goTalk) step(tx *waybill.Tx, a []string) error {
 		return err
 	case "put":
 		return tx.Put(unhex(a[1]), unhex(a[2]))
+	case "delete":
+		return tx.Delete(unhex(a[1]))
+	case "adds":
+		key, err := unhex(a[1]), error(nil)
+		for range number(a[2]) {
+			err = cmp.Or(err, tx.Add(key, 1))
+		}
+		return err
 	case "try":
 		if c.step(tx, a[1:]) != nil {
 			c.say("got", "caught")

@@ -138,7 +138,7 @@ func ledgerUnderFaults(t *testing.T, timeout time.Duration) {
 	var ledgers []*ledger.Ledger
 	var stores []store
 	var splits []string
-	for _, language := range languages {
+	for _, language := range allLanguages {
 		d := startDriver(t, language)
 		s := store{d.open(t, c.addresses(d), timeout, time.Second, ""), goclient.New(c.db), make(chan struct{}, 64), new(atomic.Int64), t, nil}
 		if timeout < patient {

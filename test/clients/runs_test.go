@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -241,4 +242,17 @@ func rewrittenKey(s *stage) {
 	})
 	require.NoError(s, err)
 	require.Equal(s, marked, s.stored("a"))
+}
+
+// Bug 1762: a key's adds count as one write.
+func manyAdds(s *stage) {
+	if s.driver.http {
+		s.Skip("its transactions have no add")
+	}
+	name := strings.Repeat("n", 4000)
+	require.NoError(s, s.once(func(r *run) error {
+		r.say("adds", s.key(name), 15000)
+		return nil
+	}))
+	require.Equal(s, "15000", string(s.stored(name)))
 }

@@ -4,7 +4,16 @@ package clients
 
 import (
 	"cmp"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
 	"io"
 	"net"
 	"os"
@@ -125,4 +134,52 @@ func TestServerNeedsTheUnrevokedCertificateOfANode(t *testing.T) {
 		require.Eventually(t, func() bool { return codeOf(count()) == "unavailable" }, patient, 50*time.Millisecond)
 		requireRefused("node")
 	})
+}
+
+// Bug 1763. Other tools that issue certificates write keys in these older forms.
+func TestKeysOfOtherTools(t *testing.T) {
+	t.Parallel()
+	certs := t.TempDir()
+	command(t, "cert", "create", "--certs-dir", certs)
+	c := startCluster(t, 1, "--certs-dir", certs)
+	elliptical, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	sec1, err := x509.MarshalECPrivateKey(elliptical)
+	require.NoError(t, err)
+	curve, err := asn1.Marshal(asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 7})
+	require.NoError(t, err)
+	factored, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	dirs := []string{
+		issueFor(t, certs, elliptical, &pem.Block{Type: "EC PARAMETERS", Bytes: curve}, &pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}),
+		issueFor(t, certs, factored, &pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(factored)}),
+	}
+	eachLanguage(t, allLanguages, func(t *testing.T, d *driver) {
+		for _, dir := range dirs {
+			s := &stage{T: t, prefix: d.name, client: d.open(t, c.addresses(d), patient, 5*time.Second, dir)}
+			s.ok("put", s.key("a"), marked)
+		}
+	})
+}
+
+// issueFor returns a writer's directory, whose file of the key has these blocks.
+func issueFor(t *testing.T, certs string, key crypto.Signer, keyFile ...*pem.Block) string {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(certs, "ca.crt"), filepath.Join(certs, "ca.key"))
+	require.NoError(t, err)
+	cert, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "other", OrganizationalUnit: []string{"write"}},
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}, authority.Leaf, key.Public(), authority.PrivateKey)
+	require.NoError(t, err)
+	dir := t.TempDir()
+	for name, blocks := range map[string][]*pem.Block{
+		"ca.crt": {{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw}}, "client.crt": {{Type: "CERTIFICATE", Bytes: cert}}, "client.key": keyFile,
+	} {
+		var text []byte
+		for _, block := range blocks {
+			text = append(text, pem.EncodeToMemory(block)...)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+	}
+	return dir
 }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -193,6 +194,7 @@ public final class Driver {
       case "scan" -> say("got", tx.scan(new Span(unhex(a[1]), unhex(a[2]))).stream().map(Row::key).toList());
       case "put" -> tx.put(unhex(a[1]), unhex(a[2]));
       case "delete" -> tx.delete(unhex(a[1]));
+      case "adds" -> Collections.nCopies(Integer.parseInt(a[2]), unhex(a[1])).forEach(key -> tx.add(key, 1));
       case "try" -> {
         try {
           step(tx, Arrays.copyOfRange(a, 1, a.length));

@@ -153,6 +153,9 @@ class Talk:
                     buffer[:] = b"\xff" * len(buffer)
             case "delete", key:
                 tx.delete(unhex(key))
+            case "adds", key, times:
+                for _ in range(int(times)):
+                    tx.add(unhex(key), 1)
             case "try", *inner:
                 try:
                     await self.step(tx, *inner)

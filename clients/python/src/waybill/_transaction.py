@@ -110,10 +110,12 @@ class Run:
                 raise invalid("a key cannot be empty")
             with self._lock:
                 self._first_written = self._first_written or message.key
-                if isinstance(write, data.Add):
-                    self._unsent.setdefault(message.key, []).append(message)
-                else:
-                    self._unsent[message.key] = [message]
+                of_key = self._unsent.setdefault(message.key, [])
+                if not isinstance(write, data.Add):
+                    of_key.clear()
+                elif of_key and of_key[-1].kind == message.kind and -(1 << 63) <= of_key[-1].delta + message.delta < 1 << 63:
+                    message.delta += of_key.pop().delta
+                of_key.append(message)
 
     async def _step(self, step: batch_pb2.Step, key: bytes | None) -> batch_pb2.Answer:
         self._check()

@@ -9,15 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -45,10 +42,8 @@ final class Tls {
     String name = Files.exists(dir.resolve("client.crt")) ? "client" : "node";
     try {
       Certificate[] own = certificates(dir.resolve(name + ".crt"));
-      byte[] key = Base64.getMimeDecoder().decode(Files.readString(dir.resolve(name + ".key")).replaceAll("-----[A-Z ]+-----", ""));
       KeyStore keys = emptyStore();
-      keys.setKeyEntry(name, KeyFactory.getInstance(own[0].getPublicKey().getAlgorithm()).generatePrivate(new PKCS8EncodedKeySpec(key)),
-          name.toCharArray(), own);
+      keys.setKeyEntry(name, KeyFile.read(dir.resolve(name + ".key"), own[0].getPublicKey()), name.toCharArray(), own);
       var keyManagers = KeyManagerFactory.getInstance("SunX509");
       keyManagers.init(keys, name.toCharArray());
 

@@ -1,6 +1,7 @@
 package io.github.tallowmere.waybill;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,11 +94,18 @@ public final class Transaction extends Writer<Transaction> {
       var ofKey = unsent.computeIfAbsent(write.getKey(), key -> new ArrayList<>(1));
       if (write.getKind() != Kv.TxnRequest.Write.Kind.ADD) {
         ofKey.clear();
+      } else if (!ofKey.isEmpty() && canJoin(ofKey.get(ofKey.size() - 1), write.getDelta())) {
+        write = write.toBuilder().setDelta(ofKey.remove(ofKey.size() - 1).getDelta() + write.getDelta()).build();
       }
       ofKey.add(write);
       firstWritten = Objects.requireNonNullElse(firstWritten, write.getKey());
       return this;
     });
+  }
+
+  private static boolean canJoin(Kv.TxnRequest.Write last, long delta) {
+    BigInteger sum = BigInteger.valueOf(last.getDelta()).add(BigInteger.valueOf(delta));
+    return last.getKind() == Kv.TxnRequest.Write.Kind.ADD && sum.bitLength() < Long.SIZE;
   }
 
   /** Goes around all of each call that the function makes, from the checks of its arguments on. */
