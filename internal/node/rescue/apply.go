@@ -1,7 +1,6 @@
 package rescue
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,10 +8,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
@@ -33,13 +34,36 @@ func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
 		return err
 	case slices.Contains(p.lost, wire.NodeOf(own.Store)):
 		return refuse("%s has the store of node %d, which is named in --lost", dir, wire.NodeOf(own.Store))
-	case !bytes.Equal(encode(own), encode(p.surveys[own.Store])):
+	case !own.sameStore(p.surveys[own.Store]):
 		return refuse("node %d's store is not as its survey has it: stop all surviving nodes, and survey each again", wire.NodeOf(own.Store))
 	}
 	if err := p.CheckStopped(ctx); err != nil {
 		return err
 	}
-	return p.shareOf(own.Store).Save(disk, store.Paths)
+	s := p.shareOf(own.Store)
+	s.Applied = hlc.Timestamp(time.Now().UnixNano())
+	if err := p.checkClock(s.Applied); err != nil {
+		return err
+	}
+	return s.Save(disk, store.Paths)
+}
+
+// clockSlack is more than right clocks differ by, and than a write lies ahead of them.
+const clockSlack = 2 * time.Second
+
+// checkClock holds a reading against the other survivors' clocks, and against the lost nodes' as their writes show them (R21).
+func (p *Plan) checkClock(now hlc.Timestamp) error {
+	for _, store := range p.stores() {
+		latest := p.surveys[store].Taken
+		for _, r := range p.surveys[store].Replicas {
+			latest = max(latest, r.Written)
+		}
+		if latest > hlc.Add(now, clockSlack) {
+			return refuse("this machine's clock shows %s, but node %d's survey has the later time %s: set the survivors' clocks right, and survey each again",
+				hlc.Format(now), wire.NodeOf(store), hlc.Format(latest))
+		}
+	}
+	return nil
 }
 
 // ID is the same for two plans only if they come from the same surveys, lost nodes and choice. It is never zero.

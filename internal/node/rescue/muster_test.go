@@ -33,7 +33,7 @@ func (c *cluster) awaitUnready(i int, reason string) {
 func carryOut(ctx context.Context, c *servertest.Cluster) error {
 	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
 	defer store.Close()
-	return must(share.Load(store.Disk, store.Paths)).CarryOut(ctx, store.Store)
+	return must(share.Load(store.Disk, store.Paths)).CarryOut(ctx, store.Store, 0)
 }
 
 // R21: by its earlier survey, node 2 lacks a range that only it has now.

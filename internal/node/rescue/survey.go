@@ -7,9 +7,11 @@
 package rescue
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +35,8 @@ type Survey struct {
 	Version int
 	Cluster uint64 `json:",string"`
 	Store   wire.StoreID
+	// Taken is what its machine's clock showed.
+	Taken hlc.Timestamp `json:",string"`
 	// Retired says that its node would not run it again.
 	Retired bool `json:",omitempty"`
 	// ClusterVersion is the highest that it has heard of.
@@ -56,6 +60,14 @@ type Survey struct {
 	Standby share.Standby `json:",omitzero"`
 
 	parts map[string]Part
+}
+
+// sameStore reports whether two surveys differ only in their time.
+func (s Survey) sameStore(other *Survey) bool {
+	if other != nil {
+		s.Taken = other.Taken
+	}
+	return bytes.Equal(encode(&s), encode(other))
 }
 
 // Part is one range's share of a transaction that another range decides.
@@ -115,7 +127,7 @@ func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
 
 func take(store share.Store) (*Survey, error) {
 	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
-	s.Retired, s.Addresses = store.Identity.Retired, map[uint32]string{}
+	s.Taken, s.Retired, s.Addresses = hlc.Timestamp(time.Now().UnixNano()), store.Identity.Retired, map[uint32]string{}
 	known, err := store.LoadMembers()
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
@@ -33,6 +34,8 @@ type muster struct {
 	begun bool
 	// dissenter is where the last round of calls met a survivor without the plan, if it did.
 	dissenter string
+	// clocks is the lowest that a survivor showed in that round.
+	clocks hlc.Timestamp
 }
 
 func (m *muster) roll() *wire.Roll {
@@ -58,10 +61,13 @@ func (m *muster) hear(roll *wire.Roll) {
 // conclude takes in a round of answers, and reports whether the share may be carried out.
 func (m *muster) conclude(sightings []enrol.Sighting) bool {
 	var running, dissenter string
+	clocks := hlc.Max
 	for _, s := range sightings {
 		m.hear(s.GetRoll())
 		switch store := max(s.GetStore(), s.GetRoll().GetFrom()); {
-		case s.GetCluster() != m.cluster || s.Roll.GetPlan() == m.share.Order.Plan:
+		case s.GetCluster() != m.cluster:
+		case s.Roll.GetPlan() == m.share.Order.Plan:
+			clocks = min(clocks, s.Wall)
 		case slices.Contains(m.share.Survivors, store):
 			dissenter = s.Address
 		case store != 0:
@@ -70,6 +76,7 @@ func (m *muster) conclude(sightings []enrol.Sighting) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.clocks = clocks
 	if m.begun {
 		return true
 	}
@@ -130,7 +137,7 @@ func (n *Node) awaitSurvivors(m *muster) error {
 	// Calls that were cut short say nothing of the nodes that they missed.
 	err := n.ctx.Err()
 	if err == nil {
-		err = n.withRoom(func() error { return n.carryOut(m.share) })
+		err = n.withRoom(func() error { return n.carryOut(m.share, min(m.clocks, n.clock.Wall())) })
 	}
 	if err == nil {
 		err = n.withRoom(func() error { return n.startStore(n.dir.Identity()) })
@@ -142,7 +149,7 @@ func (n *Node) awaitSurvivors(m *muster) error {
 	return err
 }
 
-func (n *Node) carryOut(own *share.Share) error {
+func (n *Node) carryOut(own *share.Share, clocks hlc.Timestamp) error {
 	identity := n.standing.Load().identity
 	if identity.Retired {
 		if err := n.dir.Amend(&wire.Identity{Cluster: identity.Cluster, Store: identity.Store}); err != nil {
@@ -153,7 +160,7 @@ func (n *Node) carryOut(own *share.Share) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(own.CarryOut(n.ctx, store), closeStopped(store))
+	return errors.Join(own.CarryOut(n.ctx, store, clocks), closeStopped(store))
 }
 
 // answerRoll says which plan a running store has carried out. It ends the node if the store has missed a later one.

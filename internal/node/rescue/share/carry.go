@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,8 +54,10 @@ type work struct {
 
 // CarryOut changes the store, and then removes the share from it. If it is interrupted, the store is left sound.
 // Another call then does the rest, and so does a plan from new surveys.
-func (s *Share) CarryOut(ctx context.Context, store Store) error {
-	w := work{Share: s, store: store, now: hlc.Timestamp(time.Now().Add(hlc.MaxOffset).UnixNano())}
+//
+// The loss is dated for good, and a machine that has just started may have any time. So clocks must be the lowest of the survivors' (R21).
+func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp) error {
+	w := work{Share: s, store: store, now: hlc.Add(max(s.Applied, clocks), hlc.MaxOffset)}
 	steps := []func() error{
 		func() error { return statefile.Write(store.Disk, store.Loss, fileVersion, s.Loss) },
 		func() error { return rewind.Beside(store.Disk, store.Loss).Save(s.Order) },

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 	"github.com/tallowmere/waybill/internal/node/rewind"
@@ -30,6 +31,8 @@ type Share struct {
 	Addresses []string
 	// Refuted, unless empty, is where a node that is no survivor was seen running with its disk. The plan is then void.
 	Refuted string
+	// Applied is what this machine's clock showed once the lost nodes were found to be off.
+	Applied hlc.Timestamp `json:",string"`
 	// Version is the cluster version from now on.
 	Version uint32
 	// Loss is the plan's record of what it gives up.
