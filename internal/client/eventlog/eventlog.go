@@ -1,6 +1,7 @@
 // Package eventlog records operators' orders, jobs, refusals of access and nodes' faults in one of the cluster's own tables.
 //
 // Nothing waits for that table. A node keeps its events in memory until it can store them, and logs each at once.
+// It keeps those of orders on its disk too.
 package eventlog
 
 import (
@@ -41,6 +42,8 @@ type Log struct {
 	now    func() hlc.Timestamp
 	logger *slog.Logger
 	wake   chan struct{}
+	// unsaved is signalled when the orders that are not in the table may have changed.
+	unsaved chan struct{}
 
 	mu      sync.Mutex
 	last    hlc.Timestamp
@@ -49,6 +52,9 @@ type Log struct {
 	runs    map[like]*run
 	// emptied is nil unless somebody waits for the queue to be stored.
 	emptied chan struct{}
+	// begun has the orders under way. saved is closed once those, and the queued ones, have next been saved.
+	begun []*api.ClusterEvent
+	saved chan struct{}
 }
 
 // like is what the events of a run have in common.
@@ -63,7 +69,7 @@ type run struct {
 
 // New returns a log that stores nothing until it runs.
 func New(now func() hlc.Timestamp, logger *slog.Logger) *Log {
-	return &Log{now: now, logger: logger, wake: make(chan struct{}, 1), runs: map[like]*run{}}
+	return &Log{now: now, logger: logger, wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), saved: make(chan struct{}), runs: map[like]*run{}}
 }
 
 // Note records an event.
@@ -111,20 +117,25 @@ func (l *Log) endPeriods(all bool) bool {
 	return len(l.runs) > 0
 }
 
-func (l *Log) add(kind, author, message string) {
+func (l *Log) newEvent(kind, author, message string) *api.ClusterEvent {
 	if len(message) > maxMessageBytes {
 		message = message[:maxMessageBytes] + "…"
 	}
+	l.last = max(l.now(), l.last+1)
+	return &api.ClusterEvent{Timestamp: l.last, Kind: kind, Author: author, Message: strings.ToValidUTF8(message, "\uFFFD")}
+}
+
+func (l *Log) add(kind, author, message string) {
+	e := l.newEvent(kind, author, message)
 	// Jobs and faults are in the node's log already.
 	if kind == Order || kind == Refusal {
-		l.logger.Info(kind, "author", author, "message", message)
+		l.logger.Info(kind, "author", author, "message", e.Message)
 	}
 	if len(l.queue) >= maxQueued {
 		victim := max(slices.IndexFunc(l.queue, func(e *api.ClusterEvent) bool { return e.Kind != Order }), 0)
 		l.queue, l.dropped = slices.Delete(l.queue, victim, victim+1), l.dropped+1
 	}
-	l.last = max(l.now(), l.last+1)
-	l.queue = append(l.queue, &api.ClusterEvent{Timestamp: l.last, Kind: kind, Author: author, Message: strings.ToValidUTF8(message, "\uFFFD")})
+	l.queue = append(l.queue, e)
 	pace.Signal(l.wake)
 }
 

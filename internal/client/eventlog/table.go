@@ -66,6 +66,7 @@ func (l *Log) store(ctx context.Context, db *kv.DB, node uint32, within time.Dur
 	defer cancel()
 	if _, err := db.Update(ctx, func(tx *kv.Tx) error {
 		for _, e := range batch {
+			e = e.CloneVT() // It may be being saved.
 			e.Node = node
 			if err := systable.Put(tx, keyOf(e.Timestamp, node), e); err != nil {
 				return err
@@ -77,7 +78,8 @@ func (l *Log) store(ctx context.Context, db *kv.DB, node uint32, within time.Dur
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = slices.DeleteFunc(l.queue, func(e *api.ClusterEvent) bool { return e.Timestamp <= batch[len(batch)-1].Timestamp })
+	l.queue = slices.DeleteFunc(l.queue, func(e *api.ClusterEvent) bool { return slices.Contains(batch, e) })
+	pace.Signal(l.unsaved)
 	if dropped := l.dropped; dropped > 0 {
 		l.dropped = 0
 		l.add(Node, "", fmt.Sprintf("%d events could not be stored in time, and are only in this node's log", dropped))

@@ -44,6 +44,8 @@ type Config struct {
 	FS     vfs.FS
 	Path   string
 	Logger *slog.Logger
+	// Exchanged, if set, is called whenever the table has got all the news of a peer.
+	Exchanged func()
 }
 
 // Gossip keeps a table in step with other nodes'. It serves wire.Members.
@@ -63,6 +65,9 @@ type Gossip struct {
 
 // NewGossip returns gossip that answers at once, and calls others once it runs.
 func NewGossip(cfg Config) *Gossip {
+	if cfg.Exchanged == nil {
+		cfg.Exchanged = func() {}
+	}
 	return &Gossip{cfg: cfg, saving: make(chan struct{}, 1), called: map[string]bool{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
@@ -87,6 +92,7 @@ func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, e
 		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
 	}
 	t.Merge(news)
+	g.cfg.Exchanged()
 	// A node whose disk has failed must still be heard, and keepSaved reports that.
 	_ = g.saveRevocations()
 	if news.Session != t.session {
@@ -155,6 +161,7 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 			g.cfg.Logger.Debug("cannot gossip", "address", address, "error", err)
 			return answered
 		}
+		g.cfg.Exchanged()
 		if time.Since(began) >= period {
 			return true
 		}

@@ -37,8 +37,8 @@ type Certs struct {
 	ending map[string]*x509.Certificate
 	// revoked has the serial numbers that the cluster refuses.
 	revoked map[string]bool
-	// callers has the serial number that was shown on each open connection from a caller.
-	callers map[*Conn]string
+	// callers has the holder of the certificate that was shown on each open connection from a caller.
+	callers map[*Conn]Caller
 	memory  *revokedMemory
 }
 
@@ -67,7 +67,7 @@ func Load(dir, name string) (*Certs, error) {
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "cannot use the certificates in %s: %v; make them with 'waybill cert create'", dir, err)
 	}
-	return &Certs{dir: dir, name: name, last: first, ending: map[string]*x509.Certificate{}, callers: map[*Conn]string{}}, nil
+	return &Certs{dir: dir, name: name, last: first, ending: map[string]*x509.Certificate{}, callers: map[*Conn]Caller{}}, nil
 }
 
 func has(dir, name string) bool {

@@ -55,11 +55,22 @@ func HolderOf(path string) (Caller, error) {
 
 // Revoke makes these the serial numbers that are refused, beside those in RevokedFile. It returns once it has closed their holders' connections.
 func (c *Certs) Revoke(serials []string) {
-	var refused []*Conn
 	c.mu.Lock()
 	c.revoked = setOf(serials)
-	for conn, serial := range c.callers {
-		if c.revoked[serial] {
+	c.mu.Unlock()
+	c.hangUp(func(caller Caller) bool { return c.revoked[caller.Serial] })
+}
+
+// HangUpOnClients closes the connections of all callers with a certificate but nodes.
+func (c *Certs) HangUpOnClients() {
+	c.hangUp(func(caller Caller) bool { return caller.Role != Node })
+}
+
+func (c *Certs) hangUp(on func(Caller) bool) {
+	var refused []*Conn
+	c.mu.Lock()
+	for conn, caller := range c.callers {
+		if on(caller) {
 			refused = append(refused, conn)
 		}
 	}
@@ -74,7 +85,7 @@ func (c *Certs) Revoke(serials []string) {
 func (c *Certs) track(conn *Conn, cert *x509.Certificate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.callers[conn] = serialOf(cert)
+	c.callers[conn] = Caller{Serial: serialOf(cert), Role: roleIn(cert)}
 	context.AfterFunc(conn.open, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()

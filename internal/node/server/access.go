@@ -98,6 +98,7 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 			if err := n.checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
+			defer n.beginOrder(ctx, info.FullMethod, req)()
 			answer, err := handle(ctx, req)
 			n.noteOrder(ctx, info.FullMethod, req, err)
 			return answer, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -41,7 +42,7 @@ func (n *Node) noteOrder(ctx context.Context, method string, req any, failure er
 		// The request is left out, since it may have been refused for holding a secret.
 		n.events.Count(eventlog.Order, author, name+" failed", fmt.Sprintf("%s failed with %s", name, strings.ToLower(code.String())))
 	case failure != nil:
-		n.events.Count(eventlog.Order, author, name+" unknown", name+describe(req.(proto.Message).ProtoReflect())+", which may or may not have taken effect")
+		n.events.Count(eventlog.Order, author, name+" unknown", describeDoubtful(name, req))
 	case record == counted:
 		n.events.Count(eventlog.Order, author, name, name+describe(req.(proto.Message).ProtoReflect()))
 	default:
@@ -86,6 +87,8 @@ func describeField(field protoreflect.FieldDescriptor, v protoreflect.Value) str
 	switch {
 	case field.Message() != nil:
 		return fmt.Sprintf(" %s={%s }", field.Name(), describe(v.Message()))
+	case field.Kind() == protoreflect.StringKind && mayHoldSecret(field.Name(), v.String()):
+		return fmt.Sprintf(" %s=invalid", field.Name())
 	case field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind:
 		return fmt.Sprintf(" %s=%.200q", field.Name(), v.Interface())
 	case field.Kind() == protoreflect.Int64Kind: // Orders have signed numbers only for durations.
@@ -94,6 +97,12 @@ func describeField(field protoreflect.FieldDescriptor, v protoreflect.Value) str
 		return fmt.Sprintf(" %s=%s", field.Name(), field.Enum().Values().ByNumber(v.Enum()).Name())
 	}
 	return fmt.Sprintf(" %s=%v", field.Name(), v.Interface())
+}
+
+// mayHoldSecret is for a request that has not been checked yet. A URL with credentials in it is not valid.
+func mayHoldSecret(field protoreflect.Name, text string) bool {
+	_, err := blob.ParseURL(text)
+	return err != nil && (field == "url" || strings.Contains(text, "://"))
 }
 
 func (inc *incarnation) noteJob(job *api.Job, what string) {

@@ -79,6 +79,8 @@ type incarnation struct {
 	verdict atomic.Pointer[slowness.Verdict]
 	// unavailable counts the replicas whose ranges have been unserved for some seconds.
 	unavailable atomic.Int64
+	// informedAt is when the node last had the newest revocations of a peer, or of the cluster's table.
+	informedAt atomic.Pointer[time.Time]
 	// stops undo the steps that started the incarnation, and run in reverse.
 	stops []func()
 }
@@ -127,6 +129,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc.startServices(n)
 	gossip := member.NewGossip(member.Config{
 		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
+		Exchanged: inc.noteInformed,
 	})
 	inc.admin.SpreadRevocations = gossip.SpreadRevocations
 	wire.RegisterMembersServer(inc.server, gossip)
@@ -135,7 +138,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
 	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
-	inc.background(inc.storeEvents, inc.sweepEvents, inc.tellOfMembers, inc.tellOfRanges)
+	inc.background(inc.storeEvents, inc.sweepEvents, inc.tellOfMembers, inc.tellOfRanges, inc.keepOrders(n.dir.Store().Root), inc.keepInformed)
 	return inc, nil
 }
 
@@ -185,7 +188,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
-		CheckOpen: inc.recovery.Check, MayBeStandby: inc.mayBeStandby, Reactor: runs,
+		CheckOpen: inc.checkOpen, MayBeStandby: inc.mayBeStandby, Reactor: runs,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
@@ -253,7 +256,7 @@ func (inc *incarnation) ready() error {
 	if !inc.liveness.ClockOK() {
 		return api.Errorf(api.Code_UNAVAILABLE, "the node's clock is too far from the others'")
 	}
-	return inc.recovery.Check()
+	return inc.checkOpen()
 }
 
 func (inc *incarnation) ownRecord() *wire.Member {

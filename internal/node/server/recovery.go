@@ -32,7 +32,7 @@ func (n *Node) checkRecovered(method string) error {
 	waits := method == wire.Enrolment_Join_FullMethodName || method == api.Jobs_GetJob_FullMethodName ||
 		isPublic(service) && !slices.Contains(operatorServices, service)
 	if inc := n.current(); inc != nil && waits {
-		return inc.recovery.Check()
+		return inc.checkOpen()
 	}
 	return nil
 }
@@ -40,7 +40,7 @@ func (n *Node) checkRecovered(method string) error {
 // onceRecovered does the same for HTTP.
 func (inc *incarnation) onceRecovered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := inc.recovery.Check(); err != nil {
+		if err := inc.checkOpen(); err != nil {
 			refuse(w, http.StatusServiceUnavailable, err)
 			return
 		}

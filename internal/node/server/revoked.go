@@ -2,9 +2,13 @@ package server
 
 import (
 	"context"
+	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
 
 // heedSavedRevocations comes before the node listens, so that it never admits what it once knew to be revoked (W4).
@@ -36,4 +40,62 @@ func (inc *incarnation) keepHeedingRevocations(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+const (
+	// A node whose policy may be older than askPolicyAfter reads it from the cluster's table, and at informedFor it stops taking clients.
+	askPolicyAfter = 2 * time.Second
+	informedFor    = 5 * time.Second
+	informedTick   = 500 * time.Millisecond
+)
+
+var errUninformed = api.Errorf(api.Code_UNAVAILABLE, "the node hears from no other, so it cannot tell which certificates are revoked")
+
+// checkOpen says why the node takes no requests for users' keys.
+func (inc *incarnation) checkOpen() error {
+	if err := inc.recovery.Check(); err != nil || inc.informed() {
+		return err
+	}
+	return errUninformed
+}
+
+// informed reports whether the node can have missed no revocation for long (W4).
+func (inc *incarnation) informed() bool {
+	return inc.cfg.Certs == nil || inc.informedWithin(informedFor) || len(inc.members.Stores()) < 2
+}
+
+func (inc *incarnation) informedWithin(d time.Duration) bool {
+	at := inc.informedAt.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+func (inc *incarnation) noteInformed() {
+	if !inc.informedWithin(askPolicyAfter) {
+		inc.heedRevocations() // before any client is let in
+	}
+	inc.informedAt.Store(new(time.Now()))
+}
+
+// keepInformed hangs up on all clients when the node has lost touch. Their requests could otherwise apply once a peer is
+// back, and before gossip has brought what was revoked meanwhile.
+func (inc *incarnation) keepInformed(ctx context.Context) {
+	for was := false; inc.cfg.Certs != nil && ctx.Err() == nil; pace.Sleep(ctx, informedTick) {
+		if len(inc.members.Stores()) < 2 || !inc.informedWithin(askPolicyAfter) && inc.readsPolicy(ctx) {
+			inc.noteInformed()
+		}
+		is := inc.informed() || inc.informedAt.Load() == nil // It has let nobody in yet.
+		if was && !is {
+			inc.cfg.Certs.HangUpOnClients()
+		}
+		was = is
+	}
+}
+
+// readsPolicy is for a node that can serve with no peer, as the only voter of the cluster's tables can.
+func (inc *incarnation) readsPolicy(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, informedTick)
+	defer cancel()
+	p, err := policy.Read(ctx, inc.db, inc.members)
+	inc.members.SetPolicy(p)
+	return err == nil
 }

@@ -1,0 +1,17 @@
+# K25: a node that had missed a revocation served that certificate
+
+**Found by** reading what the fix of bug 523 left.
+
+**How it showed.** A node that started with no peer in reach, or was cut off, took requests from the holder of a certificate that had been revoked meanwhile. They could apply once a peer was back, before gossip had brought the list.
+
+**Cause.** The node went by the list that it had, however old.
+
+**Fix.** Under TLS, a node takes requests for keys only while it has had a peer's news within 5 s, or has read the list from the cluster's table. When that ends, it closes its clients' connections.
+The read is for a node that can serve alone, such as the first of a cluster whose second has died while joining.
+
+**What cannot be fixed.** A node that hears nobody cannot tell a revoked administrator from a sound one. Refusing both would leave nobody to run `status` or `node abandon`, so operators' calls still pass.
+Nodes that are cut off together see the same whether the others have revoked something or have died. They must go on serving their ranges in the second case. The file `revoked` reaches both.
+
+**Tests.** `TestNodeThatMayHaveMissedARevocationTakesNoClients`, `TestNodeThatLosesAllItsPeersHangsUpOnItsClients`.
+
+**Cost.** An operator's call that is under way on a node when it has been alone for 5 s fails once.

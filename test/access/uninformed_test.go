@@ -1,0 +1,53 @@
+package access
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+)
+
+// K25: a request that the node took now could apply as soon as a peer is back, before gossip has brought the revocation.
+func TestNodeThatMayHaveMissedARevocationTakesNoClients(t *testing.T) {
+	t.Parallel()
+	const returning = 2
+	c := startCluster(t, 3)
+	leaked := c.issue(auth.Subject{Name: "leaked", Role: auth.Write})
+	c.Stop(returning)
+	c.must(c.admin.db().RevokeCertificate(t.Context(), leaked.serial(), "leaked"))
+	c.Stop(0)
+	c.Stop(1)
+	c.Launch(returning)
+
+	stream, err := rpc.OpenStream(t.Context(), c.Endpoints()[returning], rpc.ClientRequests, rpc.Options{TLS: leaked.tls()})
+	if err == nil {
+		defer stream.Close()
+		_, err = stream.RecvFrame()
+	}
+	require.ErrorContains(t, err, "which certificates are revoked")
+	status, answer := leaked.post("/v1/txn", `{"then":[{"put":{"key":"k","value":"v"}}]}`)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, answer, "which certificates are revoked")
+	status, _ = c.admin.post("/metrics", "")
+	require.Equal(t, http.StatusOK, status, "operators must see why a node is alone")
+
+	c.Launch(0)
+	c.Launch(1)
+	c.AwaitReady(returning)
+	status, _ = fetch(t, leaked.web(), "https://"+c.https[len(c.https)-3]+"/ready", "")
+	require.Zero(t, status)
+}
+
+func TestNodeThatLosesAllItsPeersHangsUpOnItsClients(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	stream := c.issue(team).stream(2)
+	c.Crash(0)
+	c.Crash(1)
+	require.Eventually(t, func() bool { return stream.Send(&wire.RequestBatch{}) != nil }, time.Minute, 50*time.Millisecond)
+}
