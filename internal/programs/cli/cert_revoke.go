@@ -19,7 +19,7 @@ func certRevokeCommand(a *app) *cobra.Command {
 		Long: `Have every node refuse a certificate for good, and close its connections within 5 s.
 
 All the cluster's revocations are also written to the file "revoked" in --certs-dir. A blob server is no member of the cluster,
-and goes by that file in its own directory, so copy it there.`,
+and goes by that file in its own directory, so append it to that.`,
 		Example: "  waybill cert revoke ./billing/client.crt --certs-dir ./certs\n  waybill cert revoke --serial 5f3a09c1 --certs-dir ./certs",
 		Args:    cobra.MaximumNArgs(1),
 		PreRunE: func(_ *cobra.Command, args []string) (err error) {
