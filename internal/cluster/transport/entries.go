@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
@@ -141,7 +143,14 @@ func (t *Transport) complete(from wire.StoreID, m *wire.RangeMessage) {
 	}
 	if instead != nil {
 		t.store.Deliver(from, []*wire.RangeMessage{instead})
-	} else if err := t.fetchEntries(from, m); err != nil && t.ctx.Err() == nil {
+		return
+	}
+	err := t.fetchEntries(from, m)
+	for errors.Is(err, errCrossing) && pace.Sleep(t.ctx, lookAtCrossing) {
+		m.Awaited = t.link(from).backlog.awaited(m.Range)
+		err = t.fetchEntries(from, m)
+	}
+	if err != nil && t.ctx.Err() == nil {
 		probeFetchFailed.Hit()
 		t.cfg.Logger.Debug("entries not fetched", "range", m.Range, "node", wire.NodeOf(from), "error", err)
 	}
@@ -183,6 +192,11 @@ func (t *Transport) fetchEntries(from wire.StoreID, m *wire.RangeMessage) error 
 		probeNotNeeded.Hit()
 		t.store.Deliver(from, []*wire.RangeMessage{instead})
 		return nil
+	}
+	crossed, goes := t.cross(m)
+	defer crossed()
+	if !goes {
+		return errCrossing
 	}
 	cost := admission.Cost{Bytes: 2 * int64(m.Withheld.Bytes)} // The log copies them into its frame.
 	if err := t.cfg.Admission.Acquire(t.ctx, admission.Replication, cost); err != nil {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
@@ -28,9 +26,6 @@ func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
 }
 
 func TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce(t *testing.T) {
-	if known.Issue(t, "A lease move can send an import's rows over a slow link twice", `actual  : int64\(2\)`) {
-		return
-	}
 	simulate(t, func(t *testing.T, w *world) {
 		old, next, follower := w.start(1), w.start(2), w.start(3)
 		for _, leader := range []*end{old, next} {
@@ -42,5 +37,21 @@ func TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce(t *testing.T) {
 		follower.has.Store(1)
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 1, old.served.Load()+next.served.Load())
+	})
+}
+
+func TestRangeThatAwaitsAFollowerDoesNotWaitForItsOldLeadersLink(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		old, next, follower := w.start(1), w.start(2), w.start(3)
+		old.fetchTime.Store(int64(fetchPatience / 2))
+		old.Send(3, appendOf(1, 1, largeBytes))
+		synctest.Wait()
+		next.Send(3, appendOf(1, 1, largeBytes))
+		synctest.Wait()
+		began, awaited := time.Now(), appendOf(1, 2, 1)
+		awaited.Awaited = true
+		next.Send(3, awaited)
+		require.Len(t, (<-follower.messages).Entries, 1)
+		require.LessOrEqual(t, time.Since(began), lookAtCrossing)
 	})
 }

@@ -129,6 +129,7 @@ type Transport struct {
 	pace               *rate.Limiter
 
 	fetchSlots fetchSlots
+	crossing   sync.Map // a range's ID to the last index that is being fetched for it
 	sources    sources
 	// anyDiskFull spares every write a look at its peers, until one of them has had a full disk.
 	anyDiskFull atomic.Bool
