@@ -4,7 +4,9 @@
 
 **Likely cause.** Stolen time counts only if over half of the peers are at least half as busy, and robbed under a quarter as much. A slow peer has no leases, so it is nearly idle, and counts against.
 
-**Open,** as a [known issue](../../docs/known-issues.md).
+**Fix (K45).** A slow peer that is only too idle to be compared is left out of the count. One that is robbed or late itself still counts against, so an evenly slow cluster sheds nothing.
 
-**Tests.** `TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle` is expected to fail: with 7 of 14 peers slow and idle, the node is not found in 30 s. With 6 it is, in `TestRobbedNodeIsFoundWhileMostPeersAreBusy`.
-They feed the rule made-up readings. So they show that it has this gap, and not that the fleet met it: six idle peers are enough only among twelve or fewer, or if others were robbed or less busy too. They do not reproduce the waits.
+**Cost.** More than half of the nodes can now be without leases for a while.
+
+**Tests.** `TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle` failed before: with 7 of 14 peers slow and idle, the node was not found in 30 s. With 6 it was, in `TestRobbedNodeIsFoundWhileMostPeersAreBusy`.
+They feed the rule made-up readings. So they show that it had this gap, and not that the fleet met it: six idle peers are enough only among twelve or fewer, or if others were robbed or less busy too. They do not reproduce the waits.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // robbedBeside returns the verdict on a node whose host has taken half of its time for 30 s.
@@ -27,8 +25,5 @@ func TestRobbedNodeIsFoundWhileMostPeersAreBusy(t *testing.T) {
 }
 
 func TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle(t *testing.T) {
-	if known.Issue(t, "A node that is short of CPU can keep its leases while other nodes are slow", `expected: slowness.Verdict{Cause:"cpu"`) {
-		return
-	}
 	require.Equal(t, Verdict{Cause: CPU}, robbedBeside(7))
 }

@@ -61,10 +61,16 @@ func (e evidence) slow(own, floor time.Duration, theirs func(Peer) (time.Duratio
 	if e.wasSlow {
 		own *= 2
 	}
-	return own >= floor && most(e.peers, func(p Peer) bool {
+	quicker := count(e.peers, func(p Peer) bool {
 		took, counts := theirs(p)
 		return counts && factor*took < own
 	})
+	// A slow peer is idle for want of leases, and would get none of this node's. So it speaks neither for nor against.
+	abstaining := count(e.peers, func(p Peer) bool {
+		took, counts := theirs(p)
+		return !counts && factor*took < own && p.Vitals.GetSlow()
+	})
+	return own >= floor && 2*quicker > len(e.peers)-abstaining
 }
 
 // blurred reports whether a lack of CPU may be all that this look shows. That keeps a node from being found slow, and
