@@ -9,6 +9,6 @@
 A sibling went with it, from about one seed in 250. A log whose write had failed dropped all later ones and closed its files, and Raft could panic at that before the node had exited.
 It now takes writes and can be read until it is closed, as on a disk that hangs. Nothing of that becomes durable or is acknowledged. Only the simulator tests this.
 
-**Limit.** An I/O error in those steps still ends the node, as one in its log does.
+An I/O error in those steps still ended the node, until [K31](K31-io-error-between-stores.md).
 
 **Test.** `TestNodeThatGivesUpItsStoreWaitsForRoom`.

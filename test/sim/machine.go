@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -147,11 +146,10 @@ func (p *process) failed(err error) {
 }
 
 // mayExit allows for a disk that cannot be written while the node starts or stops. In between, only an I/O error may
-// end it: in writing the log, or on the way from one store to the next.
+// end it, and only in writing the log.
 func (p *process) mayExit(err error) bool {
 	says := func(text string) bool { return strings.Contains(err.Error(), text) }
-	delicate := slices.ContainsFunc([]string{"writing the log", "identity", "creating a store", "opening the store", "opening the log"}, says)
-	return p.refused.Load() && (!p.started.Load() || p.stopping.Load() || delicate && says(syscall.EIO.Error()))
+	return p.refused.Load() && (!p.started.Load() || p.stopping.Load() || says("writing the log") && says(syscall.EIO.Error()))
 }
 
 // serves reports whether the process has a running store.

@@ -55,14 +55,15 @@ func (inc *incarnation) diskFault() string {
 	return ""
 }
 
-// withRoom repeats a step from one store to the next for as long as the node is not closed, and the disk is full or the error
-// has one of those codes.
+// withRoom repeats a step from one store to the next for as long as the node is not closed, and the disk is full or fails, or the
+// error has one of those codes. Each step writes its files afresh, so none relies on a sync that has failed.
 func (n *Node) withRoom(step func() error, codes ...api.Code) error {
 	complain := rate.Sometimes{Interval: complainEvery}
 	for {
 		err := step()
 		full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || api.HasCode(err, api.Code_DISK_FULL)
-		if err == nil || !full && !slices.Contains(codes, api.AsError(err).Code) {
+		failed := errors.Is(err, syscall.EIO) && !api.HasCode(err, api.Code_DAMAGED)
+		if err == nil || !full && !failed && !slices.Contains(codes, api.AsError(err).Code) {
 			return err
 		}
 		complain.Do(func() { n.cfg.Logger.Error("the node waits for its disk", "error", err) })

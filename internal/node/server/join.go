@@ -57,8 +57,8 @@ func (n *Node) joinOrFound() error {
 		case err == nil:
 			identity := &wire.Identity{Cluster: granted.Table.GetCluster(), Store: granted.Store}
 			if _, foreign := errors.AsType[foreignError](s.unusable); granted.PreviousSpare && !foreign {
-				if identity.SpareAside, err = n.dir.NextAside(); err != nil {
-					return err
+				if next, err := n.dir.NextAside(); err == nil { // Otherwise the old store is kept.
+					identity.SpareAside = next
 				}
 			}
 			return n.adopt(identity, granted.Table)

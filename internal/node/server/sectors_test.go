@@ -159,27 +159,45 @@ func TestNodeThatGivesUpItsStoreWaitsForRoom(t *testing.T) {
 	t.Parallel()
 	for _, path := range []string{"data/identity", "data.new/members", "data.new/engine", "data.new/identity"} {
 		t.Run(path, func(t *testing.T) {
-			var refusals atomic.Int32
-			c := start(t, 3, func(cfg *server.Config) {
-				cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, path) && refusals.Add(-1) >= 0 {
-						return syscall.ENOSPC
-					}
-					return nil
-				}))
-			})
-			old := c.CopyDisk(0)
-			c.put("v")
-			c.Restart(0)
-			c.awaitHealthy()
-			c.SetDisk(0, old)
-			refusals.Store(2)
-			c.Launch(0)
-			c.awaitLife(0, 1)
-			require.Negative(t, refusals.Load())
-			c.requireServedBy(0, "v")
+			requireNewStoreDespite(t, errorfs.Op{Kind: errorfs.OpCreate, Path: path}, syscall.ENOSPC)
 		})
 	}
+}
+
+func TestNodeThatGivesUpItsStoreOutlastsIOErrors(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]errorfs.Op{
+		"marking the old store": {Kind: errorfs.OpFileSync, Path: "data/identity"},
+		"making the new one":    {Kind: errorfs.OpCreate, Path: "data.new/engine"},
+		"naming the new one":    {Kind: errorfs.OpFileSync, Path: "data.new/identity"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNewStoreDespite(t, step, syscall.EIO)
+		})
+	}
+}
+
+// requireNewStoreDespite starts a node on an old disk, which fails the first two operations that are like step.
+func requireNewStoreDespite(t *testing.T, step errorfs.Op, failure error) {
+	var refusals atomic.Int32
+	c := start(t, 3, func(cfg *server.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == step.Kind && strings.Contains(op.Path, step.Path) && refusals.Add(-1) >= 0 {
+				return failure
+			}
+			return nil
+		}))
+	})
+	old := c.CopyDisk(0)
+	c.put("v")
+	c.Restart(0)
+	c.awaitHealthy()
+	c.SetDisk(0, old)
+	refusals.Store(2)
+	c.Launch(0)
+	c.awaitLife(0, 1)
+	require.Negative(t, refusals.Load())
+	c.requireServedBy(0, "v")
 }
 
 // The engine has lost what it had not flushed, and the sector goes bad once the start has read the log through.

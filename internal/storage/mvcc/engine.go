@@ -32,6 +32,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"syscall"
 
@@ -151,6 +152,6 @@ func diskError(doing string, err error) error {
 	case errors.Is(err, syscall.ENOSPC):
 		return api.Errorf(api.Code_DISK_FULL, "%s: %v; free some space on this node's disk", doing, err)
 	default:
-		return api.Errorf(api.Code_INTERNAL, "%s: %v", doing, err)
+		return fmt.Errorf("%w: %w", api.Errorf(api.Code_INTERNAL, "%s", doing), err)
 	}
 }
