@@ -1,11 +1,16 @@
 package transport
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain(t *testing.T) {
@@ -53,5 +58,37 @@ func TestRangeThatAwaitsAFollowerDoesNotWaitForItsOldLeadersLink(t *testing.T) {
 		next.Send(3, awaited)
 		require.Len(t, (<-follower.messages).Entries, 1)
 		require.LessOrEqual(t, time.Since(began), lookAtCrossing)
+	})
+}
+
+// A node that gives its leases away loses what it has of each unfinished block.
+func TestSlowLinkHasOneUnfinishedBlockAtATime(t *testing.T) {
+	if known.Issue(t, "A lease move can send an import's rows over a slow link twice", "bytes of unfinished blocks") {
+		return
+	}
+	simulate(t, func(t *testing.T, w *world) {
+		const blockBytes = 20
+		receiver, link := w.start(1), time.NewTicker(100*time.Millisecond)
+		defer link.Stop()
+		var unfinished atomic.Int64
+		var fetches sync.WaitGroup
+		for i := range wire.StoreID(fetchesAtOnce) {
+			w.start(2+i).ServeRows(func(_ *wire.Fetch, send func([]byte) error) (err error) {
+				for n := 0; n < blockBytes && err == nil; n++ {
+					<-link.C
+					unfinished.Add(1)
+					err = send([]byte{0})
+				}
+				return err
+			}, nil)
+			fetches.Go(func() {
+				bytes, _ := receiver.fetchBlock(2 + i)
+				unfinished.Add(-int64(bytes))
+			})
+		}
+		time.Sleep(6 * time.Second)
+		atRisk := unfinished.Load()
+		fetches.Wait()
+		require.LessOrEqual(t, atRisk, int64(blockBytes), "bytes of unfinished blocks")
 	})
 }
