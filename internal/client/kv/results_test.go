@@ -1,15 +1,22 @@
 package kv_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 // Bug 1379.
@@ -17,6 +24,7 @@ func TestLostResultsOutliveTheHistory(t *testing.T) {
 	for name, splits := range map[string][]string{"one range": nil, "several": {"h", "p"}} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, 1, splits)
+			f.shortenHistory()
 			var network lossyNetwork
 			db := f.connect(waybill.WithDialer(network.dial))
 			a, b, n, z := []byte("a"), []byte("b"), []byte("n"), []byte("z")
@@ -54,4 +62,65 @@ func TestLostResultsOutliveTheHistory(t *testing.T) {
 			require.Equal(t, []string{"z=last", "n", "a=first", "n=1", "b=2"}, f.shown(append(result.Gets[:3], result.Counters...), nil))
 		})
 	}
+}
+
+func (f *fixture) shortenHistory() {
+	_, err := f.SetSetting(f.ctx, "history", "10m")
+	require.NoError(f.t, err)
+}
+
+// fillable is a disk of 1 GiB that can be made to count as full.
+type fillable struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (d fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := uint64(900 << 20)
+	if d.full.Load() {
+		free = 100 << 20
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - free, AvailBytes: free}, nil
+}
+
+func (f *fixture) bytesUnder(path string) (bytes int64) {
+	disk := f.cluster.Disk(0)
+	info, err := disk.Stat(path)
+	if err != nil {
+		return 0 // It has just been deleted.
+	} else if !info.IsDir() {
+		return info.Size()
+	}
+	names, err := disk.List(path)
+	require.NoError(f.t, err)
+	for _, name := range names {
+		bytes += f.bytesUnder(disk.PathJoin(path, name))
+	}
+	return bytes
+}
+
+func TestGetsOfOneShotsFillNoDisk(t *testing.T) {
+	var full atomic.Bool
+	f := start(t, 1, nil, func(cfg *server.Config) { cfg.FS = fillable{cfg.FS, &full} })
+	large := make([]byte, waybill.MaxValueBytes)
+	_, _ = rand.Read(large) // It never fails.
+	f.put("large", string(large))
+	requireNoGrowth := func() {
+		const calls = 32
+		before := f.bytesUnder(servertest.Dir)
+		for range calls {
+			_, err := f.Exec(f.ctx, waybill.NewTxn().Get([]byte("large")).Delete([]byte("other")))
+			require.NoError(t, err)
+		}
+		require.Less(t, f.bytesUnder(servertest.Dir)-before, int64(calls/2*len(large)))
+	}
+	requireNoGrowth()
+
+	f.shortenHistory()
+	full.Store(true)
+	require.Eventually(t, func() bool {
+		_, err := f.Put(f.ctx, []byte("other"), nil)
+		return errors.Is(err, waybill.ErrDiskFull)
+	}, patience, 10*time.Millisecond)
+	requireNoGrowth()
 }

@@ -172,12 +172,13 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
 		OtherAddresses: inc.otherAddresses, Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
+	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  inc.refusesWrites,
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
-		Has: inc.members.Has, Neighbours: sealNeighbours{inc},
+		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

@@ -90,7 +90,9 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
-			outcome.Results = req.KeptRows(results)
+			if h.keepsRows(req, e.noRoom) {
+				outcome.Results = req.KeptRows(results)
+			}
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Author: req.Txn.Author, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
 				cmd.Records = append(cmd.Records, command.AttemptRecord(req.Id, req.Attempt).With(&command.Outcome{Timestamp: ts, Parts: req.Parts}))
@@ -233,4 +235,10 @@ func (h *committer) findOrBar(c *Call) verdict {
 		}
 		return respond(resp)
 	})
+}
+
+// keepsRows reports whether a commit's results are stored with its outcome. Under a generated ID they can be read from history,
+// and one that only deletes must take no room from a full disk.
+func (h *committer) keepsRows(req *wire.Commit, noRoom error) bool {
+	return req.Id.Born == 0 || len(req.Digest) > 0 && noRoom == nil && h.env.ShortHistory != nil && h.env.ShortHistory()
 }

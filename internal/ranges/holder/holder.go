@@ -54,6 +54,8 @@ type Env struct {
 	Reached func(*wire.Descriptor) []*wire.Reached
 	// Horizon says before when transactions must have been born for their outcomes to be gone.
 	Horizon *atomic.Uint64
+	// ShortHistory, if set, reports whether versions may be collected sooner than those outcomes.
+	ShortHistory func() bool
 	// AwaitedImports gets the ID of a promised import whenever a request waits for it, unless the channel is full.
 	AwaitedImports chan uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.

@@ -58,6 +58,8 @@ type Config struct {
 	Reactor *reactor.Reactor
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
 	DiskFull func(wire.StoreID) bool
+	// History, if set, returns the setting of that name.
+	History func() time.Duration
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Has, if set, reports whether all nodes have a feature.
@@ -139,6 +141,7 @@ func Open(cfg Config) (*Store, error) {
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
+	s.env.ShortHistory = func() bool { return cfg.History != nil && cfg.History() < cfg.OutcomeTime }
 	s.env.Burdened = s.env.CatchUps.Burdened
 	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
