@@ -6,4 +6,4 @@
 
 **Fix.** An abort leaves a marker at each backup URL. See [the decision](../decisions/imports-and-lost-history.md#an-abort-is-marked-with-the-backups).
 
-**Test.** `TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait`, `TestRestoreThatExpectsAHeadRefusesAChainThatLostItsEnd`.
+**Test.** `TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs`, `TestRestoreThatExpectsAHeadRefusesAChainThatLostItsEnd`.

@@ -15,8 +15,8 @@ The ten minutes before a store's stop only choose which imports the mender looks
 
 If only the next link recorded an abort, putting all disks back could undo it ([362](../bugs/362-abort-lost-before-the-next-link.md)).
 
-Once every range has accepted the abort, a marker is written at each URL, and nothing waits for that. It is asked wherever a link's word was (I9), so imports decide as before.
-Writing it at the decision would be wrong: a range that shows the rows overrules an abort in the status table. Waiting for it would let storage that is down hold up an abort.
+Once every range has accepted the abort, a marker is written at each URL, and the abort waits [up to 3 s](../bugs/K5-abort-lost-with-all-disks.md) for that. It is asked wherever a link's word was (I9), so imports decide as before.
+Writing it at the decision would be wrong: a range that shows the rows overrules an abort in the status table. Waiting longer would let storage that is down hold up an abort.
 
 What is left cannot be known from inside, and is an assumption of the guarantees: the cluster has no URL, or the node or the storage fails before the marker is stored and no link follows.
 So is a chain that loses its end with its cluster, for which `restore` now takes `--expect`.

@@ -22,8 +22,26 @@ import (
 // testifyWithin is how long storage that is down may hold up a job that has nothing to do with it.
 const testifyWithin = 10 * time.Second
 
-// markAborted records an abort at all the URLs that the cluster backs up to. Nothing waits for it. Where it fails, the
-// next link lists the abort (I9).
+// markWithin is how long storage that is down may hold up an abort, which is how an operator frees a span.
+const markWithin = 3 * time.Second
+
+// tellOfAbort starts markAborted, which goes on after the wait for it has ended.
+func (c Config) tellOfAbort(id uint64, at hlc.Timestamp) (await func(context.Context)) {
+	marked, late := make(chan struct{}), time.After(markWithin)
+	c.Jobs.Go(func(ctx context.Context) {
+		defer close(marked)
+		c.markAborted(ctx, id, at)
+	})
+	return func(ctx context.Context) {
+		select {
+		case <-marked:
+		case <-late:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// markAborted records an abort at all the URLs that the cluster backs up to. Where it fails, the next link lists the abort (I9).
 func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) {
 	ctx = retry.LongWork(ctx)
 	chains, err := Protections(ctx, c.DB)

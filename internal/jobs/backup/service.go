@@ -25,7 +25,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/backups/spool"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -127,9 +126,7 @@ func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exports, s.mergePace = newExportRoom(cfg.Limits.exports(), pace.NewThrottle(cfg.Idle, cfg.Rate)), pace.NewThrottle(cfg.Idle, cfg.Rate)
 	cfg.Protocol.AskBackups = cfg.testify
-	cfg.Protocol.TellBackups = func(id uint64, at hlc.Timestamp) {
-		cfg.Jobs.Go(func(ctx context.Context) { cfg.markAborted(ctx, id, at) })
-	}
+	cfg.Protocol.TellBackups = cfg.tellOfAbort
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

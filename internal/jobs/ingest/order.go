@@ -35,12 +35,29 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	ranIntoLoss, err := p.RanIntoLoss(ctx, h.ID())
 	e := evidence{history: historyOfJob(ranIntoLoss, restarted, h.Adopted())}
 	if err == nil && e.history != intact {
-		e.backups, err = p.AskBackups(ctx, h.ID(), h.Created())
+		e.backups, err = p.hearBackups(ctx, h, restarted && !h.Adopted())
 	}
 	if err != nil {
 		return err
 	}
 	return p.goOnOrGiveUp(ctx, h.ID(), e)
+}
+
+// hearBackups asks the backups about a job. One that was held until now can afford to wait until all can be read, since no
+// range holds requests back for it yet.
+func (p *Protocol) hearBackups(ctx context.Context, h *job.Handle, patient bool) (Testimony, error) {
+	defer h.SetBlocked(nil)
+	for {
+		word, err := p.AskBackups(ctx, h.ID(), h.Created())
+		if err != nil || word.Unread == "" || !patient {
+			return word, err
+		}
+		h.SetBlocked(api.Errorf(api.Code_UNAVAILABLE, "job %d was held during a restart, so its abort may lie in lost history, and %s: "+
+			"mend that, or run 'waybill backup release'", h.ID(), word.Unread))
+		if !pace.Sleep(ctx, reviewEvery) {
+			return word, api.AsError(ctx.Err())
+		}
+	}
 }
 
 // Testimony is what the cluster's backups say of an import. After all disks were put back, only they remember an abort (I9).

@@ -65,8 +65,9 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// AskBackups may be replaced before use. It is given an import, and when its job began.
 	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
-	// TellBackups may be replaced before use. It is given an abort that all ranges have accepted, and must not wait.
-	TellBackups func(id uint64, aborted hlc.Timestamp)
+	// TellBackups may be replaced before use. It is given an abort that all ranges have accepted, and returns at once.
+	// Its result waits for the backups to have it, but not for long.
+	TellBackups func(id uint64, aborted hlc.Timestamp) (await func(context.Context))
 
 	started          time.Time
 	statuses         statusTable
@@ -88,7 +89,7 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	limits.MendEvery = cmp.Or(limits.MendEvery, 2*time.Second)
 	return &Protocol{
 		AskBackups:  func(context.Context, uint64, hlc.Timestamp) (Testimony, error) { return Testimony{}, nil },
-		TellBackups: func(uint64, hlc.Timestamp) {},
+		TellBackups: func(uint64, hlc.Timestamp) func(context.Context) { return func(context.Context) {} },
 		started:     time.Now(), statuses: statusTable{db}, router: db.Router(), limits: limits,
 		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
 	}
@@ -331,7 +332,8 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 		}
 	}
 	if err == nil && entry.Outcome == wire.ImportEntry_ABORTED {
-		p.TellBackups(id, decided)
+		await := p.TellBackups(id, decided)
+		defer await(ctx)
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
 		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -15,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/known"
@@ -224,7 +227,7 @@ func (c *cluster) awaitAbortMarker() (name string) {
 	return name
 }
 
-func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait(t *testing.T) {
+func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()
 	id := c.hold(numbered("m/", 20, 1, "imported"))
@@ -247,6 +250,46 @@ func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkAndWithoutAWait(t *testing.T)
 	require.NoError(t, err)
 	_, err = c.store(chainURL).Get(t.Context(), marker)
 	require.ErrorIs(t, err, waybill.ErrNotFound, "it goes with the chain that lists the abort")
+}
+
+func TestAbortIsWithTheBackupOnceItIsAcknowledged(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	saved := c.copyDisks(0)
+	c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+		if call.Op == blobtest.OpPutIfAbsent {
+			pace.Sleep(ctx, 500*time.Millisecond) // The storage is far away.
+		}
+		return ctx.Err()
+	})
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
+
+	c.putBack(saved)
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	require.Empty(t, c.scan("m/"))
+}
+
+func TestHeldImportAwaitsTheBackupThatMayHaveItsAbort(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	aborted, wanted := c.hold(state{"m/aborted": "v"}), c.hold(state{"m/wanted": "v"})
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), aborted))
+	c.awaitAbortMarker()
+	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return blobtest.Unreachable() })
+	c.putBack(saved)
+
+	var commits sync.WaitGroup
+	commits.Go(func() { assert.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), aborted)), waybill.ErrRefused) })
+	commits.Go(func() { assert.NoError(t, failureOf(c.db.CommitImport(c.patience(), wanted))) })
+	c.eventually("two commits that wait", func() bool {
+		problems, _ := c.health()
+		return t.Failed() || strings.Count(problems, "was held during a restart") >= 2
+	})
+	c.blobs.SetFault(nil)
+	commits.Wait()
+	require.Len(t, c.scan("m/"), 1)
 }
 
 // Nothing on the disks differs from what a power cut leaves, and the cluster backs up to no URL.
