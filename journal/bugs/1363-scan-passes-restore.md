@@ -10,6 +10,6 @@
 
 **Cost.** Each such page looks through its range's imports.
 
-**Left.** A caller over HTTP that goes on with a scan at another node names the time itself, as the TypeScript client does. It gets the true state at that time.
+A caller over HTTP that goes on at another node says the same with `of_present`, as the TypeScript client does. It leaves that out for a node that is too old to know it. [1740](1740-transaction-passes-restore.md) has other transactions.
 
-**Tests.** `TestScanThatBeganDuringARestoreDoesNotPassOverItsRows`.
+**Tests.** `TestScanThatBeganDuringARestoreDoesNotPassOverItsRows`, `TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows`, and the TypeScript client's test of a resumed scan.

@@ -1,16 +1,21 @@
 import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, rowsOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
 import type { Deadline } from "./deadline.js";
-import { invalid, NoAnswer } from "./error.js";
+import { invalid, NoAnswer, WaybillError } from "./error.js";
 import type { CallOptions, Transport } from "./transport.js";
 
 const maxKeyBytes = 4096;
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
 export class Snapshot {
+  /** Set if the caller named no time. Scans say so, since they must not pass over the rows of a restore that was under way. */
+  private ofPresent: true | undefined;
+
   constructor(
     private readonly transport: Transport,
     public at?: Timestamp,
-  ) {}
+  ) {
+    this.ofPresent = at === undefined || undefined;
+  }
 
   async get(key: Bytes, deadline: Deadline): Promise<Row | undefined> {
     const answer = await this.transport.ask("/v1/get", { ...entryJson(key), as_of: this.at }, deadline);
@@ -32,7 +37,7 @@ export class Snapshot {
     requests: for (let deadline = whole ?? this.transport.deadline(call); limit !== 0; ) {
       let last: Uint8Array | undefined;
       try {
-        const request = { ...rest.json(), as_of: this.at, limit, reverse };
+        const request = { ...rest.json(), as_of: this.at, of_present: this.at ? this.ofPresent : undefined, limit, reverse };
         for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined)) {
           this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
@@ -48,6 +53,10 @@ export class Snapshot {
         }
         throw new NoAnswer("the scan was cut short");
       } catch (error) {
+        if (this.ofPresent && error instanceof WaybillError && error.message.includes('unknown field "of_present"')) {
+          this.ofPresent = undefined; // The node is yet to be upgraded.
+          continue;
+        }
         if (last) [rest, deadline] = [rest.cut(last, reverse).rest, whole ?? this.transport.deadline(call)];
         await deadline.retryAfter(error);
       }

@@ -103,7 +103,7 @@ func ReadCount(r io.Reader) (*api.CountRequest, error) {
 	return req, p.err
 }
 
-// ReadScan reads {"prefix", "from", "to", "as_of", "limit", "reverse", "with_cursor"}.
+// ReadScan reads {"prefix", "from", "to", "as_of", "limit", "reverse", "with_cursor", "of_present"}.
 func ReadScan(r io.Reader) (*api.ScanRequest, error) {
 	var in struct {
 		spanFields
@@ -111,9 +111,10 @@ func ReadScan(r io.Reader) (*api.ScanRequest, error) {
 		Limit   uint32  `json:"limit"`
 		Reverse bool    `json:"reverse"`
 		Cursor  bool    `json:"with_cursor"`
+		Present bool    `json:"of_present"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.ScanRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Limit: in.Limit, Reverse: in.Reverse, WithCursor: in.Cursor}
+	req := &api.ScanRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Limit: in.Limit, Reverse: in.Reverse, WithCursor: in.Cursor, OfPresent: in.Present}
 	return req, p.err
 }
 

@@ -18,7 +18,7 @@ import (
 func (tx *Tx) Scan(s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
 		c, err := newCursor(s, o)
-		c.ofPresent = tx.readOnly // Any other transaction conflicts with the restored rows, and runs again.
+		c.ofPresent = true // A transaction that writes nothing would not conflict with the rows of a restore (I10).
 		err = cmp.Or(tx.confirm(), err, tx.sumIn(s))
 		scan := txScan{tx: tx, cursor: c, written: tx.writes.ahead(&c)}
 		for err == nil && !scan.done() {

@@ -3,7 +3,12 @@ package restore_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"iter"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -162,4 +168,53 @@ func TestScanWithACursorFromDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
 	reading.open()
 	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
 	require.ErrorIs(t, endOf(snapshot.Scan(t.Context(), waybill.Span{})), waybill.ErrSpanBusy)
+}
+
+// I10.
+func TestTransactionThatBeganDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	c.write(state{"a": "old"})
+	c.backUp()
+	for _, key := range []string{"b", "c", "d"} {
+		c.write(state{key: strings.Repeat("v", 700<<10)}) // The target lies on a later page.
+	}
+	job, reading := c.stalledRestore()
+	_, err := c.db.Update(t.Context(), func(tx *waybill.Tx) error {
+		for row, err := range tx.Scan(waybill.Span{}) {
+			if err != nil {
+				return err
+			}
+			if string(row.Key) == "a" {
+				reading.open()
+				require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
+			}
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, waybill.ErrSpanBusy)
+}
+
+// I10.
+func TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows(t *testing.T) {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open), func(cfg *server.Config) { cfg.HTTP = listener })
+	c.write(state{"a": "old"})
+	c.backUp()
+	job, reading := c.stalledRestore()
+	body := fmt.Sprintf(`{"from":"b","as_of":"%d","of_present":true}`, uint64(c.now("").at))
+	reading.open()
+	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
+
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+listener.Addr().String()+"/v1/scan", strings.NewReader(body))
+	require.NoError(t, err)
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(answer), "span_busy")
 }
