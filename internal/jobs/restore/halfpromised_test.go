@@ -36,3 +36,27 @@ func TestImportWhosePromiseASurvivorHasInPartIsReported(t *testing.T) {
 	_, err = c.db.Backup(c.patience(), chainURL, waybill.BackupOptions{})
 	require.NoError(t, err)
 }
+
+// I8: the range's disks were all copied at such a moment.
+func TestImportWhosePromiseWasPutBackInPartIsReported(t *testing.T) {
+	var mending atomic.Bool
+	c := apart(t, func(cfg *server.Config) {
+		if !mending.Load() {
+			cfg.Limits.Ingest.MendEvery = time.Hour
+		}
+	})
+	id := c.hold(state{"m/1": "imported", "m/2": "imported"})
+	c.step(id, "m/", wire.ImportStep_RECONCILE)
+	written := state{"m/2": "written"}
+	c.write(written)
+	c.step(id, "m/1", wire.ImportStep_PROMISE)
+	saved := ofUsers(c.coldCopy())
+	require.NoError(t, failureOf(c.db.CommitImport(t.Context(), id)))
+	c.awaitGossipOfRuns()
+
+	mending.Store(true)
+	c.putBack(saved)
+	require.Equal(t, written, c.scan(""))
+	require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+	require.NoError(t, failureOf(c.db.Backup(c.patience(), chainURL, waybill.BackupOptions{})))
+}

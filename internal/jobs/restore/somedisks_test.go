@@ -54,6 +54,16 @@ func (c *cluster) gossip(news *wire.Gossip) *wire.Gossip {
 	return table
 }
 
+// awaitGossipOfRuns waits until the first node knows how far all logs have come by now.
+func (c *cluster) awaitGossipOfRuns() {
+	now := c.now("").at
+	first, err := member.Load(c.Disk(0), servertest.Dir+"/data/members")
+	require.NoError(c.t, err)
+	c.eventually("the first node's word of the present runs", func() bool {
+		return !slices.ContainsFunc(c.gossip(&wire.Gossip{Cluster: first.Cluster}).Members, func(m *wire.Member) bool { return m.RunsAt < uint64(now) })
+	})
+}
+
 // ofUsers keeps the copies of the nodes that have users' ranges.
 func ofUsers(saved copies) copies {
 	maps.DeleteFunc(saved.disks, func(i int, _ *crashfs.FS) bool { return i < 3 })
@@ -107,18 +117,14 @@ func TestLossIsToldHoweverOftenTheStoresHaveStarted(t *testing.T) {
 			startUsersAlone(starts.lost)
 			c.write(state{"m": "lost"})
 			lost := c.now("").at
-			first, err := member.Load(c.Disk(0), servertest.Dir+"/data/members")
-			require.NoError(t, err)
-			c.eventually("the first node's word of the present runs", func() bool {
-				return !slices.ContainsFunc(c.gossip(&wire.Gossip{Cluster: first.Cluster}).Members, func(m *wire.Member) bool { return m.RunsAt < uint64(lost) })
-			})
+			c.awaitGossipOfRuns()
 
 			for i, disk := range saved.disks {
 				c.SetDisk(i, disk)
 			}
 			startUsersAlone(starts.since)
 			require.Empty(t, c.scan(""))
-			_, err = c.resume(lost)
+			_, err := c.resume(lost)
 			require.ErrorIs(t, err, waybill.ErrNotCovered)
 		})
 	}

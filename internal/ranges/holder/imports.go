@@ -44,7 +44,7 @@ func (h *importer) importStep(c *Call) Wait {
 	case wire.ImportStep_RECONCILE, wire.ImportStep_PROMISE:
 		return h.reconcile(c)
 	case wire.ImportStep_COMMIT:
-		return h.locked(c, h.commitImport)
+		return h.commitIfWhole(c)
 	case wire.ImportStep_FENCE:
 		return h.locked(c, h.fenceImport)
 	case wire.ImportStep_INQUIRE:
