@@ -6,12 +6,12 @@
 
 **Cause.** Added keys come without their past. [1360](1360-promoted-trusts-foreign-reads.md) refused the earlier times only as the ground for a write.
 
-**Fix.** The standby notes the keys that it gets after its first load, and the promotion tells the ranges. Those refuse a read of them, or a feed from a bare time, from before the last addition (S11). A revert begins with such a read. The standby's own cursors stay good, since their consumers never saw the keys.
+**Fix.** The standby notes the keys that it gets after its first load, and tells the ranges once they all show a later time. Those refuse a read of them, or a feed from a bare time, from before the last addition (S11). A revert begins with such a read. The standby's own cursors stay good, since their consumers never saw the keys.
 
 **Not chosen.** Refusing those times for all keys needs no new field, but takes the past from keys that have all of it.
 
-**Cost.** One time stands for all additions, so keys of an earlier one lose their past up to the last. It takes protocol 6.
+**Cost.** One time stands for all additions, so keys of an earlier one lose their past up to the last. A scan of them that is under way in the standby just then fails. It takes protocol 6.
 
-**Left.** Until its promotion, a standby shows such keys without their past, as the manual says. An addition that an earlier release applied is not noted.
+**Left.** An addition that an earlier release applied is not noted.
 
-**Tests.** `TestPromotedStandbyRevertsNoKeysToBeforeItsBackupHadThem`, `TestPromotedStandbyHidesNoDeletionFromBeforeItsBackupHadTheKeys`.
+**Tests.** `TestStandbyShowsNoEmptyPastOfKeysThatItsBackupGotLate`, `TestPromotedStandbyRevertsNoKeysToBeforeItsBackupHadThem`, `TestPromotedStandbyHidesNoDeletionFromBeforeItsBackupHadTheKeys`.

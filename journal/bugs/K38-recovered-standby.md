@@ -1,11 +1,17 @@
-# K38. A standby that loses a majority does not go on
+# K38. A standby that loses a majority did not go on
 
-**Open.** Found by a reading of the journal: see bugs [1004](1004-standby-read-blamed-the-clocks.md) and [1011](1011-recovery-of-a-standby-never-ended.md).
+**Found by** a reading of the journal: see bugs [1004](1004-standby-read-blamed-the-clocks.md) and [1011](1011-recovery-of-a-standby-never-ended.md).
 
-**How it shows.** After `recover`, a standby applies no further link, and its scans may fail. If the loss comes during its promotion, before any survivor has seen that end, the promotion may never finish.
+**How it showed.** After `recover`, a standby applied no further link, and its scans could fail.
 
-**Cause.** A recovered range may lack versions that it had taken, so it refuses the job's next step (S7). The job cannot load some ranges again.
+**Cause.** A recovered range may lack versions that it had taken, so it refused the job's next step (S7). The job could not go back.
 
-**Why it stays.** No answer is wrong, and the backup has all that such a cluster had: start a new standby, or restore. A fix would need a stretch for each range, in place of one for the cluster. It was not tried.
+**Fix.** A range has every version up to the time that it shows, since those lie earlier in its log. So after such a refusal the job goes back to the earliest time that any range shows, and applies the links from there again.
+Ranges that are ahead pass over what they have. The job's steps say when it went back, and a range accepts them if that was after its loss. No promotion is decided until all ranges have caught up.
 
-**Test.** `TestRecoveredStandbyGoesOnFollowing` is expected to fail.
+**Cost.** Those links are read again for all keys. If they have expired, the standby stops and says so.
+
+**Open.** A range that lost all replicas, or its first load, has no time to go on from. And ranges that have begun a promotion take no more versions, so a loss in the middle of one can still leave it unfinished.
+Both need a load for some ranges alone, which was not tried. No answer is wrong, and the backup has all the rows.
+
+**Tests.** `TestRecoveredStandbyGoesOnFollowing`. `TestStandbyThatLostAWholeRangeGoesOnFollowing` is expected to fail.

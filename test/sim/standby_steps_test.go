@@ -225,6 +225,7 @@ func TestStandbyGoesByIntroductions(t *testing.T) {
 		site.awaitApplied(first)
 		require.NoError(t, site.mirror("r/past", first))
 		require.EqualValues(t, 600, site.fingerprint(0).Rows, "what is complete stays as it is")
+		atFirst := site.scanned()
 
 		// The standby gets a row that the primary never had, as from a link with an aborted import's row.
 		require.NoError(t, site.mirror("r/stray", first+1))
@@ -237,8 +238,17 @@ func TestStandbyGoesByIntroductions(t *testing.T) {
 		third := primary.link(waybill.BackupOptions{Full: true}).End
 		site.awaitApplied(third)
 		require.Equal(t, primary.fingerprint(third), site.fingerprint(0))
-		require.EqualValues(t, 600, site.fingerprint(first).Rows, "its own versions stay")
-		require.Len(t, site.versions(first, third), 5, "two deletions, the stray row and its deletion, and the new key")
+		kept, err := site.db.AsOf(first).Fingerprint(site.within(patience), waybill.Prefix("r/"))
+		require.NoError(t, err)
+		require.EqualValues(t, 600, kept.Rows, "its own versions stay")
+		var changed []string
+		for event, err := range site.db.Feed(site.within(patience), everything, waybill.FeedOptions{Cursor: atFirst, Until: third}) {
+			require.NoError(t, err)
+			if event.Resolved == 0 {
+				changed = append(changed, string(event.Key))
+			}
+		}
+		require.Equal(t, []string{"r/001", "r/002", "r/stray", "r/stray", "wider"}, changed)
 	})
 }
 

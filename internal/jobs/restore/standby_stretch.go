@@ -55,8 +55,8 @@ func (s *standby) keepUp(ctx context.Context) error {
 
 // advance applies the next stretch, and reports whether there was one.
 func (s *standby) advance(ctx context.Context) (moved bool, err error) {
-	if err := s.publish(ctx); err != nil {
-		return false, err
+	if wentBack, err := s.publishOrGoBack(ctx); wentBack || err != nil {
+		return wentBack, err
 	}
 	store, err := s.Blobs(ctx, s.req.Url)
 	if err != nil {
@@ -85,7 +85,8 @@ func (s *standby) advance(ctx context.Context) (moved bool, err error) {
 		return false, err
 	}
 	s.careful = false
-	return true, s.publish(ctx)
+	_, err = s.publishOrGoBack(ctx)
+	return true, err
 }
 
 // pinNeeded keeps the links from the standby's own on from expiring (B9), if the storage lets it write. The pin moves on only
@@ -209,14 +210,25 @@ func (s *standby) publish(ctx context.Context) error {
 	if err := s.checkpoint(ctx); err != nil {
 		return err
 	}
-	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_COMPLETE, Timestamp: at.Complete, Complete: at.Applied}); err != nil {
+	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_COMPLETE, Timestamp: at.Complete, Complete: at.Applied, StatusTime: at.WentBackAt}); err != nil {
 		return err
 	}
 	at.Applied = at.Complete
 	if err := s.checkpoint(ctx); err != nil {
 		return err
 	}
-	err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_SHOW, Timestamp: at.Applied})
-	s.published = err == nil
-	return err
+	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_SHOW, Timestamp: at.Applied}); err != nil {
+		return err
+	}
+	// Added keys lose their earlier times only now that no range gives one of those out as the present (S11).
+	if s.toldScopeFrom < at.ScopeFrom && at.ScopeFrom <= at.Applied {
+		if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{
+			Step: wire.ImportStep_SHOW, Timestamp: at.Applied, MirroredFrom: at.ScopeFrom, Widened: wireSpans(at.Widened),
+		}); err != nil {
+			return err
+		}
+		s.toldScopeFrom = at.ScopeFrom
+	}
+	s.published = true
+	return nil
 }

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,9 +10,9 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 )
 
-// promotedAfterWidening returns a promoted standby, and a time at which its primary had two keys that the backup still lacked.
+// widenedStandby returns a standby, and a time at which its primary had two keys that the backup still lacked.
 // One of those was deleted before the backup got their prefix.
-func promotedAfterWidening(t *testing.T) (*cluster, waybill.Timestamp) {
+func widenedStandby(t *testing.T) (*cluster, waybill.Timestamp) {
 	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
 	primary, standby := start(t, 1, blobs), start(t, 1, blobs)
 	backUp := func(prefix string) waybill.Timestamp {
@@ -30,10 +31,27 @@ func promotedAfterWidening(t *testing.T) (*cluster, waybill.Timestamp) {
 	before := backUp("always/")
 	primary.exec(waybill.NewTxn().Delete([]byte("later/gone")))
 	backUp("always/")
-	backUp("later/")
-	_, err = standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
-	require.NoError(t, err)
+	widened := backUp("later/")
+	standby.eventually("the wider link", func() bool { return standby.now("").at >= widened })
 	return standby, before
+}
+
+func promotedAfterWidening(t *testing.T) (*cluster, waybill.Timestamp) {
+	standby, before := widenedStandby(t)
+	require.NoError(t, failureOf(standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})))
+	return standby, before
+}
+
+// S11.
+func TestStandbyShowsNoEmptyPastOfKeysThatItsBackupGotLate(t *testing.T) {
+	t.Parallel()
+	c, before := widenedStandby(t)
+	c.eventually("a refusal", func() bool {
+		return errors.Is(failureOf(c.db.AsOf(before).Get(t.Context(), []byte("later/gone"))), waybill.ErrNotCovered)
+	})
+	require.ErrorIs(t, endOf(c.db.Changes(t.Context(), waybill.Prefix("later/"), before, 0)), waybill.ErrNotCovered)
+	require.NoError(t, endOf(c.db.Changes(t.Context(), waybill.Prefix("always/"), before, 0)), "the other keys keep their past")
+	require.Equal(t, state{"later/kept": "v"}, c.scan(""))
 }
 
 // S11.

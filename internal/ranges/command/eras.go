@@ -28,7 +28,7 @@ const (
 	LeftWithPrimary
 	// Unmirrored lies before a promotion, for keys that the backup did not have then. A reader may have seen the primary's rows.
 	Unmirrored
-	// BeforeWidening lies before a promoted standby's backup last got more keys, for all that it got late. Those came without their past.
+	// BeforeWidening lies before a standby's backup last got more keys, for all that it got late. Those came without their past.
 	BeforeWidening
 )
 
@@ -39,6 +39,8 @@ type Use int
 const (
 	// ReadAt asks for the state at the time.
 	ReadAt Use = iota
+	// FollowTo ends a feed's period there.
+	FollowTo
 	// CutAt cuts a feed's period in two there.
 	CutAt
 	// FollowFrom asks for all that has changed since the state that a reader saw then.
@@ -52,6 +54,7 @@ const (
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Era{
 	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening},
+	FollowTo:   {WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, WhileEmpty, LeftWithPrimary},
 	FollowBare: {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, BeforeWidening},
@@ -103,7 +106,7 @@ func (s *State) absorbEras(right *State) {
 		if theirs.EmptyUntil > ours.EmptyUntil {
 			ours.EmptyUntil, ours.CompletedEarly = theirs.EmptyUntil, theirs.CompletedEarly
 		}
-		if len(ours.Mirrored) == 0 {
+		if len(ours.Mirrored) == 0 && theirs.MirroredFrom >= ours.MirroredFrom {
 			ours.Mirrored, ours.MirroredFrom, ours.Widened = theirs.Mirrored, theirs.MirroredFrom, theirs.Widened
 		}
 	}

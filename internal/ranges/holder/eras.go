@@ -2,16 +2,37 @@ package holder
 
 import (
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
+// useOfRead says what a request does with the time at which it reads.
+func useOfRead(req *wire.Request) command.Use {
+	if req.Export.GetChangesOnly() {
+		return command.FollowTo
+	}
+	return command.ReadAt
+}
+
+// useOfStart says what a feed's export does with its start.
+func useOfStart(export *wire.Export) command.Use {
+	switch {
+	case export.WithinPeriod:
+		return command.CutAt
+	case export.BareStart:
+		return command.FollowBare
+	default:
+		return command.FollowFrom
+	}
+}
+
 // remedy says what to do about a time that is refused for a use.
 func remedy(use command.Use) string {
 	switch use {
-	case command.ReadAt:
+	case command.ReadAt, command.FollowTo:
 		return "read again at a later time"
 	case command.WriteOn:
 		return "make the input again from a new snapshot"

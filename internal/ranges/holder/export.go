@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
@@ -35,13 +34,7 @@ func (h *reader) export(c *Call) Wait {
 		}
 		// A link's start is judged by the record of its parent instead.
 		if export.ChangesOnly {
-			use := command.FollowFrom
-			if export.WithinPeriod {
-				use = command.CutAt
-			} else if export.BareStart {
-				use = command.FollowBare
-			}
-			if err := checkEra(h.state, use, export.Start, req.Span()); err != nil {
+			if err := checkEra(h.state, useOfStart(export), export.Start, req.Span()); err != nil {
 				return refuse(err)
 			}
 		}

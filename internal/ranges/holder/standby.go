@@ -215,8 +215,8 @@ func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 	switch {
 	case s != nil && s.Complete >= step.Timestamp:
 		return h.stepTaken(c)
-	// A range that was recovered may have lost versions that it had taken (S7).
-	case !h.isIn(step, command.Standby_FOLLOWING) || s.Complete < step.Complete || h.state.LostUntil > s.Created:
+	// A range that was recovered may have lost versions that it had taken, unless the job has gone back for them since (S7).
+	case !h.isIn(step, command.Standby_FOLLOWING) || s.Complete < step.Complete || h.state.LostUntil > max(s.Created, step.StatusTime):
 		return h.refuseStep(step)
 	case step.Timestamp > now:
 		return waitFor(waitForClock(now, step.Timestamp))
@@ -237,10 +237,13 @@ func (h *importer) show(c *Call, _ hlc.Timestamp) verdict {
 	switch s := h.standing(step); {
 	case s == nil || s.Complete < step.Timestamp:
 		return h.refuseStep(step)
-	case s.Shown >= step.Timestamp:
-		return h.stepTaken(c)
+	case s.Shown < step.Timestamp:
+		return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.Shown = step.Timestamp })})
+	case s.MirroredFrom < step.MirroredFrom && h.recordsEras():
+		told := step.CloneVT()
+		return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.MirroredFrom, s.Widened = told.MirroredFrom, told.Widened })})
 	}
-	return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.Shown = step.Timestamp })})
+	return h.stepTaken(c)
 }
 
 // rewind refuses further versions, and then removes one page of those after the time of the promotion (S5).

@@ -93,7 +93,7 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
-		if err := checkEra(h.state, command.ReadAt, r.at, r.span); err != nil && !c.Request.Export.GetWithinPeriod() {
+		if err := checkEra(h.state, useOfRead(c.Request), r.at, r.span); err != nil && !c.Request.Export.GetWithinPeriod() {
 			return r, refuse(err)
 		}
 		if v := h.reach(c.Request, r.at, now); v.stops() {
