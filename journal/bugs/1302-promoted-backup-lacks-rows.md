@@ -16,7 +16,8 @@ Chains that `c0f6c2cb` has already taken across count as damaged from that link 
 
 **Cost.** One more field in a note of damage. Each backup and restore reads the policy once more.
 
-**Limit.** A chain of some keys, or one whose early links have become a base, has no such events. If its cluster is gone before it has left the note, nothing in the files tells.
+**Open.** A chain of some keys, or one whose early links have become a base, has no such events. If its cluster is gone before it has left the note, nothing in the files tells.
+They are those of a cluster that was backed up while empty and then got a few writes, which must restore. `TestChainOfSomeKeysThatWasTakenAcrossAPromotionIsDamagedWithoutItsCluster` is expected to fail.
 
 **Tests.** `TestChainOfAnEmptyClusterDoesNotGoOnAfterItsPromotion`, `TestChainThatAReleaseTookAcrossAPromotionIsDamaged`, `TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion`.
 `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` now runs from a backup of the empty cluster to a restore of the promoted one's.

@@ -16,8 +16,9 @@ A position from before both fails with `not_covered`. A feed that checks its pos
 | Only those count that were given up before the old disk was | A store can die long before it is given up |
 | A third voter that has its position clears the others | The position is its log's end, which may not have held the version yet |
 | Every store records each life that it has outlived | It takes a new record, and a write by all stores at each replacement. Disks that are lost close together would still be refused |
+| The old disk records its peers as soon as all its replicas are vouched for, and not 2 s later | That shortens the window, but the second disk can still die between two ranges' vouching. One of those may then really lose a write, and the feed cannot tell which it read |
 
 **What changed.** The refusal now also names the nodes whose disks are gone. The simulator excuses it only if it names two disks or more, all of machines that lost one.
 The load then resumes a nanosecond earlier, so the whole feed is still checked against the history.
 
-**Tests.** `TestPositionResumesAfterOneOldDiskAndALaterLostOne` is expected to fail. `TestLoadExcusesOnlyARefusalForDisksThatWereLost` bounds the excuse.
+**Tests.** `TestPositionResumesAfterOneOldDiskAndALaterLostOne` passes, and `TestPositionResumesAfterOneOldDiskAndAnotherLostMomentsLater` is expected to fail. `TestLoadExcusesOnlyARefusalForDisksThatWereLost` bounds the excuse.

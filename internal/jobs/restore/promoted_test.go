@@ -13,25 +13,26 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/known"
 )
 
-// B10. The link is made as release c0f6c2cb made it. It has only some keys, and so no events that would show the promotion.
-func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
-	primary := seeded(t, 1)
+const acrossURL = "s3://test/own"
+
+// takenAcross makes a link as release c0f6c2cb made it. It has only some keys, and so no events that would show the promotion.
+func takenAcross(t *testing.T) (primary, c *cluster, empty waybill.Link) {
+	primary = seeded(t, 1)
 	primary.backUp()
-	const url = "s3://test/own"
 	c, some := start(t, 1, primary.blobs), waybill.BackupOptions{Span: new(waybill.Prefix("k/"))}
-	empty, err := c.db.Backup(t.Context(), url, some)
+	empty, err := c.db.Backup(t.Context(), acrossURL, some)
 	require.NoError(t, err)
 	_, err = c.db.StartStandby(t.Context(), chainURL)
 	require.NoError(t, err)
 	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
 	require.NoError(t, err)
 
-	store := c.store(url)
+	store := c.store(acrossURL)
 	catalog, err := archive.Load(t.Context(), store)
 	require.NoError(t, err)
 	across, err := catalog.Draft(catalog[0].Last().Cluster, nil, false)
@@ -39,6 +40,25 @@ func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
 	across.Job, across.End, across.Witnessed = 7, uint64(c.now("").at), true
 	_, err = archive.Publish(t.Context(), store, across)
 	require.NoError(t, err)
+	return primary, c, empty
+}
+
+func TestChainOfSomeKeysThatWasTakenAcrossAPromotionIsDamagedWithoutItsCluster(t *testing.T) {
+	if known.Issue(t, "A chain of some keys that `c0f6c2cb` took across a promotion passes for whole", `the chain lacks the standby's rows`) {
+		return
+	}
+	_, c, _ := takenAcross(t)
+	require.Error(t, failureOf(archive.Verify(t.Context(), c.store(acrossURL))), "the chain lacks the standby's rows")
+}
+
+// B10.
+func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
+	const url = acrossURL
+	primary, c, empty := takenAcross(t)
+	store := c.store(url)
+	catalog, err := archive.Load(t.Context(), store)
+	require.NoError(t, err)
+	across := catalog[0].Last()
 
 	_, err = c.db.Restore(t.Context(), url, waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("~")})
 	require.ErrorIs(t, err, waybill.ErrDamaged)
@@ -54,7 +74,7 @@ func TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion(t *testing.T) {
 
 	// That release may have begun several chains since.
 	for range 2 {
-		require.NoError(t, store.Delete(t.Context(), chain.Link{Manifest: across}.FlawName()))
+		require.NoError(t, store.Delete(t.Context(), across.FlawName()))
 		_, err = c.db.Backup(t.Context(), url, waybill.BackupOptions{Full: true})
 		require.NoError(t, err)
 	}

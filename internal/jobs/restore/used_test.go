@@ -8,6 +8,9 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // X6
@@ -102,4 +105,26 @@ func TestRestoreThatGoesOnFromAnExpiredChainRefusesItsUsedIDs(t *testing.T) {
 	_, err = c.db.Exec(t.Context(), pay("first"))
 	require.ErrorIs(t, err, waybill.ErrTooOld, "the repeat has applied")
 	require.Equal(t, state{"paid": "100"}, c.scan(""))
+}
+
+func TestCancelledRestoreRefusesNoIDs(t *testing.T) {
+	t.Parallel()
+	if known.Issue(t, "A cancelled restore of some keys still refuses its backup's own IDs", `the repeat is refused`) {
+		return
+	}
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	lost, c := start(t, 1, blobs), start(t, 1, blobs)
+	lost.exec(pay("first"))
+	require.NoError(t, failureOf(lost.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: new(waybill.Prefix("p"))})))
+	reading := c.gate(1, func(call blobtest.Call) bool {
+		for _, err := range c.KV(0).Scan(t.Context(), keys.Txns, kv.ScanOptions{}) {
+			return err == nil && call.Op == blobtest.OpGetRange
+		}
+		return false
+	})
+	id, err := c.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest})
+	require.NoError(t, err)
+	reading.await(t)
+	c.cancel(id)
+	require.NoError(t, failureOf(c.db.Exec(t.Context(), pay("first"))), "the repeat is refused")
 }
