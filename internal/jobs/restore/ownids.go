@@ -70,6 +70,15 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 	return at
 }
 
+// mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
+// history that it has lost, but only if its nodes have started since.
+func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error) {
+	if plan.Cluster != r.DB.Router().Node().Cluster {
+		return true, nil
+	}
+	return r.Protocol.StartedAfter(ctx, plan.AsOf)
+}
+
 // admitUnknown tells the cluster up to when own IDs may have outcomes that it will not get (X7).
 func (r *run) admitUnknown(ctx context.Context, plan *chainpb.Plan) error {
 	if r.req.DryRun {
@@ -77,8 +86,8 @@ func (r *run) admitUnknown(ctx context.Context, plan *chainpb.Plan) error {
 	}
 	until, router := min(plan.OwnIdsFrom, plan.AsOf), r.DB.Router()
 	if !r.restoresOwnIDs() {
-		if plan.Cluster == router.Node().Cluster {
-			return nil // The cluster still has its own outcomes.
+		if foreign, err := r.mayBeForeign(ctx, plan); err != nil || !foreign {
+			return err
 		}
 		until = plan.AsOf
 	}

@@ -24,7 +24,11 @@ func (r *run) reserveLive(ctx context.Context, plan *chainpb.Plan) error {
 	if r.req.DryRun {
 		return nil
 	}
-	return r.Protocol.ReserveLive(ctx, r.handle.ID(), r.target(), plan.Cluster != r.DB.Router().Node().Cluster)
+	foreign, err := r.mayBeForeign(ctx, plan)
+	if err != nil {
+		return err
+	}
+	return r.Protocol.ReserveLive(ctx, r.handle.ID(), r.target(), foreign)
 }
 
 // stageDeletions does nothing once the commit may have begun, since the ranges then take no more rows.

@@ -3,6 +3,7 @@ package restore_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -127,4 +128,18 @@ func TestCancelledRestoreRefusesNoIDs(t *testing.T) {
 	reading.await(t)
 	c.cancel(id)
 	require.NoError(t, failureOf(c.db.Exec(t.Context(), pay("first"))), "the repeat is refused")
+}
+
+// X7
+func TestRestoreOfLostHistoryDeniesNoCommitThatItBrings(t *testing.T) {
+	t.Parallel()
+	c, some := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open)), new(waybill.Prefix("p"))
+	saved := c.coldCopy()
+	lost := c.exec(waybill.NewTxn().Put([]byte("p"), nil))
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: some})))
+	c.putBack(saved)
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
+
+	assert.ErrorIs(t, failureOf(c.db.TxnStatus(t.Context(), lost.ID)), waybill.ErrTooOld)
+	assert.Equal(t, waybill.TxnUnknown, c.status("one that a link of the last release would lack").State)
 }
