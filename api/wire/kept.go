@@ -1,10 +1,23 @@
 package wire
 
-// KeptRows returns what to store with the commit's outcome, given the rows of its own part.
-func (c *Commit) KeptRows(own []*Row) []*Row {
-	if c.Id.Born == 0 || len(c.Digest) == 0 {
-		return c.Results
+import "slices"
+
+// maxOutlinedValue keeps an outcome about as small as its request. A large value that many commits get would fill the disks.
+const maxOutlinedValue = 256
+
+// Outline returns what to store with the outcome under a generated ID, given the rows of the commit's own part.
+func (c *Commit) Outline(own []*Row) []byte {
+	outline := Outline{Rows: slices.Clone(c.allRows(own))}
+	for i, row := range outline.Rows {
+		if len(row.Value) > maxOutlinedValue {
+			outline.Rows[i], outline.Withheld = &Row{Timestamp: row.Timestamp}, append(outline.Withheld, uint32(i))
+		}
 	}
+	encoded, _ := outline.MarshalVT() // It has no field that can fail.
+	return encoded
+}
+
+func (c *Commit) allRows(own []*Row) []*Row {
 	if c.Attempt == nil {
 		return own
 	}

@@ -181,7 +181,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Stage is how far an import has come in one range.
@@ -240,7 +240,7 @@ func (x ImportStep_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Stage.Descriptor instead.
 func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 1}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits. A deletion heeds only PURGE.
@@ -305,7 +305,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25, 2}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 2}
 }
 
 type MergeStep_Step int32
@@ -371,7 +371,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -2700,7 +2700,7 @@ type Settle struct {
 	Began uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
 	// With an attempt, and without bar: bar it only if it began under an earlier lease, whose node coordinates it.
 	BarOrphan bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
-	// That of the commit. The answer then has the rows that were stored with the outcome.
+	// That of the commit. The answer's block then is the Outline that was stored with the outcome.
 	Digest []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a caller's own ID: as in its Commit and its Txn.
 	SharedAnchor  []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
@@ -2795,6 +2795,60 @@ func (x *Settle) GetAuthor() []byte {
 	return nil
 }
 
+// Outline is what a commit under a generated ID has got and counted, but for large values.
+type Outline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The places of the rows that lack their values.
+	Withheld      []uint32 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_api_wire_request_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Outline) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Outline) GetWithheld() []uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
 // Export reads a page of the versions in (start, end], and counts as a read at end.
 // An import's rows count only once it has committed, and come with its tag and its commit timestamp.
 type Export struct {
@@ -2826,7 +2880,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2892,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2905,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -2953,7 +3007,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3019,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3032,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -3076,7 +3130,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3142,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3155,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -3235,7 +3289,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3301,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3314,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -3300,7 +3354,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3366,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3379,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -3362,7 +3416,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3428,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3441,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -3417,7 +3471,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3483,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3496,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -3475,7 +3529,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3541,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3554,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -3521,7 +3575,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3587,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3600,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -3599,7 +3653,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3665,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3678,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -3664,7 +3718,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3730,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3743,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -3726,7 +3780,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3792,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3805,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Forfeit) GetAfter() uint64 {
@@ -4008,7 +4062,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12#\n" +
 	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x16\n" +
-	"\x06author\x18\x1f \x01(\fR\x06author\"\xc1\x02\n" +
+	"\x06author\x18\x1f \x01(\fR\x06author\"L\n" +
+	"\aOutline\x12%\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.waybill.wire.RowR\x04rows\x12\x1a\n" +
+	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\xc1\x02\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -4155,7 +4212,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -4185,23 +4242,24 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Resolve)(nil),            // 25: waybill.wire.Resolve
 	(*Finish)(nil),             // 26: waybill.wire.Finish
 	(*Settle)(nil),             // 27: waybill.wire.Settle
-	(*Export)(nil),             // 28: waybill.wire.Export
-	(*Witness)(nil),            // 29: waybill.wire.Witness
-	(*ImportStep)(nil),         // 30: waybill.wire.ImportStep
-	(*Offer)(nil),              // 31: waybill.wire.Offer
-	(*Split)(nil),              // 32: waybill.wire.Split
-	(*TransferLease)(nil),      // 33: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 34: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 35: waybill.wire.Describe
-	(*MergeStep)(nil),          // 36: waybill.wire.MergeStep
-	(*Collect)(nil),            // 37: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 38: waybill.wire.OwnIDs
-	(*Forfeit)(nil),            // 39: waybill.wire.Forfeit
-	(*api.Error)(nil),          // 40: waybill.v1.Error
-	(*Route)(nil),              // 41: waybill.wire.Route
-	(*Reached)(nil),            // 42: waybill.wire.Reached
-	(*Span)(nil),               // 43: waybill.wire.Span
-	(*Descriptor)(nil),         // 44: waybill.wire.Descriptor
+	(*Outline)(nil),            // 28: waybill.wire.Outline
+	(*Export)(nil),             // 29: waybill.wire.Export
+	(*Witness)(nil),            // 30: waybill.wire.Witness
+	(*ImportStep)(nil),         // 31: waybill.wire.ImportStep
+	(*Offer)(nil),              // 32: waybill.wire.Offer
+	(*Split)(nil),              // 33: waybill.wire.Split
+	(*TransferLease)(nil),      // 34: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 35: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 36: waybill.wire.Describe
+	(*MergeStep)(nil),          // 37: waybill.wire.MergeStep
+	(*Collect)(nil),            // 38: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 39: waybill.wire.OwnIDs
+	(*Forfeit)(nil),            // 40: waybill.wire.Forfeit
+	(*api.Error)(nil),          // 41: waybill.v1.Error
+	(*Route)(nil),              // 42: waybill.wire.Route
+	(*Reached)(nil),            // 43: waybill.wire.Reached
+	(*Span)(nil),               // 44: waybill.wire.Span
+	(*Descriptor)(nil),         // 45: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -4216,28 +4274,28 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	24, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
 	25, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
 	26, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	28, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	30, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	32, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	33, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	34, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	35, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	36, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	37, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	38, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	29, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	40, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	41, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	29, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	31, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	33, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	34, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	35, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	36, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	37, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	38, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	39, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	30, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	41, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	42, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
 	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	42, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	43, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
 	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	43, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	44, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
 	20, // 28: waybill.wire.Response.source:type_name -> waybill.wire.Source
 	11, // 29: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
 	10, // 30: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
 	11, // 31: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
 	11, // 32: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	43, // 33: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	44, // 33: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
 	19, // 34: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
 	21, // 35: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
 	11, // 36: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
@@ -4254,19 +4312,20 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	22, // 47: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
 	17, // 48: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
 	22, // 49: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	1,  // 50: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 51: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	31, // 52: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	43, // 53: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	43, // 54: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
-	4,  // 55: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	44, // 56: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	39, // 57: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	8,  // 50: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
+	1,  // 51: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 52: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	32, // 53: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	44, // 54: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	44, // 55: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	4,  // 56: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	45, // 57: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	40, // 58: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -4282,7 +4341,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

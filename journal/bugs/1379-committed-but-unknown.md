@@ -11,4 +11,4 @@ Across ranges, the coordinator sends the other parts' rows and the places of the
 
 **Tests.** `TestLostResultsOutliveTheHistory`.
 
-**Cost.** If `history` is under an hour ([1814](1814-gets-filled-the-disk.md)), a one-shot that writes, and has gets or adds, stores its results once more, and they stay for an hour.
+**Cost.** If `history` is under an hour ([1814](1814-gets-filled-the-disk.md)), a one-shot that writes, and has gets or adds, stores its small results once more, and they stay for an hour.

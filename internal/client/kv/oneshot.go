@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
@@ -152,21 +151,4 @@ func (db *DB) results(ctx context.Context, id string, c *wire.Commit, resp *wire
 	}
 	n := len(txn.Gets)
 	return &api.TxnResponse{Id: id, Timestamp: resp.Timestamp, Gets: public[:n:n], Counters: public[n:]}, nil
-}
-
-// recoverRows gets the results of a commit whose reply was lost, and whose ID was generated. Those that are not stored
-// with its outcome come from history: the gets just below its timestamp, and the counters at it.
-func (db *DB) recoverRows(ctx context.Context, c *wire.Commit, named [][]byte, committed hlc.Timestamp) ([]*wire.Row, error) {
-	resultsRecovered.Hit()
-	kept, err := db.router.Do(ctx, &wire.Request{Key: c.Id.Anchor, Settle: &wire.Settle{Id: c.Id, Digest: c.Digest}})
-	if err == nil && len(kept.Rows) == len(named) {
-		return kept.Rows, nil
-	}
-	gets := len(c.Txn.Gets)
-	before, _, err := db.readAll(ctx, named[:gets], committed-1, true)
-	if err != nil {
-		return nil, err
-	}
-	after, _, err := db.readAll(ctx, named[gets:], committed, true)
-	return append(before, after...), err
 }

@@ -2,25 +2,30 @@ package kv_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // Bug 1379.
-func TestLostResultsOutliveTheHistory(t *testing.T) {
+func TestLostResultsOutliveTheHistory(t *testing.T) { requireLostResults(t, "a") }
+
+func TestLostResultsOutliveTheHistoryOfALargeValue(t *testing.T) {
+	if !known.Issue(t, "A one-shot that has committed can fail with `outcome_unknown` if `history` is under an hour", "its results could not be read back") {
+		requireLostResults(t, "c")
+	}
+}
+
+// requireLostResults changes one of the keys that were got, among others, before the caller hears of its commit.
+func requireLostResults(t *testing.T, changed string) {
 	for name, splits := range map[string][]string{"one range": nil, "several": {"h", "p"}} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, 1, splits)
@@ -46,7 +51,7 @@ func TestLostResultsOutliveTheHistory(t *testing.T) {
 			})
 			f.awaitValue("n", "1")
 			f.awaitValue("b", "2")
-			collect := &wire.Collect{Oldest: uint64(f.put("a", "", "n", "7", "z", ""))}
+			collect := &wire.Collect{Oldest: uint64(f.put(changed, "", "n", "7", "z", ""))}
 			for _, key := range [][]byte{a, n, z} {
 				at, err := f.cluster.KV(0).Router().Locate(f.ctx, keys.User(key), false)
 				require.NoError(t, err)
@@ -69,20 +74,6 @@ func (f *fixture) shortenHistory() {
 	require.NoError(f.t, err)
 }
 
-// fillable is a disk of 1 GiB that can be made to count as full.
-type fillable struct {
-	vfs.FS
-	full *atomic.Bool
-}
-
-func (d fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	free := uint64(900 << 20)
-	if d.full.Load() {
-		free = 100 << 20
-	}
-	return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - free, AvailBytes: free}, nil
-}
-
 func (f *fixture) bytesUnder(path string) (bytes int64) {
 	disk := f.cluster.Disk(0)
 	info, err := disk.Stat(path)
@@ -100,8 +91,7 @@ func (f *fixture) bytesUnder(path string) (bytes int64) {
 }
 
 func TestGetsOfOneShotsFillNoDisk(t *testing.T) {
-	var full atomic.Bool
-	f := start(t, 1, nil, func(cfg *server.Config) { cfg.FS = fillable{cfg.FS, &full} })
+	f := start(t, 1, nil)
 	large := make([]byte, waybill.MaxValueBytes)
 	_, _ = rand.Read(large) // It never fails.
 	f.put("large", string(large))
@@ -117,10 +107,5 @@ func TestGetsOfOneShotsFillNoDisk(t *testing.T) {
 	requireNoGrowth()
 
 	f.shortenHistory()
-	full.Store(true)
-	require.Eventually(t, func() bool {
-		_, err := f.Put(f.ctx, []byte("other"), nil)
-		return errors.Is(err, waybill.ErrDiskFull)
-	}, patience, 10*time.Millisecond)
 	requireNoGrowth()
 }

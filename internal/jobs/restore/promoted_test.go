@@ -44,7 +44,7 @@ func takenAcross(t *testing.T) (primary, c *cluster, empty waybill.Link) {
 }
 
 func TestChainOfSomeKeysThatWasTakenAcrossAPromotionIsDamagedWithoutItsCluster(t *testing.T) {
-	if known.Issue(t, "A chain of some keys that `c0f6c2cb` took across a promotion passes for whole", `the chain lacks the standby's rows`) {
+	if known.Issue(t, "A chain of some keys that the release of protocol 5 took across a promotion passes for whole", `the chain lacks the standby's rows`) {
 		return
 	}
 	_, c, _ := takenAcross(t)

@@ -90,8 +90,10 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		outcome := &command.Outcome{Timestamp: ts, Digest: req.Digest}
 		switch {
 		case err == nil:
-			if h.keepsRows(req, e.noRoom) {
-				outcome.Results = req.KeptRows(results)
+			if req.Id.Born == 0 {
+				outcome.Results = req.Results
+			} else if len(req.Digest) > 0 && h.env.ShortHistory != nil && h.env.ShortHistory() {
+				outcome.Outline = req.Outline(results)
 			}
 			cmd := &command.Command{Timestamp: ts, Writes: plan.Writes, Author: req.Txn.Author, Records: []*command.Record{command.OutcomeRecord(req.Id).With(outcome)}}
 			if req.Attempt != nil {
@@ -231,14 +233,8 @@ func (h *committer) findOrBar(c *Call) verdict {
 		}
 		resp := &wire.Response{Timestamp: outcome.Timestamp}
 		if len(req.Digest) > 0 && req.Id.Born != 0 && bytes.Equal(req.Digest, outcome.Digest) {
-			resp.Rows = outcome.Results
+			resp.Block = outcome.Outline
 		}
 		return respond(resp)
 	})
-}
-
-// keepsRows reports whether a commit's results are stored with its outcome. Under a generated ID they can be read from history,
-// and one that only deletes must take no room from a full disk.
-func (h *committer) keepsRows(req *wire.Commit, noRoom error) bool {
-	return req.Id.Born == 0 || len(req.Digest) > 0 && noRoom == nil && h.env.ShortHistory != nil && h.env.ShortHistory()
 }
