@@ -306,7 +306,9 @@ type SupportRequest struct {
 	Members uint32  `protobuf:"varint,13,opt,name=members,proto3" json:"members,omitempty"`
 	Vitals  *Vitals `protobuf:"bytes,20,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	// What is left of the promise that the requester made at a clean stop (R16).
-	Promise       *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
+	Promise *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
+	// The requester knows that no recovery has given it up (R6).
+	Unbroken      bool `protobuf:"varint,22,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *SupportRequest) GetPromise() *Promise {
 		return x.Promise
 	}
 	return nil
+}
+
+func (x *SupportRequest) GetUnbroken() bool {
+	if x != nil {
+		return x.Unbroken
+	}
+	return false
 }
 
 // Vitals is what a store tells its peers, so that each can judge whether it is slow itself. Times are in nanoseconds.
@@ -751,6 +760,8 @@ type LivenessNote struct {
 	Duties []*Seal `protobuf:"bytes,13,rep,name=duties,proto3" json:"duties,omitempty"`
 	// What is left of the promise that was made at a clean stop (R16).
 	Promise *Promise `protobuf:"bytes,14,opt,name=promise,proto3" json:"promise,omitempty"`
+	// The replicas that the store had when it named the voucher, by range.
+	Replicas map[uint64]*StoppedReplica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// When the earlier incarnations ran, and when this one began.
 	Uptimes       []*Uptime `protobuf:"bytes,30,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
 	Began         uint64    `protobuf:"fixed64,31,opt,name=began,proto3" json:"began,omitempty"`
@@ -868,6 +879,13 @@ func (x *LivenessNote) GetDuties() []*Seal {
 func (x *LivenessNote) GetPromise() *Promise {
 	if x != nil {
 		return x.Promise
+	}
+	return nil
+}
+
+func (x *LivenessNote) GetReplicas() map[uint64]*StoppedReplica {
+	if x != nil {
+		return x.Replicas
 	}
 	return nil
 }
@@ -1000,6 +1018,52 @@ func (x *PeerPosition) GetPosition() uint64 {
 	return 0
 }
 
+// StoppedReplica is a replica as of a clean stop.
+type StoppedReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores of the range's other voters. Together they can stand in for the voucher.
+	Peers         []uint32 `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoppedReplica) Reset() {
+	*x = StoppedReplica{}
+	mi := &file_api_wire_liveness_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoppedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoppedReplica) ProtoMessage() {}
+
+func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_liveness_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
+func (*StoppedReplica) Descriptor() ([]byte, []int) {
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoppedReplica) GetPeers() []uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 var File_api_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_api_wire_liveness_proto_rawDesc = "" +
@@ -1019,7 +1083,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xae\x03\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xca\x03\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -1033,7 +1097,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
-	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromiseJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12\x1a\n" +
+	"\bunbroken\x18\x16 \x01(\bR\bunbrokenJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\v\"\xdc\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
@@ -1058,7 +1123,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xfa\x03\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9b\x05\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -1072,9 +1137,13 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\astopped\x18\v \x01(\x06R\astopped\x12\x16\n" +
 	"\x06absent\x18\f \x03(\rR\x06absent\x12*\n" +
 	"\x06duties\x18\r \x03(\v2\x12.waybill.wire.SealR\x06duties\x12/\n" +
-	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12.\n" +
+	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12D\n" +
+	"\breplicas\x18\x0f \x03(\v2(.waybill.wire.LivenessNote.ReplicasEntryR\breplicas\x12.\n" +
 	"\auptimes\x18\x1e \x03(\v2\x14.waybill.wire.UptimeR\auptimes\x12\x14\n" +
-	"\x05began\x18\x1f \x01(\x06R\x05beganJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Y\n" +
+	"\x05began\x18\x1f \x01(\x06R\x05began\x1aY\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.waybill.wire.StoppedReplicaR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"Y\n" +
 	"\x06Uptime\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\"%\n" +
@@ -1086,7 +1155,9 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition2L\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"&\n" +
+	"\x0eStoppedReplica\x12\x14\n" +
+	"\x05peers\x18\x01 \x03(\rR\x05peers2L\n" +
 	"\x06Clocks\x12B\n" +
 	"\x04Read\x12\x1e.waybill.wire.ReadClockRequest\x1a\x1a.waybill.wire.ClockReadingB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -1103,7 +1174,7 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_wire_liveness_proto_goTypes = []any{
 	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
 	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
@@ -1117,8 +1188,10 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*LivenessNote)(nil),     // 9: waybill.wire.LivenessNote
 	(*Uptime)(nil),           // 10: waybill.wire.Uptime
 	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
-	(*Promise)(nil),          // 12: waybill.wire.Promise
-	(*Seal)(nil),             // 13: waybill.wire.Seal
+	(*StoppedReplica)(nil),   // 12: waybill.wire.StoppedReplica
+	nil,                      // 13: waybill.wire.LivenessNote.ReplicasEntry
+	(*Promise)(nil),          // 14: waybill.wire.Promise
+	(*Seal)(nil),             // 15: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	4,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
@@ -1126,20 +1199,22 @@ var file_api_wire_liveness_proto_depIdxs = []int32{
 	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
 	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
 	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	12, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	14, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
 	8,  // 6: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
 	7,  // 7: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
 	11, // 8: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	13, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	12, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	10, // 11: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
-	1,  // 12: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	2,  // 13: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	14, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	13, // 11: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	10, // 12: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
+	12, // 13: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	1,  // 14: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	2,  // 15: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1154,7 +1229,7 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,7 @@ A and B acknowledge a write and crash, and A starts from the copy. Both A's disk
 | The longest log is on a replica that takes itself for a learner | Requests for votes name the last applied entry, as refusals do |
 | A stale descriptor lists a node that was since decommissioned, and the other two elect without it | Only a replaced or abandoned store is excused |
 | A disk is copied after its voucher has answered, but before that is noted | The voucher speaks only for the run that directly follows the stop. The duty to ask it lasts until it has answered |
-| A stop names a voucher for each range, and a holder vouches without it after a change of replicas | One voucher for the whole store, before which no replica does anything |
+| A stop names a voucher for each range, and a holder vouches without it after a change of replicas | One voucher for the whole store. Only all of the peers that a replica had at the stop [can stand in for it](../bugs/1400-missing-voucher-stops-ranges.md) |
 | `6de72b7` takes a vote in doubt for a sure one | It is given none. In a range with such a replica, the checks of all the others vouch, so 4 and 10 remain until the upgrade is done |
 
 ## Going on without a node

@@ -70,6 +70,21 @@ var leaseBugs = []bug{
 		"./internal/ranges/liveness", "TestWhoVouchesForARestart",
 	},
 	{
+		"R6", "one of a range's peers stands in for the voucher",
+		[]edit{{"internal/ranges/liveness/stopped.go", "slices.ContainsFunc(peers, t.YetToCheck)", "slices.ContainsFunc(peers[:1], t.YetToCheck)"}},
+		storeTests, "TestOnlyAllOfARangesPeersStandInForTheVoucher",
+	},
+	{
+		"R6", "the voucher alone resumes a replica",
+		[]edit{{"internal/ranges/liveness/stopped.go", "len(stopped.Peers) == 0 ||", "true ||"}},
+		storeTests, "TestVoucherAloneResumesNoReplica",
+	},
+	{
+		"R6", "search: a store goes on without its voucher",
+		[]edit{{"internal/ranges/liveness/stopped.go", "return t.Voucher() != 0 &&", "return false &&"}},
+		atDepthTwo, oldDiskSearch + "well/^cut/^stop/gradual",
+	},
+	{
 		"R6", "a replica that nobody vouches for acknowledges entries",
 		[]edit{{"internal/ranges/replica/follow.go", "		return r.follows(m.Term)\n", "		return true\n"}},
 		storeTests, "TestUnvouchedReplicaAcknowledgesNothing",

@@ -14,6 +14,8 @@ type Departure struct {
 	// The next run may so be out of doubt with no holder's word, and needs Duties (R15).
 	Voucher wire.StoreID
 	Duties  []*wire.Seal
+	// Replicas has each range's, for the voucher.
+	Replicas map[uint64]*wire.StoppedReplica
 	// Promise, unless nil, replaces the store's own (R16).
 	Promise *wire.Promise
 }
@@ -28,7 +30,7 @@ func (m *machine) depart(d Departure) {
 	}
 	n := m.promises()
 	if d.Voucher != 0 {
-		n.Voucher, n.Stopped, n.Duties = d.Voucher, m.incarnation, d.Duties
+		n.Voucher, n.Stopped, n.Duties, n.Replicas = d.Voucher, m.incarnation, d.Duties, d.Replicas
 	}
 	if d.Promise != nil {
 		n.Promise = d.Promise

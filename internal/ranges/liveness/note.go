@@ -85,7 +85,12 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	}
 	if promises.Voucher != 0 {
 		m.vouching = vouching{voucher: m.peer(promises.Voucher), named: promises.Stopped == identity.Incarnation, duties: promises.Duties}
-		m.vouching.run = m.vouching.voucher.seen.echo().GetIncarnation()
+		m.vouching.replicas, m.vouching.atStop = promises.Replicas, map[wire.StoreID]uint64{}
+	}
+	if m.vouching.named {
+		for _, k := range promises.Peers {
+			m.vouching.atStop[k.Store] = k.Incarnation
+		}
 	}
 	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage, Uptimes: m.uptimes.earlier})
 	return m, nil
@@ -112,6 +117,9 @@ func (m *machine) flush(now instant) {
 func (m *machine) promises() *wire.LivenessNote {
 	kept := m.time.Kept()
 	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise, Began: m.uptimes.began}
+	if n.Voucher != 0 {
+		n.Replicas = m.vouching.replicas
+	}
 	for _, p := range m.peers {
 		if p.seen != nil {
 			n.Peers = append(n.Peers, &wire.PeerPosition{Store: p.id, Incarnation: p.seen.incarnation, Position: p.seen.position.Load()})

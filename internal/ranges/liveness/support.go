@@ -44,7 +44,7 @@ func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WriteTime = int64(m.vitals.writeTime)
-	r.Vitals, r.Promise = m.vitals.told, m.self.promise
+	r.Vitals, r.Promise, r.Unbroken = m.vitals.told, m.self.promise, m.vouching.unbroken
 	own := m.time.OwnReading(now.clocks())
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).

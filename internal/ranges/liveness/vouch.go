@@ -13,7 +13,8 @@ import (
 // Every run from that disk which could have forgotten something is then known to the voucher. If the voucher passes
 // the very next run, there was no other.
 //
-// That counts only if the voucher has stayed up. A recovery stops every node, so the silent peer has then not gone on without them.
+// That counts only once the run knows that the silent peer was not recovered without them. A recovery stops every node, so it takes a
+// peer that has stayed up since the stop, or the checks of all peers, or the word of one that knows it in any of these ways.
 
 // rollTime is how long a store that is about to stop waits to hear from its peers, and lateRollTime how long for those that are only slow.
 const rollTime, lateRollTime = Tick, Period
@@ -24,10 +25,14 @@ var probeResumed = probe.New("restart_vouched_for_by_voucher")
 type vouching struct {
 	// voucher has yet to check this incarnation. It may be nil.
 	voucher *peer
-	// named says that the last run named the voucher, and resumed that the voucher has since passed this one.
-	named, resumed bool
-	// run is the voucher's incarnation when it was named.
-	run uint64
+	// named says that the last run named the voucher, and passed that the voucher has since passed this one.
+	named, passed bool
+	// unbroken says that no recovery has given this store up, and resumed that it is passed as well.
+	unbroken, resumed bool
+	// replicas has what that stop said of each range. It never changes.
+	replicas map[uint64]*wire.StoppedReplica
+	// atStop has the peers' incarnations at the stop, if named.
+	atStop map[wire.StoreID]uint64
 	// duties are the seals that bound that run.
 	duties []*wire.Seal
 	fate   func(wire.StoreID) Fate
@@ -55,12 +60,15 @@ func (v *vouching) voucherID() wire.StoreID {
 
 // passedBy takes note of a peer that has checked and stored this incarnation.
 func (m *machine) passedBy(p *peer) {
-	if v := &m.vouching; p == v.voucher {
-		v.resumed = v.named && p.seen.incarnation == v.run
-		if v.resumed {
-			probeResumed.Hit()
-		}
-		v.voucher, m.out.changed = nil, true
+	v := &m.vouching
+	if p == v.voucher {
+		v.voucher, v.passed, m.out.changed = nil, v.named, true
+	}
+	v.unbroken = v.unbroken || p.seen.incarnation == v.atStop[p.id] || p.session.request.GetUnbroken() ||
+		p.wanted && !slices.ContainsFunc(m.peers, func(q *peer) bool { return q.wanted && !q.lost && !q.session.answered })
+	if v.passed && v.unbroken && !v.resumed {
+		probeResumed.Hit()
+		v.resumed, m.out.changed = true, true
 	}
 }
 
@@ -147,10 +155,10 @@ func (t *Table) CallRoll() (present []wire.StoreID, voucher wire.StoreID) {
 	}
 }
 
-// Voucher returns the store that must check this one before any replica here takes part in its range, or zero.
+// Voucher returns the store that must check this one before all its replicas take part in their ranges, or zero.
 func (t *Table) Voucher() wire.StoreID { return t.voucher.Load() }
 
-// Resumed reports whether the disk is known to be just as the last run left it, with all its replicas vouched for.
+// Resumed reports whether the voucher has found the disk just as the last run left it.
 func (t *Table) Resumed() bool { return t.resumed.Load() }
 
 // Inquiring reports whether the node has yet to ask all those that could know of more voters than its disk does.

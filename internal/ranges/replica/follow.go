@@ -85,7 +85,7 @@ func (e *election) giveWay(now, least time.Duration) {
 
 // mayVote reports whether the store has outlived whatever it promised before a restart (L3), and waits for no voucher (R6).
 func (r *Replica) mayVote() bool {
-	return (r.newborn || r.env.Liveness.Settled()) && r.env.Liveness.Voucher() == 0
+	return (r.newborn || r.env.Liveness.Settled()) && !r.awaitsVoucher()
 }
 
 // admits decides whether Raft may see a message. This is where backing keeps a lease safe (L2).

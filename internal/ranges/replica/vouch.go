@@ -35,6 +35,8 @@ type trust struct {
 	term uint64
 	// inherited says that the replica was on the disk when the store started.
 	inherited bool
+	// parent is what the last stop said of the range that this one has split off, or nil.
+	parent *wire.StoppedReplica
 }
 
 // Inherit says that the replica was on the disk when the store started. It must be called before the replica's loop has it.
@@ -74,7 +76,7 @@ func (r *Replica) sure() bool {
 	if r.Vouched() {
 		return true
 	}
-	if r.trust.inherited && r.env.Liveness.Resumed() {
+	if r.trust.inherited && r.env.Liveness.Resumes(r.stopped()) {
 		r.vouch(0)
 	}
 	return r.Vouched()
@@ -82,8 +84,7 @@ func (r *Replica) sure() bool {
 
 // unchecked reports whether another replica's store has yet to check this one's disk (R4), and still could.
 func (r *Replica) unchecked(other *wire.Replica) bool {
-	peer := r.env.Liveness.Peer(other.Store)
-	return other.Store != r.env.Store && !peer.Checked() && !peer.Lost()
+	return r.env.Liveness.YetToCheck(other.Store)
 }
 
 // follows reports whether the replica may acknowledge and back the leader of a term.
@@ -107,7 +108,7 @@ func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.D
 // heedVoucher acts on what vouchIn put in a claim.
 func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 	switch {
-	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.env.Liveness.Voucher() != 0 || r.sure():
+	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.awaitsVoucher() || r.sure():
 	case claim.Doubtful:
 		followedInDoubt.Hit()
 		r.trust.term = max(r.trust.term, claim.Term)
@@ -122,6 +123,7 @@ func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 
 // bequeath passes what is known of this replica on to that of a range which has just split off.
 func (r *Replica) bequeath(right *Replica) {
+	right.trust.parent = r.stopped()
 	if right.trust.inherited = r.trust.inherited; r.sure() && r.machine.Progress.Index > r.trust.since {
 		right.vouch(0)
 	}

@@ -66,9 +66,6 @@ func TestStoreThatMissedSplitsIsSoonOutOfDoubt(t *testing.T) {
 
 // Stores 1 and 2 name store 4 as their voucher. It has no replica of "k".
 func TestRangeServesAfterAShutdownOnceItsOwnStoresAreBack(t *testing.T) {
-	if known.Issue(t, "After nodes are stopped one by one, a missing node can stop ranges that have no replica on it", `no store served key:"\\x04k"\s+get`) {
-		return
-	}
 	Run(t, 4, func(c *Cluster) {
 		c.Must(Put("k", "acknowledged"))
 		c.Split("m")

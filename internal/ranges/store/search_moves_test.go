@@ -120,20 +120,23 @@ func moves(w whereabouts) []move {
 
 // orders returns what the holder of "k" can be asked to do. It may refuse.
 func orders(w whereabouts) (all []move) {
-	order := func(name string, request func(generation uint64) *wire.Request) {
+	order := func(name string, request func(d *wire.Descriptor) *wire.Request) {
 		all = append(all, move{name, ordered, w, func(s *stage) {
-			if d := s.describe("k", failoverTime); d != nil {
-				_, _ = s.DoWithin(time.Second, request(d.Generation))
+			if d := s.describe("k", failoverTime); d != nil && request(d) != nil {
+				_, _ = s.DoWithin(time.Second, request(d))
 			}
 		}})
 	}
 	change := func(name string, add, remove wire.StoreID) {
-		order(name, func(generation uint64) *wire.Request {
-			return &wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: add, Remove: remove, Generation: generation}}
+		order(name, func(d *wire.Descriptor) *wire.Request {
+			if d.ReplicaOn(add) != nil {
+				return nil // It would leave two voters, which one old disk stops.
+			}
+			return &wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: add, Remove: remove, Generation: d.Generation}}
 		})
 	}
-	order("split", func(generation uint64) *wire.Request {
-		return &wire.Request{Key: Key("m"), Split: &wire.Split{Range: 1000, Generation: generation}}
+	order("split", func(d *wire.Descriptor) *wire.Request {
+		return &wire.Request{Key: Key("m"), Split: &wire.Split{Range: 1000, Generation: d.Generation}}
 	})
 	if w[4] == unused {
 		change("add 2", 2, 0)
@@ -142,7 +145,7 @@ func orders(w whereabouts) (all []move) {
 		change("4 replaces 3", 4, 3)
 	}
 	for _, id := range w.with(unused, 4).at(inTouch) {
-		order(fmt.Sprint("hand off to ", id), func(uint64) *wire.Request { return handOffTo(id) })
+		order(fmt.Sprint("hand off to ", id), func(*wire.Descriptor) *wire.Request { return handOffTo(id) })
 	}
 	return all
 }

@@ -24,13 +24,19 @@ func (s *Store) Stop(drained bool, detach func()) {
 	if drained {
 		s.releaseLeases()
 	}
-	if slices.ContainsFunc(s.index.all(), func(r *replica.Replica) bool { return !r.Current() }) {
-		voucher = 0
+	replicas := map[uint64]*wire.StoppedReplica{}
+	for _, r := range s.index.all() {
+		stopped := r.AtStop()
+		if stopped == nil || s.cfg.Liveness.Voucher() != 0 { // The last one is awaited until it answers.
+			voucher = 0
+			break
+		}
+		replicas[r.Route().Range.Id] = stopped
 	}
 	if voucher == 0 && parting.Promise == nil {
 		return
 	}
-	if s.cfg.Liveness.Depart(liveness.Departure{Voucher: voucher, Duties: s.env.Seals.Duties(), Promise: parting.Promise}) {
+	if s.cfg.Liveness.Depart(liveness.Departure{Voucher: voucher, Replicas: replicas, Duties: s.env.Seals.Duties(), Promise: parting.Promise}) {
 		s.env.Seals.SayFarewell(parting)
 	}
 }
