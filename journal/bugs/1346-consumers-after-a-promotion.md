@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None, since only the manual has changed.
+**Test.** `TestConsumerThatHasNoLostVersionGoesOnAfterAPromotion` stops a consumer after each line of a feed. The new rule is right at every stop, and the old one wrong at two.
