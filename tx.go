@@ -3,6 +3,8 @@ package waybill
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 
 	"github.com/tallowmere/waybill/api"
@@ -24,13 +26,23 @@ type Tx kv.Tx
 // again until ctx ends, so it should have no effects outside tx. It never runs again while an earlier
 // run might still commit.
 func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
-	return stamped(db.kv.Update(ctx, inside(fn)))
+	at, err := db.kv.Update(ctx, inside(fn))
+	return stamped(at, outOfTime(ctx, err))
 }
 
 // View runs fn in a transaction that only reads, and returns the timestamp of what it saw. As with
 // Update, fn may run again, but only a few times however busy the keys are.
 func (db *DB) View(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
-	return stamped(db.kv.View(ctx, inside(fn)))
+	at, err := db.kv.View(ctx, inside(fn))
+	return stamped(at, outOfTime(ctx, err))
+}
+
+// outOfTime gives a transaction whose context has ended between two runs the same code as one in a run.
+func outOfTime(ctx context.Context, err error) error {
+	if err != nil && errors.Is(err, ctx.Err()) && (api.HasCode(err, api.Code_CONFLICT) || api.HasCode(err, api.Code_ABORTED)) {
+		return fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "the transaction could not run again"), err)
+	}
+	return err
 }
 
 func inside(fn func(*Tx) error) func(*kv.Tx) error {

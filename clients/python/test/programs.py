@@ -1,12 +1,14 @@
 """Scenes of test/clients that need a process of their own. The arguments are a scene and a prefix for its keys."""
 
+import asyncio
+import itertools
 import multiprocessing
 import signal
 import sys
 import threading
 from types import FrameType
 
-from waybill import Client, Code, Span, Transaction, Version, WaybillError
+from waybill import AsyncClient, AsyncTransaction, Client, Code, Put, Span, Transaction, Version, WaybillError
 
 PREFIX = sys.argv[2]
 
@@ -97,4 +99,79 @@ def handler() -> None:
             print("done")
 
 
-{"follower": follower, "fork": fork, "pool": pool, "handler": handler}[sys.argv[1]]()
+def overtake(db: Client) -> None:
+    """Makes a run that has read the first key fail at a locking read of the second."""
+    db.txn([Put(PREFIX + "a", "new"), Put(PREFIX + "b", "new")])
+
+
+def cancel() -> None:
+    """Bug 1764: asyncio gives a child's error in place of a cancellation that comes with it. A group's own cancellation is no such one."""
+
+    async def attempt(db: AsyncClient, rival: Client, grouped: bool, cancelled: bool) -> None:
+        runs = 0
+
+        async def read(tx: AsyncTransaction) -> None:
+            try:
+                await tx.get(PREFIX + "b", for_update=True)
+            except WaybillError:
+                if cancelled:
+                    task.cancel()
+                raise
+
+        async def book(tx: AsyncTransaction) -> None:
+            nonlocal runs
+            await tx.get(PREFIX + "a")
+            if (runs := runs + 1) == 1:
+                overtake(rival)
+            if grouped:
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(read(tx))
+            else:
+                await asyncio.gather(read(tx))
+
+        task = asyncio.create_task(db.update(book))
+        await asyncio.wait([task])
+        assert (task.cancelled() and runs == 1) if cancelled else (task.result() and runs > 1), (grouped, cancelled, runs)
+
+    async def main() -> None:
+        with Client() as rival:
+            async with AsyncClient() as db:
+                for grouped, cancelled in itertools.product([False, True], repeat=2):
+                    await attempt(db, rival, grouped, cancelled)
+
+    asyncio.run(main())
+    print("done")
+
+
+def alarm() -> None:
+    """Bug 1764: a signal's handler raises while the function is giving way to a conflict."""
+
+    def expire(*_: object) -> None:
+        raise TimeoutError
+
+    def book(tx: Transaction) -> None:
+        if tx.get(PREFIX + "a") is None:
+            overtake(db)
+            try:
+                tx.get(PREFIX + "b", for_update=True)
+            except WaybillError:
+                signal.raise_signal(signal.SIGALRM)
+
+    signal.signal(signal.SIGALRM, expire)
+    with Client() as db:
+        try:
+            db.update(book)
+        except TimeoutError:
+            print("done")
+
+
+def exhausted() -> None:
+    """Bug 1768."""
+    with Client() as db:
+        try:
+            db.update(lambda tx: next(iter(tx.scan(Span.prefix(PREFIX)))))
+        except StopIteration:
+            print("done")
+
+
+globals()[sys.argv[1]]()

@@ -134,7 +134,7 @@ export class Client {
       const ended = await this.runOnce(run, attempt, locks, deadline).finally(() => locks?.release());
       if (!(ended instanceof WaybillError)) return ended;
       contention.lost(snapshot.at, attempt.written);
-      if (!(await deadline.backOff())) throw deadline.blame(ended);
+      if (!(await deadline.backOff())) throw deadline.blame(new WaybillError({ code: "unavailable", message: `the time is up, and the last run ended so: ${ended.message}` }));
     }
   }
 

@@ -104,3 +104,11 @@ test("a cursor can be had as of a time", async () => {
 test("the wrong port is named, and leaves no doubt about a write", async () => {
   await assert.rejects(new Client([cluster.nodes[0]!.address], { timeoutMs: 1000 }).put("a", ""), { code: "unavailable", message: /--http/ });
 });
+
+// Bug 1767.
+test("an update that conflicts until its time is up is unavailable", async () => {
+  const conflicting: typeof fetch = async () =>
+    new Response(JSON.stringify({ error: { code: "conflict", message: "it has changed" } }) + "\n", { status: 409, headers: { "waybill-cluster": "1" } });
+  const client = new Client([cluster.endpoints[0]!], { fetch: conflicting, timeoutMs: 300 });
+  await assert.rejects(client.update((tx) => tx.put("k", "v")), { code: "unavailable" });
+});

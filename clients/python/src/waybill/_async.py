@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import Self, TypeVar
 
@@ -129,10 +130,18 @@ class AsyncClient(BaseClient):
         return await self._calls.status(id, self._calls.deadline(timeout))
 
     async def _transact(self, function: Callable[[AsyncTransaction], Awaitable[T]], read_only: bool, timeout: float | None) -> Committed[T]:
+        async def call(run: Run) -> T:
+            return await function(AsyncTransaction(run))
+
         async def run_once(run: Run) -> T:
-            value = await function(AsyncTransaction(run))
-            await asyncio.sleep(0)  # A task that was not awaited gets to its first call, and so is noticed.
-            return value
+            # gather and TaskGroup drop a cancellation that comes with a child's error, so only the caller's count shows it. A group
+            # raises its own task's count too, hence another task. One that was not awaited meanwhile gets to its first call.
+            before = _cancellations()
+            try:
+                return await asyncio.create_task(call(run))
+            finally:
+                if _cancellations() > before and not isinstance(sys.exception(), asyncio.CancelledError):
+                    raise asyncio.CancelledError
 
         return await transact(self._calls, run_once, read_only, timeout)
 
@@ -141,3 +150,7 @@ class AsyncClient(BaseClient):
             run.write(write)
 
         return (await transact(self._calls, run_once, False, timeout)).timestamp
+
+
+def _cancellations() -> int:
+    return task.cancelling() if (task := asyncio.current_task()) else 0

@@ -127,6 +127,16 @@ class Client(BaseClient):
 
     def _transact(self, function: Callable[[Transaction], T], read_only: bool, timeout: float | None) -> Committed[T]:
         async def run_once(run: Run) -> T:
-            return function(Transaction(run))
+            try:
+                return function(Transaction(run))
+            except StopIteration as stop:
+                raise _Stopped(stop) from None
 
-        return finish(transact(self._calls, run_once, read_only, timeout))
+        try:
+            return finish(transact(self._calls, run_once, read_only, timeout))
+        except _Stopped as stopped:
+            raise stopped.args[0] from None
+
+
+class _Stopped(Exception):
+    """Carries a function's StopIteration through coroutines, which would make a RuntimeError of it."""

@@ -14,7 +14,7 @@ from waybill._api import batch_pb2, kv_pb2
 from waybill._calls import Calls, go_on, to_milliseconds
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
 from waybill._stream import Stream
-from waybill._waiting import Deadline
+from waybill._waiting import Deadline, from_handler
 
 T = TypeVar("T")
 
@@ -198,8 +198,8 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
             run = Run(session)
             try:
                 return await run.commit(await function(run))
-            except Exception:
-                failure = run.failure
+            except Exception as error:
+                failure = None if from_handler(error) else run.failure
                 if isinstance(failure, _Again):
                     continue
                 if not failure or not (passes(failure) or failure.code is Code.ABORTED):

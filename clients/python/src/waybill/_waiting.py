@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import inspect
 import queue
 import random
 import time
+import traceback
 from collections.abc import AsyncGenerator, Coroutine, Generator
 from typing import Any, Generic, Protocol, TypeAlias, TypeVar, cast
 
@@ -51,6 +53,17 @@ class Blocking:
         except WaybillError as error:
             error._from_handler = True
             raise
+
+
+def from_handler(error: BaseException) -> bool:
+    """Reports whether a signal's handler has raised it. Only such a function is given the frame that it interrupts."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        given = inspect.getargvalues(frame)
+        rest = given.locals.get(given.varargs or "")
+        arguments = [*map(given.locals.get, given.args), *(rest if isinstance(rest, tuple) else ())]
+        if frame.f_back and any(argument is frame.f_back for argument in arguments):
+            return True
+    return False
 
 
 class OnLoop:

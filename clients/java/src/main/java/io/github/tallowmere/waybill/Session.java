@@ -1,6 +1,7 @@
 package io.github.tallowmere.waybill;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.function.Function;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Call;
@@ -34,6 +35,9 @@ final class Session {
         try {
           return tx.commit(function.apply(tx));
         } catch (RuntimeException thrown) {
+          if (wrapsInterrupt(thrown)) {
+            throw thrown; // The function has taken the interrupt, so no later call would notice it.
+          }
           if (!tx.again) {
             session = session.moveOn(tx.failure, thrown);
           }
@@ -44,6 +48,16 @@ final class Session {
     } finally {
       session.abandon();
     }
+  }
+
+  private static boolean wrapsInterrupt(Throwable thrown) {
+    var seen = new HashSet<Throwable>();
+    for (Throwable cause = thrown; cause != null && seen.add(cause); cause = cause.getCause()) {
+      if (cause instanceof InterruptedException) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Begins anew at another node, unless that would be in vain. */
