@@ -137,7 +137,7 @@ func archiveDiffCommand(a *app) *cobra.Command {
 	_ = cmd.MarkFlagRequired("since")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
 		return listing[waybill.Change]{
-			columns: []string{"key", "before", "value", "deleted", "time", "timestamp"}, object: differenceObject, line: differenceLine,
+			columns: []string{"key", "before", "value", "deleted", "time", "timestamp"}, object: differenceObject, line: differenceLine, importable: true,
 		}.print(a, archive.Diff(ctx, since(), until(), keys()))
 	})
 	return cmd

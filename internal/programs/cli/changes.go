@@ -54,7 +54,7 @@ func changesCommand(a *app) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("until", "follow")
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		o.Since, o.Until = since.at, until.at
-		err := a.printChanges(db.Feed(ctx, keys.span(), *o))
+		err := a.printChanges(db.Feed(ctx, keys.span(), *o), o.Follow)
 		if o.Follow && ctx.Err() != nil && api.HasCode(err, api.Code_UNAVAILABLE) {
 			return nil // An interrupt, or --timeout, is how following ends.
 		}
@@ -77,14 +77,15 @@ func archiveChangesCommand(a *app) *cobra.Command {
 	cmd.MarkFlagsOneRequired("since", "cursor")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
 		o.Since, o.Until = since.at, until()
-		return a.printChanges(archive.Feed(ctx, keys(), *o))
+		return a.printChanges(archive.Feed(ctx, keys(), *o), false)
 	})
 	return cmd
 }
 
-func (a *app) printChanges(events iter.Seq2[waybill.Event, error]) error {
+func (a *app) printChanges(events iter.Seq2[waybill.Event, error], follows bool) error {
 	return listing[waybill.Event]{
-		columns: []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor", "author"},
+		importable: !follows,
+		columns:    []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor", "author"},
 		object: func(e waybill.Event) apijson.Object {
 			switch {
 			case e.Resolved != 0:

@@ -2,7 +2,10 @@ package cli_test
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -83,4 +86,41 @@ func TestCSVOfChangesNamesTheirAuthors(t *testing.T) {
 	records := s.csv(s.as("read", "changes", "--since", since)...)
 	require.Contains(t, records[0], "author")
 	require.Equal(t, "billing", records[1][slices.Index(records[0], "author")])
+}
+
+func TestCSVHasEveryFieldThatJSONHas(t *testing.T) {
+	s := clusterShell(t)
+	url, _ := backupBucket(t)
+	file := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(file, []byte("key,value\nimported,1\n"), 0o600))
+	s.ok("put", "a", "1", "--id", "first")
+	s.ok("backup", "create", url)
+	since := strings.TrimSpace(s.ok("now"))
+	s.ok("import", "run", file)
+	s.ok("put", "\xff", "\xfe")
+	job := strings.TrimSpace(s.ok("purge", "--prefix", "none", "--detach"))
+	for _, command := range []string{
+		"job wait JOB", "job show JOB", "version", "now", "put b 2", "delete a", "get b", "txn status first", "count", "fingerprint", "scan", "history a", "history imported",
+		"changes --since T", "revert --to T --dry-run", "import run FILE --on-existing skip", "purge --prefix b --dry-run",
+		"backup create URL", "backup list URL", "backup windows URL", "backup verify URL", "backup get URL b", "backup scan URL --as-of latest", "backup history URL imported",
+		"backup changes URL --since T", "backup diff URL --since T", "backup fingerprint URL --as-of latest", "backup imports URL", "backup events URL",
+		"restore URL --as-of latest --into-prefix copy/ --dry-run", "backup compact URL", "backup expire URL --before -1h",
+		"job list", "events", "backup schedule set URL", "backup schedule list", "purge schedule set --prefix old/ --older-than 30d", "purge schedule list",
+		"node list", "node undrain 1", "range split m", "range list", "range check", "settings set history 9h", "settings get", "top",
+	} {
+		args := strings.Fields(strings.NewReplacer("URL", url, "FILE", file, "JOB", job, " T", " "+since).Replace(command))
+		objects, records := s.ok(append(args, "--json")...), s.csv(args...)
+		require.NotEmpty(t, objects, command)
+		if objects == "{}\n" {
+			continue
+		}
+		require.Greater(t, len(records), strings.Count(objects, "\n"), command)
+		for line := range strings.Lines(objects) {
+			var object map[string]any
+			require.NoError(t, json.Unmarshal([]byte(line), &object), command)
+			for field := range object {
+				require.Contains(t, records[0], strings.TrimSuffix(field, "_base64"), command)
+			}
+		}
+	}
 }

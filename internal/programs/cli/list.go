@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"strings"
 	"text/tabwriter"
@@ -63,6 +64,8 @@ type listing[T any] struct {
 	line    func(T) string
 	// flushAfter, if set, picks the items that a reader may be waiting for.
 	flushAfter func(T) bool
+	// importable says that the list is meant to be whole, and that an import would take its file.
+	importable bool
 }
 
 // print writes a line for each item as it comes. After a failure, the lines so far are whole.
@@ -87,8 +90,25 @@ func (l listing[T]) print(a *app, items iter.Seq2[T, error]) error {
 			err = flush()
 		}
 		if err != nil {
-			return errors.Join(err, flush())
+			return errors.Join(err, flush(), l.markCut(a, err))
 		}
 	}
 	return flush()
+}
+
+// markCut ends a file with a record that has no key, so that it does not pass for all the rows. A program that reads
+// from a pipe expects no such line, and gets the exit code.
+func (l listing[T]) markCut(a *app, cause error) error {
+	file, ok := a.stdout.Writer.(fs.File)
+	if !ok || !l.importable || !a.json && !a.csv {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if a.json {
+		return apijson.Write(a.stdout, apijson.Error(cause))
+	}
+	_, err := fmt.Fprintln(a.stdout, ",the command failed here and rows are missing")
+	return err
 }

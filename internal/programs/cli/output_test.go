@@ -1,11 +1,17 @@
 package cli_test
 
 import (
+	"context"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/programs/cli"
@@ -57,4 +63,32 @@ func TestOutcomeThatIsNoLongerKnownIsNotReportedAsFailed(t *testing.T) {
 	id := clusterShell(t).with(`{"then":[{"put":{"key":"a","value":"1"}}]}`).fields("txn")["id"]
 	other := shell{t: t, endpoints: servertest.Start(t, 1).Endpoints()[0]}
 	other.fails(4, "too_old", "txn", "status", id)
+}
+
+// interruptedFile is a file whose command is interrupted at its first write.
+type interruptedFile struct {
+	*os.File
+	interrupt func()
+}
+
+func (f interruptedFile) Write(p []byte) (int, error) {
+	f.interrupt()
+	return f.File.Write(p)
+}
+
+// Bug 1765.
+func TestFileOfAFailedExportIsNotImported(t *testing.T) {
+	s := clusterShell(t)
+	since := strings.TrimSpace(s.ok("now"))
+	for i := range 12 {
+		s.ok("put", fmt.Sprint(i), strings.Repeat("v", 1<<20))
+	}
+	for _, export := range [][]string{{"scan", "--json"}, {"scan", "--csv"}, {"changes", "--since", since, "--json"}, {"changes", "--since", since, "--csv"}} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "rows"))
+		require.NoError(t, err)
+		ctx, interrupt := context.WithCancel(t.Context())
+		require.Equal(t, 1, cli.Run(ctx, append(export, "--endpoints", s.endpoints), nil, interruptedFile{file, interrupt}, io.Discard), export)
+		require.NoError(t, file.Close())
+		require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "line ", export)
+	}
 }

@@ -92,7 +92,7 @@ func (a *app) printScan(scan iter.Seq2[waybill.Row, error], cursor waybill.Curso
 func (a *app) printView(scan iter.Seq2[waybill.Row, error], view *rowView, cursor waybill.Cursor) error {
 	// The cursor's line is the row without a key.
 	list := listing[waybill.Row]{
-		columns: view.columns(),
+		columns: view.columns(), importable: true,
 		object: func(row waybill.Row) apijson.Object {
 			if row.Key == nil {
 				return apijson.Cursor(string(cursor))

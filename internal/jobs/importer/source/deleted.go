@@ -39,8 +39,8 @@ func (r *rowMaker) deletes() (bool, error) {
 		switch {
 		case has && f.text == c.value, f.null && c.value == "null":
 			return true, nil
-		case has && sameName(f.text, strings.TrimSpace(c.value)), f.null && sameName(c.value, "null"):
-			return false, fmt.Errorf("the field %q differs from the %q of --delete-if only in case or spaces", c.column, c.value)
+		case has && sameName(bare(f.text), bare(c.value)), f.null && sameName(c.value, "null"):
+			return false, fmt.Errorf("the field %q differs from the %q of --delete-if only in case or spaces, or by quotes", c.column, c.value)
 		case sameName(c.column, "deleted"):
 			return false, c.checkOtherMark(f.text)
 		}
@@ -54,6 +54,8 @@ func (r *rowMaker) deletes() (bool, error) {
 	}
 	return yes, nil
 }
+
+func bare(mark string) string { return strings.Trim(strings.TrimSpace(mark), `"'`) }
 
 func readMark(mark string) (yes, plain bool) {
 	switch strings.ToLower(strings.TrimSpace(mark)) {

@@ -1,0 +1,15 @@
+# 1765. The file of a failed feed or scan was imported as if it were whole
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** With the manual's two lines for a copy, the original lost its majority during `changes`. The import took the file, and the copy had 6,242 of one commit's 300,000 rows.
+
+**Cause.** The recipe ignored the first exit code, and the file ended with a whole line. `scan` and `backup diff` left such files too.
+
+**Fix.** When one of these fails after it has written rows to a file, it adds a record with no key, which an import refuses. The recipe heeds the exit code.
+
+**Not chosen.** Refusing versions that no `resolved` line follows. They look like the output of `backup diff`, and like a user's own rows with a timestamp. Marking a pipe too, whose reader may take any line for a row. A pipe, or a command that is killed, is [K21](K21-pipe-whose-producer-died.md).
+
+**Test.** `TestFileOfAFailedExportIsNotImported`.
+
+**Cost.** A program that salvages such a file must drop its last line.
