@@ -10,6 +10,6 @@
 
 **Not chosen.** Judging a standby's lag. That goes by the primary's schedule, which the standby does not know. Imports that are close in time still overlap on a chain's bar; `backup imports` lists them.
 
-**Test.** Those in `internal/node/console/honest_test.go`.
+**Test.** Those in `internal/node/console/honest_test.go`, and in Chromium `TestPagesShowNoMoreThanIsKnown`.
 
 **Cost.** None.

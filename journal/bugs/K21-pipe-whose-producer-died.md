@@ -9,7 +9,9 @@
 **Not built.** Trusting a compressed pipe: in `export | gzip`, gzip writes a sound end after the export has died.
 
 **Left.** A producer that dies between two lines cannot be told from one that has finished. An import that is not held then commits the whole rows that came.
+No reader could do better. Take a producer that prints some lines and ends, and one that prints the same lines and dies, each behind `cat`, `gzip` or `ssh`. The reader gets the same bytes and the same end, and the process that wrote to it
+has succeeded in both cases. So it must commit both or refuse both. Refusing both would end every plain `export | waybill import run -`, so that is kept for `--replace-span`, where the missing rows would be deleted. The guarantees state the assumption.
 
 **Cost.** Scripts that pipe into `--replace-span`, or pipe CSV with no last line end, must change.
 
-**Test.** `TestPipeWhoseProducerMayHaveDiedReplacesNoSpanAndCutsNoRow`.
+**Test.** `TestPipeWhoseProducerMayHaveDiedReplacesNoSpanAndCutsNoRow`. `TestRecipeForPipesCommitsOnlyIfTheProducerSucceeds` runs the manual's recipe. `TestUnheldPipeWhoseProducerDiesBetweenLines` breaks the assumption, and is expected to fail.

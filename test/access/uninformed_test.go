@@ -7,9 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // K25: a request that the node took now could apply as soon as a peer is back, before gossip has brought the revocation.
@@ -50,4 +54,22 @@ func TestNodeThatLosesAllItsPeersHangsUpOnItsClients(t *testing.T) {
 	c.Crash(0)
 	c.Crash(1)
 	require.Eventually(t, func() bool { return stream.Send(&wire.RequestBatch{}) != nil }, time.Minute, 50*time.Millisecond)
+}
+
+// K26: the thief founds a cluster of its own, where a client looks for the true one.
+func TestClientWithoutTheListMeetsAStolenNodesCertificate(t *testing.T) {
+	t.Parallel()
+	if known.Assumption(t, "A client has the file `revoked` once a node's key is stolen", "the thief has taken the write") {
+		return
+	}
+	c := startCluster(t, 1)
+	stolen := c.issue(auth.Subject{Role: auth.Node})
+	c.must(c.admin.db().RevokeCertificate(t.Context(), stolen.serial(), "stolen"))
+	thief := servertest.Start(t, 1, func(cfg *server.Config) { cfg.Certs = stolen.load() })
+	db, err := waybill.Open(t.Context(), thief.Endpoints(), waybill.WithTLS(c.admin.tls()))
+	if err == nil {
+		defer db.Close()
+		_, err = db.Put(t.Context(), []byte("k"), nil)
+	}
+	require.Error(t, err, "the thief has taken the write")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestRecipeForPipesCommitsOnlyIfTheProducerSucceeds(t *testing.T) {
@@ -23,4 +24,17 @@ func TestRecipeForPipesCommitsOnlyIfTheProducerSucceeds(t *testing.T) {
 	}
 	d.run(`bash -c "$SCRIPT"`, script, "END=true")
 	require.Equal(t, "1\n", d.run("waybill get a"))
+}
+
+// K21.
+func TestUnheldPipeWhoseProducerDiesBetweenLines(t *testing.T) {
+	t.Parallel()
+	if known.Assumption(t, "A pipe that is imported without `--hold` has all its rows", "a part has been committed") {
+		return
+	}
+	d := &drill{Cluster: startCluster(t), t: t, dir: t.TempDir()}
+	const finished, killed = `sh -c 'echo key,value; echo a,1' | cat`, `sh -c 'echo key,value; echo a,1; exit 137; echo b,2' | cat`
+	require.Equal(t, d.run(finished), d.run(killed), "the reader gets the same bytes, from a writer that succeeds")
+	d.run(killed + " | waybill import run - || :")
+	require.Equal(t, "0\n", d.run("waybill count"), "a part has been committed")
 }
