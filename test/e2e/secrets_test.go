@@ -157,13 +157,11 @@ func failOverGRPC(t *testing.T, address, url string) {
 // searchFiles looks for secrets in all files, and for values in those that are no part of the data. It returns the names of the latter.
 func searchFiles(t *testing.T, files fs.FS, outsideData func(name string) bool) (names []string) {
 	require.NoError(t, fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
-		text, err := fs.ReadFile(files, name)
-		switch {
-		case err != nil: // It is a directory, or its node has just removed it.
-		case outsideData(name):
+		text, _ := fs.ReadFile(files, name) // It may be a directory, or its node may just have removed it.
+		if outsideData(name) {
 			names = append(names, name)
 			assertUnmarked(t, name, string(text), markedValue)
-		default:
+		} else {
 			assertUnmarked(t, name, string(text))
 		}
 		return nil
@@ -175,7 +173,7 @@ func searchFiles(t *testing.T, files fs.FS, outsideData func(name string) bool) 
 func assertUnmarked(t *testing.T, where, text string, others ...string) {
 	for _, mark := range append(others, markedSecret, markedKey) {
 		whole := []byte(mark[:9]) // Base64 of these does not depend on what follows.
-		for _, form := range []string{mark, strings.ToLower(mark), hex.EncodeToString(whole), base64.StdEncoding.EncodeToString(whole), strings.Trim(fmt.Sprint(whole), "[]")} {
+		for _, form := range []string{mark, strings.ToLower(mark), hex.EncodeToString(whole), base64.StdEncoding.EncodeToString(whole), strings.Trim(fmt.Sprintf("%d", whole), "[]")} {
 			if i := strings.Index(text, form); i >= 0 {
 				assert.Fail(t, "a mark has leaked", "%s: %q", where, text[max(0, i-200):i+len(form)])
 			}
