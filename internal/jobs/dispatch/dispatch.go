@@ -169,9 +169,9 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 
 func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	var lastTry time.Time
-	watcher := retry.WatcherOf(ctx)
+	watcher, began := retry.WatcherOf(ctx), time.Now()
 	for failures := 1; ; failures++ {
-		store, earlier := r.choose(near)
+		store, earlier := r.choose(near, began.Add(-shunFor))
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
 			err = task.Do(retry.WithPatience(ctx, 0), conn) // The patience is spent here, where another node can be tried.
@@ -207,14 +207,14 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	}
 }
 
-// choose returns near unless it failed lately. Otherwise the stores that did not take turns or, if all
+// choose returns near unless it has failed since a time. Otherwise the stores that did not take turns or, if all
 // did, the one whose failure is the oldest. It also returns how many tasks that store has failed.
-func (r *run) choose(near wire.StoreID) (_ wire.StoreID, failures int) {
+func (r *run) choose(near wire.StoreID, since time.Time) (_ wire.StoreID, failures int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	best := near
 	for range r.stores {
-		if !r.denied(best) && time.Since(r.failed[best]) > shunFor {
+		if !r.denied(best) && r.failed[best].Before(since) {
 			break
 		}
 		r.rotation++

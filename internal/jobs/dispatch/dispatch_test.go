@@ -87,6 +87,20 @@ func TestDeadNodesTasksGoToTheOthers(t *testing.T) {
 	require.Equal(t, 6, done[1]+done[3])
 }
 
+// Bug 1790.
+func TestTaskThatFailsSlowlyTriesEveryNodeBeforeAnyAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var tried []wire.StoreID
+		task := Task{Near: 2, Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+			time.Sleep(2 * shunFor)
+			tried = append(tried, c.(conn).store)
+			return api.Errorf(api.Code_UNAVAILABLE, "silent")
+		}}
+		require.Error(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 1, Patience: time.Second}, []Task{task}))
+		require.ElementsMatch(t, threeNodes{}.Stores(), tried)
+	})
+}
+
 func TestLastingFailureEndsTheRun(t *testing.T) {
 	for code, most := range map[api.Code]int{api.Code_DAMAGED: 1, api.Code_UNAVAILABLE: 20} {
 		attempts := 0
