@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type Conn struct {
 	net.Conn
 	open, current context.Context
 	close, retire context.CancelFunc
+	// good is nil until the connection is watched.
+	good atomic.Pointer[verdict]
 }
 
 // NewConn returns the connection to run a handshake on. The settings of [Certs.Server] accept only such a one, or one that embeds it.
@@ -57,24 +60,69 @@ type watched interface{ base() *Conn }
 
 func (c *Conn) base() *Conn { return c }
 
+// verdict says that a check which began at some time found the certificates good.
+type verdict struct {
+	check func() standing
+	at    time.Time
+}
+
 func (c *Conn) watch(check func() standing) {
+	c.good.Store(&verdict{check, time.Now()})
+	c.checkLater()
+}
+
+func (c *Conn) checkLater() {
 	time.AfterFunc(checkEvery, func() {
 		if c.open.Err() != nil {
 			return
 		}
-		found := check()
-		if found != sound {
-			c.retire()
-		}
-		switch found {
+		switch c.judge() {
 		case revoked:
 			_ = c.Close()
 		case lapsed:
 			time.AfterFunc(grace, func() { _ = c.Close() })
 		default:
-			c.watch(check)
+			c.checkLater()
 		}
 	})
+}
+
+func (c *Conn) judge() standing {
+	next := &verdict{c.good.Load().check, time.Now()}
+	found := next.check()
+	if found != sound {
+		c.retire()
+	}
+	if found < lapsed {
+		c.good.Store(next)
+	}
+	return found
+}
+
+// closeIfOverdue does what the timers should have done by now. They are late in a process that was paused, or is short of CPU.
+func (c *Conn) closeIfOverdue() (closed bool) {
+	if good := c.good.Load(); good == nil || time.Since(good.at) < checkEvery+grace || c.judge() < lapsed {
+		return false
+	}
+	_ = c.Close()
+	return true
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 && c.closeIfOverdue() {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(b []byte) (int, error) {
+	if c.closeIfOverdue() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
 }
 
 // WatchServer closes a caller's connection once the VerifyConnection of its settings no longer accepts the server.
