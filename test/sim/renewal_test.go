@@ -105,6 +105,18 @@ func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
 	}
 }
 
+// X10: a renewal and its answer may each meet a spell, and the spells may cost one holder after another its lease.
+func TestLongUpdateKeepsItsLocksThroughFiveSlowSpells(t *testing.T) {
+	disturbEachRun(t, func(s stage) {
+		for range 5 {
+			s.slowDown(time.Second)
+			time.Sleep(200 * time.Millisecond)
+			s.slowDown(time.Millisecond)
+			time.Sleep(800 * time.Millisecond)
+		}
+	})
+}
+
 // A restart stands for a lease that lapses because the run keeps its holder so busy.
 func TestLongUpdateGetsThroughIfItsHolderFailsDuringEachRun(t *testing.T) {
 	disturbEachRun(t, func(s stage) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/waybill/api/wire"
 )
 
@@ -18,6 +20,10 @@ const (
 	longRun    = time.Second
 	// renewEvery is a quarter of what a lock lasts by then.
 	renewEvery = 100 * time.Millisecond
+	// A pass over the keys holds up the next for renewWait at most, since a late answer would let the locks end.
+	// No more than renewPasses are under way.
+	renewWait   = 400 * time.Millisecond
+	renewPasses = 8
 )
 
 // renewal keeps the locks of a run that takes longer than any lock lasts (X10). Nil keeps none.
@@ -44,6 +50,8 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 		ticker := time.NewTicker(renewEvery)
 		defer ticker.Stop()
 		var keys [][]byte
+		var passes errgroup.Group
+		passes.SetLimit(renewPasses)
 		for {
 			select {
 			case <-ctx.Done():
@@ -55,10 +63,17 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 			r.added = nil
 			r.mu.Unlock()
 			if len(added) > 0 {
-				keys = append(keys, added...)
+				keys = slices.Concat(keys, added) // Earlier passes may still read theirs.
 				slices.SortFunc(keys, bytes.Compare)
 			}
-			db.renewLocks(ctx, owner, keys)
+			waiting, done := context.WithTimeout(ctx, renewWait)
+			sorted := keys
+			passes.Go(func() error {
+				defer done()
+				db.renewLocks(ctx, owner, sorted)
+				return nil
+			})
+			<-waiting.Done()
 		}
 	}()
 	return r

@@ -123,7 +123,13 @@ func (h *Holder) Bequeath() (moved *txn.Handover) {
 }
 
 // Inherit gives a holder that has served nothing yet the locks of the last one, or of the range that its own split off from.
-func (h *Holder) Inherit(moved *txn.Handover) { h.core.txns.Inherit(moved, h.core.env.Mono()) }
+func (h *Holder) Inherit(moved *txn.Handover) {
+	mono := h.core.env.Mono()
+	h.core.txns.Inherit(moved, mono)
+	if moved.Outlasting() != nil { // The replicas keep these until a note replaces them.
+		h.core.noteDue = mono
+	}
+}
 
 // SetQuorum tells the holder of new backers.
 func (h *Holder) SetQuorum(q lease.Quorum) {

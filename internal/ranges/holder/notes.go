@@ -20,7 +20,7 @@ func (h *core) noteLocks(mono time.Duration) {
 	if locks := h.txns.Carried(mono, false); locks != nil {
 		h.noteDue = mono + noteEvery
 		h.propose(&proposal{command: &command.Command{Locks: locks}})
-	} else if h.noteDue != 0 {
+	} else if h.noteDue != 0 && !h.txns.HasInherited(mono) {
 		h.noteDue = 0
 		h.propose(&proposal{command: &command.Command{Locks: &command.Locks{}}})
 	}

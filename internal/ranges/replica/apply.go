@@ -70,6 +70,8 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			write(batch, c, r.records.Apply)
 			if c.ReleaseTo == r.env.Store || c.ReleaseTo == 0 && c.Locks != nil {
 				r.handover = txn.Received(c.Locks, r.env.Mono())
+			} else if c.ReleaseTo != 0 && c.Locks == nil {
+				r.handover = nil
 			}
 		}
 		save = save || (e.Index-r.saved)*uint64(len(e.Data)) >= saveBytes
@@ -195,7 +197,7 @@ func (r *Replica) announce(staged stagedEntry) {
 			r.leaseRecord(c, staged.accepted, r.machine)
 		}
 		if staged.accepted {
-			r.handover = nil
+			r.handover = r.handover.Outlasting()
 		}
 	case !staged.accepted:
 		commandRejected.Hit()

@@ -151,7 +151,7 @@ type Replica struct {
 	wantedUntil atomic.Int64
 	// newborn says that the range began after the store did, so no promise can have been forgotten.
 	newborn bool
-	// handover has the locks that a split or the log has brought, until the range has its next lease.
+	// handover has the locks that a split or the log has brought, for when this replica gets the lease.
 	handover *txn.Handover
 	ballot   ballot
 	copies   copies

@@ -31,6 +31,8 @@ type Handover struct {
 	stale time.Duration
 	// split is when a split moved them, or zero.
 	split time.Duration
+	// logged is set if they came from this range's log.
+	logged *command.Locks
 }
 
 // Reshape wakes all waiters, and forgets all but the intents and the locks. It gives up the locks beyond the range's new bounds.
@@ -74,6 +76,20 @@ func (h *Handover) Noted() *Handover {
 		noted.spans.locks = append(noted.spans.locks, &SpanLock{Keys: k.Keys, joined: true, owner: k.owner, expires: k.expires})
 	}
 	return noted
+}
+
+// Outlasting returns what a replica keeps once the range has a new lease: a copy of the locks that came from the log, or nil.
+// That lease may lapse too before any renewal reaches its holder. h may be nil.
+func (h *Handover) Outlasting() *Handover {
+	if h == nil || len(h.logged.GetHeld()) == 0 {
+		return nil
+	}
+	return Received(h.logged, h.stale-staleAfter)
+}
+
+// HasInherited reports whether a lock that came from the log still holds.
+func (s *Scheduler) HasInherited(now time.Duration) bool {
+	return slices.ContainsFunc(s.Spans.locks, func(k *SpanLock) bool { return k.logged && k.expires > now })
 }
 
 // held is what one owner has locked.
@@ -158,16 +174,15 @@ func (s *Scheduler) Carried(now time.Duration, timed bool) *command.Locks {
 // Received returns carried locks as locks on spans. A handoff must not renew them, or a dead owner's would never end.
 // So those that come without their time go no further, unless their owner renews them here.
 func Received(carried *command.Locks, now time.Duration) *Handover {
-	h := &Handover{stale: now + staleAfter}
-	for _, held := range carried.GetHeld() {
+	h := &Handover{stale: now + staleAfter, logged: carried.CloneVT()} // The command's memory is used again.
+	for _, held := range h.logged.GetHeld() {
 		o := Owner{ID: held.Owner, Claim: &wire.Claim{Since: held.Since, Conflicts: held.Conflicts}, renews: held.LeftUs != 0}
 		var expires time.Duration
 		if held.LeftUs != 0 {
 			expires = now + time.Duration(held.LeftUs)*time.Microsecond
 		}
 		for _, keys := range held.Spans {
-			// The command's memory is used again.
-			lock := &SpanLock{Keys: keys.CloneVT().Span(), joined: true, owner: o, expires: expires}
+			lock := &SpanLock{Keys: keys.Span(), joined: true, logged: true, owner: o, expires: expires}
 			h.spans.locks = append(h.spans.locks, lock)
 		}
 	}

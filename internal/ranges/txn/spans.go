@@ -24,7 +24,9 @@ type SpanLock struct {
 	// read is set once a page has been, and Keys narrowed to it.
 	read bool
 	// joined is set if it stands for several pages, and the keys between them.
-	joined  bool
+	joined bool
+	// logged is set if it came from the log.
+	logged  bool
 	owner   Owner
 	expires time.Duration
 	gone    Signal
