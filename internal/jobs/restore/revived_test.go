@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -21,8 +22,10 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -44,7 +47,7 @@ func (w *lastWords) listen(cfg *server.Config) {
 		if err != nil {
 			return nil, err
 		}
-		return mutableConn{conn, w, own}, nil
+		return &mutableConn{Conn: conn, w: w, node: own}, nil
 	}
 }
 
@@ -58,16 +61,18 @@ func (l mutableListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mutableConn{conn, l.w, l.Addr().String()}, nil
+	return &mutableConn{Conn: conn, w: l.w, node: l.Addr().String()}, nil
 }
 
 type mutableConn struct {
 	net.Conn
 	w    *lastWords
 	node string
+	// requests says that it has opened a stream of requests, which carries no entries.
+	requests atomic.Bool
 }
 
-func (c mutableConn) loses(b []byte) bool {
+func (c *mutableConn) loses(b []byte) bool {
 	words := c.w.words.Load()
 	if words == nil || c.w.address.Load() != c.node {
 		return false
@@ -78,14 +83,21 @@ func (c mutableConn) loses(b []byte) bool {
 	return c.w.said.Load()
 }
 
-func (c mutableConn) Write(b []byte) (int, error) {
+func (c *mutableConn) Write(b []byte) (int, error) {
+	if len(b) == 5 && string(b[:2]) == "WB" && rpc.Kind(b[3]) == rpc.NodeRequests {
+		c.requests.Store(true)
+	}
+	// The node has lost the lease, as it may on a busy machine. Its request must wait until it has that again.
+	if words := c.w.words.Load(); !c.w.deaf && c.requests.Load() && words != nil && bytes.Contains(b, *words) {
+		return 0, net.ErrClosed
+	}
 	if !c.w.deaf && c.loses(b) {
 		return len(b), nil
 	}
 	return c.Conn.Write(b)
 }
 
-func (c mutableConn) Read(b []byte) (int, error) {
+func (c *mutableConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if c.w.deaf && c.loses(b[:n]) {
 		return 0, net.ErrClosed
@@ -96,20 +108,28 @@ func (c mutableConn) Read(b []byte) (int, error) {
 // place gives the first node the lease of a tagged key, which the balancer then leaves there.
 func (c *cluster) place(key []byte) {
 	c.awaitProblem("")
-	c.eventually("the lease on the first node", func() bool {
-		_, err := c.KV(0).Router().Do(c.t.Context(), &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: c.KV(0).Router().Node().Self}})
-		return err == nil
-	})
+	c.eventually("the lease on the first node", func() bool { return c.tryPlace(c.t.Context(), key) })
 }
 
-// strand crashes the first of three nodes once its log has an entry with some bytes, which no other node gets.
+func (c *cluster) tryPlace(ctx context.Context, key []byte) bool {
+	_, err := c.KV(1).Router().Do(ctx, &wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: wire.NewStoreID(1, 0)}})
+	return err == nil
+}
+
+// strand crashes the first of three nodes once its log of a key's range has an entry with some bytes, which no other node gets.
 // It returns the disks of that moment. A stop takes long enough for the others to elect a leader, whose log would win.
-func (c *cluster) strand(w *lastWords, words []byte, propose func(context.Context)) copies {
+func (c *cluster) strand(w *lastWords, key, words []byte, propose func(context.Context)) copies {
+	c.place(key)
 	w.address.Store(c.Endpoints()[0])
 	w.words.Store(&words)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var proposing sync.WaitGroup
 	proposing.Go(func() { propose(ctx) })
+	proposing.Go(func() {
+		for pace.Sleep(ctx, 100*time.Millisecond) && !w.said.Load() {
+			c.tryPlace(ctx, key)
+		}
+	})
 	c.eventually("the entry in the holder's log", func() bool { return w.said.Load() && hasBytes(c.CopyDisk(0), servertest.Dir, words) })
 	crashed := c.CopyDisk(0)
 	saved := c.copyDisks(0, 1, 2)
@@ -157,9 +177,8 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 	require.NoError(t, err)
 
 	adopted := c.gate(1, func(blobtest.Call) bool { return true })
-	c.place(key)
 	conn := c.dial(0)
-	saved = c.strand(w, decision, func(ctx context.Context) {
+	saved = c.strand(w, key, decision, func(ctx context.Context) {
 		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
 	adopted.await(t)
@@ -305,10 +324,9 @@ func recoverAbortedWrite(t *testing.T, choose func(*rescue.Plan) error) (*cluste
 	c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
 	c.write(state{"k": "live"})
 	key, value := keys.User([]byte("k")), []byte("never applied")
-	c.place(key)
 	db := c.KV(0)
 	var unknown error
-	c.strand(&w, value, func(ctx context.Context) { _, unknown = db.Put(ctx, key, value) })
+	c.strand(&w, key, value, func(ctx context.Context) { _, unknown = db.Put(ctx, key, value) })
 	id, ok := waybill.TxnIDOf(unknown)
 	require.True(t, ok, "%v", unknown)
 	outcome, err := c.db.TxnStatus(c.patience(), id)

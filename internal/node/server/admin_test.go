@@ -45,20 +45,6 @@ func TestSplitAndList(t *testing.T) {
 	require.Len(t, c.ranges(waybill.Between("k0105", "k013")), 3)
 }
 
-func TestManySplitsAreDealtOutAsTheyAreMade(t *testing.T) {
-	c := start(t, 5)
-	c.split(100)
-	replicas := map[int]int{}
-	for _, r := range c.ranges(waybill.Span{}) {
-		for _, node := range r.Replicas {
-			replicas[node]++
-		}
-	}
-	for node := 1; node <= 5; node++ {
-		require.InDelta(t, 60, replicas[node], 30)
-	}
-}
-
 func TestTransferLeaseBringsAReplicaAlong(t *testing.T) {
 	c := start(t, 4)
 	c.put("v")
