@@ -6,6 +6,8 @@
 
 **Fix.** A connection that has not been found good for 3.5 s is checked in its next read or write, and closed there if it has lapsed.
 
+**Tried.** Closing it within the read itself hung for good, since a reactor holds the connection's lock there.
+
 **Test.** `TestConnectionWhoseCheckIsLateIsJudgedBeforeItsUse`.
 
 **Cost.** A reading of the clock for each read and write under TLS.

@@ -104,7 +104,7 @@ func (c *Conn) closeIfOverdue() (closed bool) {
 	if good := c.good.Load(); good == nil || time.Since(good.at) < checkEvery+grace || c.judge() < lapsed {
 		return false
 	}
-	_ = c.Close()
+	go func() { _ = c.Close() }() // A reactor's connection cannot be closed from within its own read.
 	return true
 }
 
