@@ -23,6 +23,9 @@ import (
 // Apply leaves its share of the plan with the store in a stopped node's directory, in place of any other.
 // It changes none of the store's data, nor its survey.
 func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
+	if err := p.checkOddRows(); err != nil {
+		return err
+	}
 	store, err := server.OpenStopped(disk, dir)
 	if err != nil {
 		return err
@@ -68,7 +71,7 @@ func (p *Plan) checkClock(now hlc.Timestamp) error {
 
 // ID is the same for two plans only if they come from the same surveys, lost nodes and choice. It is never zero.
 func (p *Plan) ID() uint64 {
-	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.reverts, p.order()}))
+	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.reverts, len(p.dropped), p.order()}))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 

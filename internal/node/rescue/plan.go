@@ -36,8 +36,10 @@ type Plan struct {
 	// LostAt has further addresses at which to ask lost nodes, by number.
 	LostAt map[uint32]string
 
-	// reverts says that the operator has chosen to go back to Whole.
-	reverts    bool
+	// reverts says that the operator has chosen to go back to Whole, and keepsOdd to serve odd rows.
+	reverts, keepsOdd bool
+	// dropped has the keys that no range takes from a replica.
+	dropped    map[*Replica]span.Set
 	cluster    uint64
 	surveys    map[wire.StoreID]*Survey
 	lost       []uint32
@@ -71,23 +73,29 @@ type Change struct {
 
 // NewPlan takes the survey of every node but the lost ones, which are given by number.
 func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
-	p := &Plan{surveys: map[wire.StoreID]*Survey{}, lost: lost, latest: map[uint32]wire.StoreID{}, best: map[uint64]*Replica{}}
+	p := &Plan{surveys: map[wire.StoreID]*Survey{}, lost: lost, latest: map[uint32]wire.StoreID{}, best: map[uint64]*Replica{}, dropped: map[*Replica]span.Set{}}
 	if err := p.admit(surveys); err != nil {
 		return nil, err
 	}
 	p.findBest()
+	if err := p.decide(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// decide works out the changes and what they give up, in place of any that it has worked out before.
+func (p *Plan) decide() error {
+	*p = Plan{TLS: p.TLS, LostAt: p.LostAt, cluster: p.cluster, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
 	pieces, gaps := p.choose()
 	p.pick(pieces)
 	if err := p.fill(gaps); err != nil {
-		return nil, err
+		return err
 	}
 	p.findStandbyEnd(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
-	if err := p.checkNotRepeated(); err != nil {
-		return nil, err
-	}
-	return p, nil
+	return p.checkNotRepeated()
 }
 
 func refuse(format string, args ...any) error { return api.Errorf(api.Code_REFUSED, format, args...) }
@@ -168,12 +176,20 @@ func (p *Plan) choose() (pieces []Change, gaps span.Set) {
 	for _, r := range all {
 		d := r.Range()
 		p.generation = max(p.generation, d.Generation+wire.Era)
-		for _, free := range taken.Gaps(d.Span()) {
+		for _, free := range p.barred(r, taken).Gaps(d.Span()) {
 			pieces = append(pieces, Change{ID: d.Id, Span: free, Store: r.Store, From: r, cut: !p.isBest(r) || !free.Equal(d.Span())})
 			taken = span.NewSet(append(taken, free)...)
 		}
 	}
 	return pieces, taken.Gaps(keys.All)
+}
+
+// barred returns the keys that cannot be given to a replica.
+func (p *Plan) barred(r *Replica, taken span.Set) span.Set {
+	if dropped := p.dropped[r]; dropped != nil {
+		return span.NewSet(slices.Concat(taken, dropped)...)
+	}
+	return taken
 }
 
 func firstIf(a, b bool) int {
@@ -257,7 +273,7 @@ func (p *Plan) newID() uint64 { return p.generation + uint64(len(p.Changes)) }
 
 // canServe reports whether the survivors that may vote are a majority.
 func (p *Plan) canServe(r *Replica) bool {
-	return r.hasMajority(func(store wire.StoreID) bool { return p.mayVote(store, r.Range().Span()) })
+	return !r.oddAndAlone() && r.hasMajority(func(store wire.StoreID) bool { return p.mayVote(store, r.Range().Span()) })
 }
 
 // mayVote reports whether a store has a replica of some of the keys, and can be checked by most of the peers
@@ -281,7 +297,7 @@ func (p *Plan) fill(gaps span.Set) error {
 	stores := p.stores()
 	for i, gap := range gaps {
 		if !keys.Users.Covers(gap) {
-			return refuse("no replica of the cluster's own tables survives: restore a backup into a new cluster")
+			return refuse("no sound replica of the cluster's own tables survives: restore a backup into a new cluster")
 		}
 		p.Changes = append(p.Changes, Change{ID: p.newID(), Span: gap, Store: stores[i%len(stores)]})
 	}

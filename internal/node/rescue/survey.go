@@ -60,6 +60,7 @@ type Survey struct {
 	Standby share.Standby `json:",omitzero"`
 
 	parts map[string]Part
+	odd   span.Set
 }
 
 // sameStore reports whether two surveys differ only in their time.
@@ -105,6 +106,8 @@ type Replica struct {
 	Standby  share.Standby   `json:",omitzero"`
 	// Eras says which times it refuses for having been a standby.
 	Eras *command.Standby `json:",omitempty"`
+	// Odd has the keys in which a majority has agreed against its rows.
+	Odd span.Set `json:",omitempty"`
 }
 
 // Range returns the replica's last descriptor.
@@ -153,6 +156,11 @@ func take(store share.Store) (*Survey, error) {
 	if err := store.Engine.Records(command.PartKind, keys.Users, s.notePart); err != nil {
 		return nil, err
 	}
+	var odd replica.OddKeys
+	if err := odd.Load(store.Log); err != nil {
+		return nil, err
+	}
+	s.odd = odd.All()
 	ids, err := replica.Stored(store.Engine)
 	if err != nil {
 		return nil, err
@@ -209,7 +217,7 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
-	r.Eras = m.State.Standby
+	r.Eras, r.Odd = m.State.Standby, within(s.odd, r.Range().Span())
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)

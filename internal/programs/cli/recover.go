@@ -77,6 +77,7 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
 	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
 	repeats := cmd.Flags().Bool("allow-repeats", false, "with --keep-partial, go on though repeats under callers' own IDs could apply twice")
+	oddRows := cmd.Flags().String("odd-rows", "", "`drop` or keep the rows of a survivor that a comparison has found to differ from a majority's")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
 	cmd.MarkFlagsMutuallyExclusive("whole", "allow-repeats")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
@@ -86,6 +87,9 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 				"and --keep-partial keeps all that have survived, though transactions may show in part")
 		}
 		plan, err := readPlan(files, *lost, *lostAt)
+		if err == nil {
+			err = chooseOddRows(plan, *oddRows)
+		}
 		if err == nil && *whole {
 			err = plan.ChooseWhole()
 		} else if err == nil && *partial {
@@ -114,6 +118,19 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		return a.printPlan(plan)
 	})
 	return cmd
+}
+
+func chooseOddRows(plan *rescue.Plan, choice string) error {
+	switch choice {
+	case "":
+	case "keep":
+		plan.KeepOddRows()
+	case "drop":
+		return plan.DropOddRows()
+	default:
+		return usagef("--odd-rows takes drop or keep, not %q", choice)
+	}
+	return nil
 }
 
 func readPlan(files []string, lost []uint, lostAt map[string]string) (*rescue.Plan, error) {

@@ -78,6 +78,13 @@ func (o *OddKeys) Set(compared span.Span, odd ...span.Span) {
 // Clear says that none of some keys are odd.
 func (o *OddKeys) Clear(keys span.Span) { o.Set(keys) }
 
+// Synced returns a channel that is closed once the changes so far are durable.
+func (o *OddKeys) Synced() <-chan struct{} {
+	synced := make(chan struct{})
+	o.log.Append(nil, func() { close(synced) })
+	return synced
+}
+
 // Odd reports whether the replica has any of its store's OddKeys. It may be called on any goroutine.
 func (r *Replica) Odd() bool {
 	return r.env.OddKeys.Overlaps(r.Route().Range.Span())

@@ -18,10 +18,8 @@ func (s *Store) Judge(ctx context.Context, f *wire.Finding) error {
 	} else {
 		s.env.OddKeys.Set(f.Compared.Span(), f.Odd.Span())
 	}
-	synced := make(chan struct{})
-	s.cfg.Log.Append(nil, func() { close(synced) })
 	select {
-	case <-synced:
+	case <-s.env.OddKeys.Synced():
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -69,7 +69,7 @@ func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp)
 	for _, spent := range s.Spent {
 		steps = append(steps, func() error { return w.settle(spent) })
 	}
-	steps = append(steps, w.createEmpty, store.Engine.Flush, func() error { return store.Disk.Remove(store.Share) })
+	steps = append(steps, w.createEmpty, store.Engine.Flush, func() error { return w.endFindings(ctx) }, func() error { return store.Disk.Remove(store.Share) })
 	for _, step := range steps {
 		if err := errors.Join(step(), ctx.Err()); err != nil {
 			return err
@@ -252,6 +252,28 @@ func (w work) createEmpty() error {
 		}
 	}
 	return nil
+}
+
+// endFindings lets the changed ranges serve. Their odd rows are gone by now, unless the operator has chosen to keep them (R12).
+func (w work) endFindings(ctx context.Context) error {
+	var odd replica.OddKeys
+	if err := odd.Load(w.store.Log); err != nil || len(odd.All()) == 0 {
+		return err
+	}
+	changed := slices.Clone(w.Empty)
+	for _, r := range w.Spent {
+		if changed = append(changed, r.Cuts...); r.Kept {
+			changed = append(changed, r.Piece)
+		}
+	}
+	for _, p := range changed {
+		odd.Clear(p.Span)
+	}
+	select {
+	case <-odd.Synced():
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // put stores a range's new state. If it holds the counters of IDs, they pass any that it missed.
