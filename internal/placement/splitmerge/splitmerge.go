@@ -18,6 +18,10 @@ const (
 	// maxRefusals bounds the steps that may fail because a range changed meanwhile, and maxSteps all of them.
 	maxRefusals = 20
 	maxSteps    = 400
+	// Each try at a merge holds up its ranges' requests, and the longer the busier they are. So once it has had
+	// leastMergeTries, it is tried only for mergePatience from the first.
+	leastMergeTries = 3
+	mergePatience   = 1500 * time.Millisecond
 )
 
 var lookAgain = retry.Policy{First: 50 * time.Millisecond, Max: 80 * time.Millisecond}
@@ -30,24 +34,39 @@ type Router interface {
 
 // pursue sends the requests that next returns until it is done. A nil request means to look again later.
 func pursue(ctx context.Context, router Router, next func() (req *wire.Request, done bool, err error)) error {
-	refusals := 0
+	var refused refusals
 	for step := range maxSteps {
 		req, done, err := next()
 		if done || err != nil {
 			return err
 		}
 		if req != nil {
+			sent := time.Now()
 			if _, err = router.Do(ctx, req); err == nil {
 				continue
 			}
-			refusals++
-			if refusals == maxRefusals || !api.HasCode(err, api.Code_REFUSED) {
+			if !api.HasCode(err, api.Code_REFUSED) || refused.add(req, sent) {
 				return err
 			}
 		}
 		lookAgain.Wait(ctx, step)
 	}
 	return api.Errorf(api.Code_REFUSED, "the ranges keep changing their replicas; try again once they have settled")
+}
+
+// refusals counts the refused steps of one change.
+type refusals struct {
+	all, merges int
+	firstMerge  time.Time
+}
+
+// add reports whether they are too many.
+func (r *refusals) add(req *wire.Request, sent time.Time) (tooMany bool) {
+	r.all++
+	if req.MergeStep != nil {
+		r.merges, r.firstMerge = r.merges+1, cmp.Or(r.firstMerge, sent)
+	}
+	return r.all == maxRefusals || r.merges >= leastMergeTries && time.Since(r.firstMerge) >= mergePatience
 }
 
 func describe(ctx context.Context, router Router, key []byte) (*wire.Route, error) {

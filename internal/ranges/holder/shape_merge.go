@@ -61,6 +61,8 @@ func (s *shaper) beginMerge(c *Call) move {
 		return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "ranges %d and %d cannot merge until their replicas are on the same nodes", d.Id, right.Id))}
 	case s.oddIn(right):
 		return s.refuseOddMerge(right)
+	case s.importing():
+		return s.refuseBesideImport()
 	}
 	return move{begins: true, change: &command.Command{State: s.nextGeneration(func(next *command.State) { next.Merge = &command.Merge{Right: right.CloneVT()} })}}
 }
@@ -71,6 +73,15 @@ func (s *shaper) oddIn(right *wire.Descriptor) bool { return s.odd != nil && s.o
 func (s *shaper) refuseOddMerge(right *wire.Descriptor) move {
 	return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot take over range %d while node %d has the lease: its replica differs from the others",
 		s.state.Range.Id, right.Id, wire.NodeOf(s.self)))}
+}
+
+// importing reports whether an import would fail a merge at its last step, after the right range had been frozen in vain.
+func (s *shaper) importing() bool {
+	return slices.ContainsFunc(s.state.Imports, (*command.Import).Undecided)
+}
+
+func (s *shaper) refuseBesideImport() move {
+	return move{verdict: refuse(api.Errorf(api.Code_REFUSED, "range %d cannot merge while it has an undecided import", s.state.Range.Id))}
 }
 
 func sameVoters(a, b *wire.Descriptor) bool {
@@ -113,6 +124,8 @@ func (s *shaper) freeze(req *wire.MergeStep) move {
 	switch {
 	case frozen && s.allReady():
 		return move{verdict: respond(&wire.Response{Timestamp: s.highWater, Block: command.Encode(s.state)})}
+	case before && s.importing():
+		return s.refuseBesideImport()
 	case before && s.allReady() && s.state.Range.Settled() && req.LeftGeneration != 0:
 		return move{change: &command.Command{Flush: true, State: s.nextGeneration(func(next *command.State) { next.FrozenFor = req.LeftGeneration })}}
 	case before || frozen:
