@@ -26,6 +26,6 @@ With round trips of 3 ms and syncs of 2, the slowest took 0.3 s either way. On t
 
 **Not chosen.** Batching third runs too gained no more, and would cost them their longer locks. Six runs that read early, in place of three, were worse in one trial.
 
-**What remains** is a [known issue](../../docs/known-issues.md). It needs commits across ranges: over 4 s of the first load with moves, a transaction took 1.33 runs, and 1.01 if none crossed (two seeds each).
+**What remained** was fixed as [K43](K43-handoff-failed-a-hot-keys-queue.md). It needs commits across ranges: over 4 s of the first load with moves, a transaction took 1.33 runs, and 1.01 if none crossed (two seeds each).
 
-**Test.** `TestLeaseMovesFailFewOfAHotKeysQueuedCommits`, which is expected to fail.
+**Test.** `TestLeaseMovesFailFewOfAHotKeysQueuedCommits`.

@@ -29,4 +29,4 @@ But it allows 12 MB of sorted rows, where the node mostly takes 3.7. To correct 
 With these changes none of 162 runs failed, and the worst received 1.40 times the estimate, against 1.67 without them and a limit of 1.5. But they save only a third of the waste in the first column, 9.5 MB against 14.2,
 since most of a block has come when the lease leaves. To fetch blocks one after another over a slow link should save more, and was not tried.
 
-**Tests.** `TestNodeStopsFetchingABlockOnceItsLeaseHasMoved` and `TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain`. `TestEntryThatTwoLeadersAnnounceAtOnceCrossesOnce` is expected to fail.
+**Tests.** `TestNodeStopsFetchingABlockOnceItsLeaseHasMoved` and `TestEntriesThatCameWhileTheirFetchWaitedDoNotCrossAgain`. [K47](K47-entries-crossed-twice.md) goes on from here.

@@ -8,16 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // It counts the runs that are in vain, since the backlog that they cause takes half a minute to build.
 // It stops at the limit, long before its last transaction, so that it is quick and cannot pass by luck.
 func TestLeaseMovesFailFewOfAHotKeysQueuedCommits(t *testing.T) {
-	if known.Issue(t, "A hot key's transactions can wait tens of seconds while its lease keeps moving", `runs in vain`) {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		const transactions, limit = 10_000, int64(100)
 		s.spread("hot", "other")

@@ -47,6 +47,9 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 	if h.txns.Departed.Has(get.LockOwner, mono) {
 		return false, refuse(errDeparted)
 	}
+	if closed := h.txns.Closed(key, c.party.Owner, mono); closed != nil {
+		return false, await(closed)
+	}
 	c.unlocked = c.unlocked || h.refuses(c, mono)
 	if c.unlocked {
 		lockRefused.Hit()

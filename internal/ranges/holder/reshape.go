@@ -119,6 +119,9 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
+	if mono := h.env.Mono(); !h.txns.Close(mono-h.shaper.began, mono) {
+		return waitFor(soon)
+	}
 	locks := h.txns.Carried(h.env.Mono(), true)
 	h.stop()
 	h.propose(&proposal{command: &command.Command{Timestamp: h.highWater.Summary(), ReleaseTo: to, Locks: locks}})

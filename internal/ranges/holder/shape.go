@@ -54,6 +54,8 @@ type shaper struct {
 	highWater hlc.Timestamp
 	followers Followers
 
+	// began is when the lease did.
+	began time.Duration
 	// wanted is when a request last asked for the replica change that is under way.
 	wanted time.Duration
 	// keepUntil is when a learner is dropped, unless a request asks for it first.
@@ -61,7 +63,7 @@ type shaper struct {
 }
 
 func newShaper(self wire.StoreID, heard func(wire.StoreID) bool, now time.Duration) shaper {
-	return shaper{self: self, heard: heard, wanted: now, keepUntil: now + heirPatience}
+	return shaper{self: self, heard: heard, began: now, wanted: now, keepUntil: now + heirPatience}
 }
 
 // move is a shaper's decision. The zero move is to do nothing.

@@ -33,6 +33,7 @@ type Scheduler struct {
 	lastTurn time.Duration
 	// awaited has the hashes of the last few keys on which requests waited for a part.
 	awaited [4]uint64
+	closing closing
 }
 
 // LockingRead says how a locking read goes on once it has its lock: with a row that is not yet durable, after a
@@ -120,6 +121,7 @@ func (s *Scheduler) Depart(name uint64, now time.Duration) {
 // Expire wakes the calls that have waited too long, or for a lock or a queued commit whose time is up.
 func (s *Scheduler) Expire(now time.Duration) {
 	s.Locks.expire(now)
+	s.closing.expire(now)
 	s.Spans.Release(0, now)
 	s.Queue.expire(now)
 	s.dropWants(func(w *Intent) bool { return w.Due <= now })
