@@ -2700,6 +2700,8 @@ type Settle struct {
 	Began uint64 `protobuf:"fixed64,4,opt,name=began,proto3" json:"began,omitempty"`
 	// With an attempt, and without bar: bar it only if it began under an earlier lease, whose node coordinates it.
 	BarOrphan bool `protobuf:"varint,5,opt,name=bar_orphan,json=barOrphan,proto3" json:"bar_orphan,omitempty"`
+	// With bar: the caller has itself sent the commit to this cluster. Only then can a standby answer, since it lacks its primary's outcomes.
+	SentHere bool `protobuf:"varint,21,opt,name=sent_here,json=sentHere,proto3" json:"sent_here,omitempty"`
 	// That of the commit. The answer's block then is the Outline that was stored with the outcome.
 	Digest []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a caller's own ID: as in its Commit and its Txn.
@@ -2770,6 +2772,13 @@ func (x *Settle) GetBegan() uint64 {
 func (x *Settle) GetBarOrphan() bool {
 	if x != nil {
 		return x.BarOrphan
+	}
+	return false
+}
+
+func (x *Settle) GetSentHere() bool {
+	if x != nil {
+		return x.SentHere
 	}
 	return false
 }
@@ -4052,14 +4061,15 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\adivided\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
-	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xfa\x01\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\x97\x02\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
 	"\aattempt\x18\x03 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x06R\x05began\x12\x1d\n" +
 	"\n" +
-	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x16\n" +
+	"bar_orphan\x18\x05 \x01(\bR\tbarOrphan\x12\x1b\n" +
+	"\tsent_here\x18\x15 \x01(\bR\bsentHere\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12#\n" +
 	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x16\n" +
 	"\x06author\x18\x1f \x01(\fR\x06author\"L\n" +

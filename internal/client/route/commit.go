@@ -49,7 +49,7 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 // bar makes a refusal final, since an earlier copy of the commit could still succeed.
 func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response, refusal error) (*wire.Response, error) {
 	probeSettled.Hit()
-	resp, err := r.Do(ctx, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id, Bar: true}})
+	resp, err := r.Do(ctx, &wire.Request{Key: id.Anchor, Settle: &wire.Settle{Id: id, Bar: true, SentHere: true}})
 	switch {
 	case err == nil:
 		return &wire.Response{Timestamp: resp.Timestamp, Repeated: true}, nil
@@ -64,7 +64,7 @@ func (r *Router) bar(ctx context.Context, id *wire.TxnID, refused *wire.Response
 func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.Response, refusal error) (*wire.Response, error) {
 	probeSettled.Hit()
 	bar := req.Commit.Inquiry()
-	bar.Bar = true
+	bar.Bar, bar.SentHere = true, true
 	_, err := r.Do(ctx, &wire.Request{Key: req.Key, Settle: bar})
 	if api.HasCode(err, api.Code_ABORTED) {
 		return refused, refusal

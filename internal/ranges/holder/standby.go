@@ -29,7 +29,7 @@ var (
 
 // changesKeys reports whether a request writes, or counts on the range's own writes being all that there are (S1).
 func changesKeys(req *wire.Request) bool {
-	return req.Commit != nil || req.Prepare != nil || req.Settle != nil || req.Witness != nil || req.OwnIds != nil ||
+	return req.Commit != nil || req.Prepare != nil || req.Settle != nil && !req.Settle.SentHere || req.Witness != nil || req.OwnIds != nil ||
 		req.ImportStep != nil && req.ImportStep.Step == wire.ImportStep_BEGIN
 }
 
