@@ -229,3 +229,13 @@ func All(block []byte) iter.Seq2[Entry, error] {
 		}
 	}
 }
+
+// OnlyDeletions reports whether a block is sound, and has no value.
+func OnlyDeletions(block []byte) bool {
+	for e, err := range All(block) {
+		if err != nil || !e.Deletes() {
+			return false
+		}
+	}
+	return true
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 var probeOutbid = probe.New("member_outbid_own_older_record")
@@ -204,9 +205,14 @@ func (t *Table) announce() {
 	t.changed = make(chan struct{})
 }
 
+// DiskExhausted reports whether a member's disk is past the limit for deletions.
+func DiskExhausted(m *wire.Member) bool {
+	return m.DiskFull && m.DiskUsedBytes >= diskspace.Deletions.Of(m.DiskTotalBytes)
+}
+
 // differs reports whether two records of a node differ in more than their load.
 func differs(a, b *wire.Member) bool {
-	return a.Store != b.Store || a.Address != b.Address || a.Zone != b.Zone || a.State != b.State || a.DiskFull != b.DiskFull ||
+	return a.Store != b.Store || a.Address != b.Address || a.Zone != b.Zone || a.State != b.State || a.DiskFull != b.DiskFull || DiskExhausted(a) != DiskExhausted(b) ||
 		a.Slow != b.Slow || a.OnProbation != b.OnProbation || a.Protocol != b.Protocol || findingsDiffer(a, b) || incarnation(a) != incarnation(b)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -82,10 +83,17 @@ func (p *Protocol) tour(ctx context.Context, s span.Span, step *wire.ImportStep,
 		if answered != nil {
 			answered(resp)
 		}
+		if step.Step == wire.ImportStep_CLEAR && resp.AmongLive && p.Exhausted != nil && p.Exhausted() {
+			pace.Sleep(ctx, exhaustedPause/time.Duration(max(len(p.router.Stores())/replicas, 1)))
+		}
 		return nil
 	})
 	return sum, err
 }
+
+// Among live rows, clearing first takes room: each row gets an erasure, and both stay until the engine has rewritten their tables.
+// So a node whose disk is nearly exhausted gets about one page in each exhaustedPause, which the rewrites keep up with.
+const exhaustedPause, replicas = 50 * time.Millisecond, 3
 
 // announce is everywhere for a step that reads may be waiting for. Ranges that fail or are slow are
 // put off until all others have been told.

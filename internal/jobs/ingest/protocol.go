@@ -63,6 +63,8 @@ type Protocol struct {
 	Scatter func(ctx context.Context, starts [][]byte, bytes uint64)
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
+	// Exhausted, if it is set before use, reports whether any node's disk is past the limit for deletions.
+	Exhausted func() bool
 	// AskBackups may be replaced before use. It is given an import, and when its job began.
 	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
 	// TellBackups may be replaced before use. It is given an abort that all ranges have accepted, and returns at once.

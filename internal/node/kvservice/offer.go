@@ -67,6 +67,10 @@ func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Respons
 	}
 	defer s.admission.Release(admission.Bulk, cost)
 	release, err := s.offers.disk.Reserve(ctx, blocksPerOffer*uint64(offer.Bytes), diskspace.NewData)
+	noRoomForValues := err
+	if api.HasCode(err, api.Code_DISK_FULL) {
+		release, err = s.offers.disk.Reserve(ctx, blocksPerOffer*uint64(offer.Bytes), diskspace.Deletions)
+	}
 	if err != nil {
 		return wire.Failure(err)
 	}
@@ -78,6 +82,9 @@ func (s *Server) takeOffer(ctx context.Context, req *wire.Request) *wire.Respons
 	whole.ImportStep.Offer = nil
 	if whole.ImportStep.Block, err = s.fetchBlock(ctx, req.Key, offer); err == nil {
 		err = checkImportStep(whole.ImportStep)
+	}
+	if err == nil && !rows.OnlyDeletions(whole.ImportStep.Block) {
+		err = noRoomForValues
 	}
 	if errors.Is(err, errLeaseLeft) {
 		return cmp.Or(s.redirect(req), &wire.Response{Redirect: true})

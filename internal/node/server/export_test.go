@@ -34,3 +34,6 @@ func (n *Node) FindDamageOnProbation(cause slowness.Cause) {
 	inc.members.Update(func(m *wire.Member) { m.Slow, m.SlowCause, m.OnProbation = true, string(cause), true })
 	inc.publish()
 }
+
+// KnowsOfAFullDisk reports whether the node's holders go by any.
+func (n *Node) KnowsOfAFullDisk() bool { return len(n.current().loadFullStores()) > 0 }

@@ -73,8 +73,7 @@ type incarnation struct {
 	nonce uint64
 	// registered is closed once the cluster's table of nodes has this one's address.
 	registered chan struct{}
-	// fullStores lists the live stores whose disks are nearly full.
-	fullStores atomic.Pointer[[]wire.StoreID]
+	fullStores atomic.Pointer[fullStores]
 	// verdict is the latest on whether this node is slow, if there has been one.
 	verdict atomic.Pointer[slowness.Verdict]
 	// unavailable counts the replicas whose ranges have been unserved for some seconds.
@@ -177,6 +176,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  inc.refusesWrites,
+		TakeRoom:  inc.takeRoom,
 		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,

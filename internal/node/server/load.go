@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -92,21 +91,6 @@ func (inc *incarnation) keepShowingRuns(ctx context.Context) {
 	})
 }
 
-func (inc *incarnation) noteFullStores() {
-	var full []wire.StoreID
-	for _, m := range inc.members.Everyone() {
-		if m.DiskFull && inc.members.Live(m.Store) {
-			full = append(full, m.Store)
-		}
-	}
-	inc.fullStores.Store(&full)
-}
-
-func (inc *incarnation) diskFull(store wire.StoreID) bool {
-	full := inc.fullStores.Load()
-	return full != nil && slices.Contains(*full, store)
-}
-
 // keepPublishing also follows other nodes' disks as soon as gossip tells of them.
 func (inc *incarnation) keepPublishing(ctx context.Context) {
 	look := time.NewTimer(inc.untilNextLook())
@@ -132,11 +116,15 @@ func (inc *incarnation) keepPublishing(ctx context.Context) {
 	}
 }
 
-// untilNextLook is short while a live node's disk could reach its limit within the usual wait.
+// untilNextLook is short while a live node's disk could reach its next limit within the usual wait.
 func (inc *incarnation) untilNextLook() time.Duration {
 	wait := publishEvery
 	for _, m := range inc.members.Everyone() {
-		if limit := diskspace.NewData.Of(m.DiskTotalBytes); m.DiskUsedBytes < limit && inc.members.Live(m.Store) {
+		limit := diskspace.NewData.Of(m.DiskTotalBytes)
+		if m.DiskFull {
+			limit = diskspace.Deletions.Of(m.DiskTotalBytes)
+		}
+		if m.DiskUsedBytes < limit && inc.members.Live(m.Store) {
 			wait = min(wait, time.Duration(min(limit-m.DiskUsedBytes, fastestFill))*time.Second/fastestFill)
 		}
 	}

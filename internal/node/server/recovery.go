@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
-	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
 // operatorServices are the public ones that neither read nor write users' keys, and so need not wait for a recovery.
@@ -54,16 +53,4 @@ func (inc *incarnation) readHolds(ctx context.Context) (holds maintenance.Holds,
 		return holds, err
 	}
 	return backup.LoadHolds(ctx, inc.db)
-}
-
-// refusesWrites reports whether a store's disk is too full for its ranges to take more rows. Until a recovery is finished no client
-// writes, and nobody can delete or add a node. So its revert may use the room that is kept for those.
-func (inc *incarnation) refusesWrites(store wire.StoreID) bool {
-	full := inc.diskFull(store) || inc.network.DiskFull(store)
-	if !full || inc.recovery.Check() == nil {
-		return full
-	}
-	m := inc.members.Node(wire.NodeOf(store))
-	total := m.GetDiskTotalBytes()
-	return m.GetDiskUsedBytes() >= min(diskspace.Replicated.Of(total), diskspace.Compacted.Of(total))
 }

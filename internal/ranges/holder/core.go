@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -154,16 +153,6 @@ func (h *core) proposeBulk(c *Call, cmd *command.Command, response *wire.Respons
 	h.log.bulks++
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)
-}
-
-// checkDisks fails if any replica's disk is nearly full, since a follower cannot refuse what it is sent.
-func (h *core) checkDisks() error {
-	for _, store := range h.stores {
-		if h.env.DiskFull(store) {
-			return api.Errorf(api.Code_DISK_FULL, "the disk of node %d is nearly full: free some space or add nodes", wire.NodeOf(store))
-		}
-	}
-	return nil
 }
 
 func (h *core) readRecord(brief bool, name *command.Record) ([]byte, error) {

@@ -39,6 +39,8 @@ type evaluation struct {
 	brief   bool
 	// noRoom is set if a replica's disk is nearly full.
 	noRoom error
+	// commit is nil for a prepare.
+	commit *wire.Commit
 	// written is at or above every version in the range.
 	written hlc.Timestamp
 	// unapplied holds the writes in flight that the plan's lookups must see.
@@ -77,6 +79,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		contested = in.Overwrites(plan)
 	}
 	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, noRoom: h.checkDisks(), contested: contested}
+	e.commit = c.Request.Commit
 	if contested != nil {
 		return e, verdict{}
 	}
@@ -123,8 +126,20 @@ func yield() verdict {
 	return respond(&wire.Response{Yielded: true})
 }
 
-// run validates the plan's reads and runs it against the present versions (X1).
+// run executes the plan, and takes room for what is then to be stored.
 func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
+	results, err := h.execute(e)
+	keepsRefusal := e.commit != nil && e.commit.Id.Born == 0 && api.HasCode(err, api.Code_CONDITION_FAILED)
+	if err == nil || keepsRefusal {
+		if err := h.chargeRoom(e, results); err != nil {
+			return nil, err
+		}
+	}
+	return results, err
+}
+
+// execute validates the plan's reads and runs it against the present versions (X1).
+func (h *committer) execute(e *evaluation) ([]*wire.Row, error) {
 	if err := h.writable(e); err != nil {
 		return nil, err
 	}

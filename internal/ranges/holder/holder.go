@@ -40,6 +40,8 @@ type Env struct {
 	// Heard reports whether another store has answered a heartbeat lately.
 	Heard    func(wire.StoreID) bool
 	DiskFull func(wire.StoreID) bool
+	// TakeRoom, if set, reports whether a store's disk takes so many more bytes of what goes on when it is full. Bulk ones are a job's.
+	TakeRoom func(store wire.StoreID, bytes int, bulk bool) bool
 	// Burdened, if set, reports whether another store is catching up on heavy entries, in any range.
 	Burdened func(store wire.StoreID, now time.Duration) bool
 	// Odd, if set, reports whether a majority has agreed against this store's rows of any of some keys.

@@ -160,12 +160,13 @@ func exists(row rows.Entry) *wire.Response {
 func (h *importer) ingest(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
+	onlyDeletes := rows.OnlyDeletions(step.Block)
 	ready := func(*Call, hlc.Timestamp) verdict {
 		imp := h.state.Import(step.Import)
 		if imp == nil || imp.Phase != command.Import_OPEN {
 			return outOfStep(step, imp)
 		}
-		if err := h.checkDisks(); err != nil {
+		if err := h.checkDisks(); err != nil && !onlyDeletes {
 			return refuse(err)
 		}
 		r = h.begin(req, imp.Opened)
@@ -198,6 +199,9 @@ func (h *importer) ingest(c *Call) Wait {
 	}
 	if err != nil || len(block) == 0 {
 		return h.finish(c, checked, response, err)
+	}
+	if err := h.env.takeRoom(checked.state.Range, len(block), true); err != nil {
+		return c.fail(err)
 	}
 	cmd, err := h.pack(step.Import, checked, block)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 const calmPages = 32
 
 // stageDeletions gives an import a hidden deletion for each row of one page that its rule dooms (I11). Like any
-// deletion, it goes on when a disk is nearly full.
+// deletion, it goes on for a while when a disk is nearly full.
 func (h *importer) stageDeletions(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
@@ -45,6 +45,9 @@ func (h *importer) stageDeletions(c *Call) Wait {
 	response := &wire.Response{Counted: page.Deletions, AmongLive: newest > max(imp.Opened, lately), Resume: resume(req, r.span, page.Resume)}
 	if err != nil || len(page.Block) == 0 {
 		return h.finish(c, r, response, err)
+	}
+	if err := h.env.takeRoom(r.state.Range, len(page.Block), true); err != nil {
+		return c.fail(err)
 	}
 	r.at = imp.Opened
 	cmd, err := h.pack(imp.Id, r, page.Block)

@@ -58,6 +58,8 @@ type Config struct {
 	Reactor *reactor.Reactor
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
 	DiskFull func(wire.StoreID) bool
+	// TakeRoom is that of holder.Env.
+	TakeRoom func(store wire.StoreID, bytes int, bulk bool) bool
 	// History, if set, returns the setting of that name.
 	History func() time.Duration
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
@@ -137,7 +139,7 @@ func Open(cfg Config) (*Store, error) {
 	s.early.claimed = make(chan struct{}, 1)
 	s.index.init(cfg.ID, cfg.Liveness.Want)
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
-		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, Horizon: &s.horizon.at,
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, TakeRoom: cfg.TakeRoom, Horizon: &s.horizon.at,
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,
 		LostUntil: cfg.LostUntil, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}

@@ -16,8 +16,10 @@ import (
 type Limit int
 
 const (
-	// NewData is the limit for whatever can still be refused.
+	// NewData is the limit for new rows and new replicas.
 	NewData Limit = iota
+	// Deletions is that for deletions and their outcomes, which take up room until they have left the history.
+	Deletions
 	// Replicated is that for what a range has accepted already. Its replicas must take it to get to the
 	// deletes and aborts that come after it. The rest is left for flushes and the log.
 	Replicated
@@ -31,6 +33,9 @@ const (
 // the engine's flushes reserve nothing, and need as much on any disk.
 const leastSlack = 192 << 20
 
+// deletionSlack is what deletions leave of a small disk, unless that is over two ninths of it.
+const deletionSlack = 128 << 20
+
 // logSlack is what compactions leave for the log, unless that is over a sixteenth of the disk.
 const logSlack = 64 << 20
 
@@ -42,6 +47,8 @@ func (l Limit) Of(total uint64) uint64 {
 	switch l {
 	case NewData:
 		return min(total*95/100, total-min(leastSlack, total/3))
+	case Deletions:
+		return min(total*98/100, total-min(deletionSlack, total*2/9))
 	case Replicated:
 		return total * 99 / 100
 	case Compacted:
