@@ -13,7 +13,7 @@ import (
 
 // P2, X8: a replay reads a commit early, which then lands above a write that the replay has missed. No timestamp has that state.
 func TestRunThatSawOnlyTheLaterOfTwoCommitsIsThrownAway(t *testing.T) {
-	hot, other := []byte("a"), []byte("m")
+	hot, other := []byte("a"), []byte("b") // In one range, their commits are ordered whatever the clocks say.
 	for name, end := range map[string]func(*waybill.Tx) error{
 		"it writes":     func(tx *waybill.Tx) error { return tx.Put(hot, []byte("wrong")) },
 		"it only reads": func(*waybill.Tx) error { return nil },

@@ -3,13 +3,13 @@ package splitmerge
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // busyPair is two ranges that meet at "m", and take a while to give each merge up.
@@ -28,7 +28,7 @@ func (busyPair) Do(_ context.Context, req *wire.Request) (*wire.Response, error)
 }
 
 func TestMergeThatKeepsBeingGivenUpIsSoonRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		err := Merge(t.Context(), busyPair{}, &fleet{stores: 1}, []byte("m"), func(_, _ *wire.Route) error { return nil })
 		require.ErrorContains(t, err, "given up")
