@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -88,7 +89,27 @@ func (s *stage) requireOneCopy(passed *atomic.Int64) {
 // Bug 1373.
 func slowCommit(s *stage) {
 	s.patience(slowPatience)
+	s.commitSlowly(s.net.throttle(true, slowRate))
+}
+
+// Bug 1769.
+func leaseMovesDuringASlowCommit(s *stage) {
+	move := func(node int) {
+		assert.Eventually(s, func() bool { return s.cluster.db.TransferLease(s.Context(), s.key("a"), node) == nil }, patient, 10*time.Millisecond)
+	}
+	move(1)
+	s.patience(slowPatience)
 	passed := s.net.throttle(true, slowRate)
+	var mover sync.WaitGroup
+	defer mover.Wait()
+	mover.Go(func() {
+		assert.Eventually(s, func() bool { return passed.Load() > 1<<20 }, patient, time.Millisecond)
+		move(2)
+	})
+	s.commitSlowly(passed)
+}
+
+func (s *stage) commitSlowly(passed *atomic.Int64) {
 	require.NoError(s, s.once(func(r *run) error {
 		for i := range slowRows {
 			_ = r.Put(s.key("a"+strconv.Itoa(i)), make([]byte, 1<<20))

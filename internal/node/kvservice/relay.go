@@ -2,10 +2,12 @@ package kvservice
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 const (
@@ -55,6 +57,26 @@ func (st *stream) relay(req *wire.Request) {
 	held.new, held.finishing = 0, 1 // it waits for the holder's credit instead
 	st.server.admission.Charge(admission.Finishing, held.finishingCost())
 	st.passOn(req, st.withinRoom(req, st.passOn, func(resp *wire.Response) { st.answer(req, held, st.passOn, resp) }))
+}
+
+// followingLease returns the done for a request. A client's large commit is passed on if its range has another holder, since
+// the client's link may take many seconds to send it again, in which the lease may move again.
+func (st *stream) followingLease(req *wire.Request, done func(*wire.Response)) func(*wire.Response) {
+	if !st.fromClient || req.Commit == nil || req.Commit.Txn.Bytes() < route.LargeCommitBytes {
+		return done
+	}
+	return func(resp *wire.Response) {
+		moved := func(r *wire.Route) bool { return r.Holder != 0 && r.Holder != st.server.node.Self }
+		if !resp.Redirect || !slices.ContainsFunc(resp.Routes, moved) {
+			done(resp)
+			return
+		}
+		routes := slices.Clone(resp.Routes)
+		st.passOn(req, func(passed *wire.Response) {
+			passed.Routes = slices.Concat(routes, passed.Routes)
+			done(passed)
+		})
+	}
 }
 
 func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {

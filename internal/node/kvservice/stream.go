@@ -227,7 +227,7 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 		done(wire.Failure(err))
 		return
 	}
-	st.server.submit(req, waited, to, st.withinRoom(req, st.resubmit, done))
+	st.server.submit(req, waited, to, st.followingLease(req, st.withinRoom(req, st.resubmit, done)))
 }
 
 // isRead reports whether the request returns rows, and leaves nothing behind that its router must hear of.
