@@ -39,7 +39,8 @@ export class Snapshot {
       try {
         const request = { ...rest.json(), as_of: this.at, of_present: this.at ? this.ofPresent : undefined, limit, reverse };
         for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined)) {
-          this.at = headers.get("Waybill-Read-Timestamp") ?? this.at;
+          this.at = (line.read_timestamp as Timestamp | undefined) ?? headers.get("Waybill-Read-Timestamp") ?? this.at;
+          if (line.read_timestamp) continue;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
           if (!/^\d+$/.test(this.at ?? "")) {
             await this.fix(rest, deadline);

@@ -113,10 +113,10 @@ export class Transport {
   /** Makes a request once, and yields the answer's lines. Unless the deadline is for the whole, each has what is left of it now. */
   lines(path: string, body: Json, deadline: Deadline, whole = false): AsyncGenerator<Line> {
     const eachMs = deadline.leftMs;
-    return this.exchange(path, body, deadline, () => (whole ? deadline.leftMs : eachMs));
+    return this.exchange(path, body, deadline, (beating) => (whole || beating ? deadline.leftMs : eachMs));
   }
 
-  private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: () => number, idSpace?: string): AsyncGenerator<Line> {
+  private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, idSpace?: string): AsyncGenerator<Line> {
     const { signal, graceMs } = deadline;
     const body = JSON.stringify(json);
     deadline.check();
@@ -124,7 +124,9 @@ export class Transport {
     const cancel = () => stop.abort(timeUp);
     signal?.addEventListener("abort", cancel);
     const silenceMs = this.nodeTimeoutMs + graceMs;
-    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(silenceMs, leftMs()), leftMs() < silenceMs ? timeUp : silent);
+    // Unlike the spaces within a stream of lines, the beats before it show no progress.
+    let beating = false;
+    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(silenceMs, leftMs(beating)), leftMs(beating) < silenceMs ? timeUp : silent);
     let node: Node | undefined;
     let endHandshake: (() => void) | undefined;
     let reader: ReadableStreamDefaultReader<string> | undefined;
@@ -148,11 +150,12 @@ export class Transport {
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       if (response.headers.has(clusterHeader)) this.nodes.heard(node);
       this.checkCluster(node, expected, response);
+      beating = response.headers.get("content-type") === "application/json";
       let unfinished = "";
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
         const texts = (unfinished + chunk.value).split("\n");
         unfinished = texts.pop()!;
-        if (texts.length > 0) waitingSince = undefined;
+        if (texts.length > 0) [waitingSince, beating] = [undefined, false];
         for (const text of texts) yield { line: parse(text, response), headers: response.headers };
       }
       if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);

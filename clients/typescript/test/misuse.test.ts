@@ -112,3 +112,20 @@ test("an update that conflicts until its time is up is unavailable", async () =>
   const client = new Client([cluster.endpoints[0]!], { fetch: conflicting, timeoutMs: 300 });
   await assert.rejects(client.update((tx) => tx.put("k", "v")), { code: "unavailable" });
 });
+
+// Bug 1771.
+test("a scan waits while its node beats, but only until its time is up", async () => {
+  const scan = async (beats: number, timeoutMs: number) => {
+    async function* answer() {
+      for (let i = 0; i < beats; i++) yield sleep(10, Buffer.from(" "));
+      yield Buffer.from('{"read_timestamp":"7"}\n{"key":"a","value":"1"}\n{"done":true}\n');
+    }
+    const headers = { "waybill-cluster": "1", "content-type": "application/json" };
+    const keys: string[] = [];
+    const client = new Client([cluster.endpoints[0]!], { fetch: async () => new Response(answer() as any, { headers }), timeoutMs });
+    for await (const row of client.scan({})) keys.push(row.key);
+    return keys;
+  };
+  assert.deepEqual(await scan(3, 30_000), ["a"]);
+  await assert.rejects(scan(Infinity, 300), { code: "unavailable" });
+});

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -15,9 +17,12 @@ const (
 	// beatsHeader says that the caller waits while the node beats, and so wants a call back that the node cannot pass on.
 	// Over HTTP only such a caller gets beats, since they take the answer's status.
 	beatsHeader = "Waybill-Beats"
+	// A trial read may take trialTime, and counts for as long.
+	trialTime = 2 * time.Second
 )
 
 // cutOff reports whether half of the cluster or more is silent, so that another node is likely to serve a caller better.
+// Those members may instead be long dead, with their replicas replaced. The node can then still read.
 func (s *service) cutOff() bool {
 	s.counting.Do(func() {
 		node := s.db.Router().Node()
@@ -30,9 +35,25 @@ func (s *service) cutOff() bool {
 				heard++
 			}
 		}
-		s.inMinority.Store(2*heard <= len(stores))
+		s.inMinority.Store(2*heard <= len(stores) && !s.stillReads())
 	})
 	return s.inMinority.Load()
+}
+
+// stillReads reports how the last trial read has gone, and begins the next.
+func (s *service) stillReads() bool {
+	if !s.trying.Swap(true) {
+		go func() {
+			defer s.trying.Store(false)
+			ctx, cancel := context.WithTimeout(context.Background(), trialTime)
+			defer cancel()
+			if _, _, err := s.db.Read(ctx, keys.System("trial", nil), 0); err == nil {
+				s.readAt.Store(new(time.Now()))
+			}
+		}()
+	}
+	at := s.readAt.Load()
+	return at != nil && time.Since(*at) < trialTime
 }
 
 // beatingWriter sends spaces until its answer begins, so that its caller can tell a request that is slow to arrive, or
@@ -90,6 +111,13 @@ func (b *beatingWriter) halt() bool {
 	b.halted = true
 	b.timer.Stop()
 	return b.beaten
+}
+
+// beginAnswer sends the status of a success, and reports false if a beat has already gone out without the handler's headers.
+func beginAnswer(w http.ResponseWriter) (withHeaders bool) {
+	w.WriteHeader(http.StatusOK)
+	b, beats := w.(*beatingWriter)
+	return !beats || !b.halt()
 }
 
 func (b *beatingWriter) Header() http.Header { return b.header }

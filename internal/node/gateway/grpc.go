@@ -36,8 +36,9 @@ type service struct {
 	hadPrimary func() bool
 
 	// These are for cutOff.
-	counting   rate.Sometimes
-	inMinority atomic.Bool
+	counting           rate.Sometimes
+	inMinority, trying atomic.Bool
+	readAt             atomic.Pointer[time.Time]
 }
 
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {

@@ -24,7 +24,7 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux := http.NewServeMux()
 	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
 	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
-	mux.Handle("/v1/scan", s.post((*holding).httpScan, briefBytes))
+	mux.Handle("/v1/scan", s.beating(s.post((*holding).httpScan, briefBytes)))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
 	mux.Handle("/v1/txn", s.beating(s.post((*holding).httpTxn, maxBodyBytes)))
 	mux.Handle("/v1/lock", s.beating(s.post((*holding).httpLock, maxBodyBytes)))
@@ -177,6 +177,9 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
+			if !beginAnswer(w) {
+				_ = apijson.Write(w, apijson.Object{}.Time("read_timestamp", resp.ReadTimestamp)) // The next write reports a failure.
+			}
 		} else if len(resp.Rows) == 0 && resp.Cursor == "" {
 			writePulse(w)
 		}
