@@ -191,7 +191,7 @@ Without --yes, only show what would go.`,
 	yes := cmd.Flags().Bool("yes", false, "delete, and do not only preview")
 	gone := cmd.Flags().Bool("cluster-gone", false, "expire the backup of another cluster, which is gone for good")
 	detach := addDetachFlag(cmd)
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+	cmd.RunE = a.job(before.byClusterClock(func(ctx context.Context, db *waybill.DB, args []string) error {
 		id, err := db.StartExpiry(ctx, args[0], waybill.ExpireOptions{Before: before.at, Apply: *yes, ClusterGone: *gone})
 		if err != nil || *detach {
 			return a.printDetached(id, err)
@@ -203,7 +203,7 @@ Without --yes, only show what would go.`,
 			return err
 		}
 		return a.printExpired(x, *yes)
-	})
+	}))
 	return cmd
 }
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -52,6 +54,7 @@ func (f *spanFlags) span() waybill.Span {
 type timeFlag struct {
 	// at is zero if the flag was not given, or was "latest".
 	at          waybill.Timestamp
+	text        string
 	given       bool
 	allowLatest bool
 }
@@ -70,11 +73,28 @@ func (f *timeFlag) orLatest() *timeFlag {
 }
 
 func (f *timeFlag) Set(text string) error {
-	f.given, f.at = true, 0
-	if f.allowLatest && text == "latest" {
+	f.given, f.text = true, text
+	return f.resolve(time.Now())
+}
+
+// byClusterClock has a duration count back from the cluster's time. It is for commands that delete or overwrite, since this machine's clock may be wrong.
+func (f *timeFlag) byClusterClock(run clusterFunc) clusterFunc {
+	return func(ctx context.Context, db *waybill.DB, args []string) error {
+		if strings.HasPrefix(strings.TrimSpace(f.text), "-") {
+			now, err := db.Now(ctx)
+			if err := cmp.Or(err, f.resolve(now.Time())); err != nil {
+				return err
+			}
+		}
+		return run(ctx, db, args)
+	}
+}
+
+func (f *timeFlag) resolve(now time.Time) error {
+	if f.at = 0; f.allowLatest && f.text == "latest" {
 		return nil
 	}
-	at, err := apijson.ParseTime(text, time.Now())
+	at, err := apijson.ParseTime(f.text, now)
 	f.at = waybill.Timestamp(at)
 	return err
 }

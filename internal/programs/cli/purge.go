@@ -25,7 +25,7 @@ The span can be read and written meanwhile, and a row that is written before the
 	cmd.Flags().BoolVar(&opts.Hold, "hold", false, "find the rows but leave the purge undecided, for a day at most")
 	cmd.Flags().BoolVar(&opts.DryRun, "dry-run", false, "count the rows, and change nothing")
 	cmd.Flags().BoolVar(&opts.Detach, "detach", false, "print the job's ID and return")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	cmd.RunE = a.job(before.byClusterClock(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		watch, done := a.jobProgress()
 		opts.Before, opts.Watch = before.at, watch
 		result, err := db.Purge(ctx, keys.span(), opts)
@@ -34,7 +34,7 @@ The span can be read and written meanwhile, and a row that is written before the
 			return jobFailure(err)
 		}
 		return a.printPurge(result, opts)
-	})
+	}))
 	return cmd
 }
 

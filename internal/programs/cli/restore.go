@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ The restore shows the settings and backup schedules that the cluster had. It app
   waybill restore s3://backups/ledger --as-of 2027-01-05T09:30:00Z --prefix shipment/ --into-prefix audit/`,
 		Args: cobra.ExactArgs(1),
 	}
-	keys, asOf := addOptionalSpanFlags(cmd), addArchiveTimeFlag(cmd, "as-of", "the time to restore, or latest")
+	keys, asOf := addOptionalSpanFlags(cmd), addTimeFlag(cmd, "as-of", "the time to restore, or latest").orLatest()
 	_ = cmd.MarkFlagRequired("as-of")
 	intoPrefix := cmd.Flags().String("into-prefix", "", "put `P` before each key")
 	replaceSpan := cmd.Flags().Bool("replace-span", false, "replace the live rows of the span, which must be named")
@@ -33,9 +34,9 @@ The restore shows the settings and backup schedules that the cluster had. It app
 	expect := cmd.Flags().StringArray("expect", nil, "fail unless the backup has the link with this `HEAD`")
 	detach := addDetachFlag(cmd)
 	setup := addSetupFlags(cmd)
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+	cmd.RunE = a.job(asOf.byClusterClock(func(ctx context.Context, db *waybill.DB, args []string) error {
 		id, err := db.StartRestore(ctx, args[0], waybill.RestoreOptions{
-			AsOf: asOf(), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect, ReplaceSpan: *replaceSpan,
+			AsOf: cmp.Or(asOf.at, waybill.Latest), Span: keys(), IntoPrefix: []byte(*intoPrefix), DryRun: *dryRun, Expect: *expect, ReplaceSpan: *replaceSpan,
 		})
 		if err != nil || *detach {
 			return a.printDetached(id, err)
@@ -60,6 +61,6 @@ The restore shows the settings and backup schedules that the cluster had. It app
 			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "the rows are restored, but not all settings and schedules are applied; set the rest by hand: %v", err)
 		}
 		return nil
-	})
+	}))
 	return cmd
 }

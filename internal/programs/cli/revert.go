@@ -45,7 +45,7 @@ and the error names the timestamp with which to run it again.`,
 		}
 		return errors.Join(cobra.NoArgs(cmd, args), keys.check(), to.Set((*tos)[len(*tos)-1]))
 	}
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	cmd.RunE = a.job(to.byClusterClock(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		revert, did := db.Revert, "reverted"
 		if *dryRun {
 			revert, did = db.PreviewRevert, "would revert"
@@ -55,7 +55,7 @@ and the error names the timestamp with which to run it again.`,
 			return err
 		}
 		return a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes)
-	})
+	}))
 	return cmd
 }
 
