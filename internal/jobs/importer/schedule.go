@@ -195,7 +195,7 @@ func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Ti
 			return stored
 		})
 		if err == nil && !won {
-			return api.Errorf(api.Code_REFUSED, "the schedule has changed, or another node has started its purge")
+			return errTurnTaken
 		}
 		return err
 	}
@@ -204,5 +204,23 @@ func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Ti
 	if err == nil {
 		_, err = s.cfg.Jobs.Submit(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "scheduled " + describe(spec), Spec: packed, Author: seen.Author, Decide: decide})
 	}
+	if err != nil && !errors.Is(err, errTurnTaken) {
+		return errors.Join(err, s.noteRefusal(ctx, seen.Keys, id, err))
+	}
+	return err
+}
+
+var errTurnTaken = errors.New("the schedule has changed, or another node has started its purge")
+
+// noteRefusal has a schedule show why the purge that it decided on was not submitted, since no job can.
+func (s *Service) noteRefusal(ctx context.Context, of *api.ImportSpec_Keys, id uint64, why error) error {
+	_, err := s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
+		return editSchedule(tx, of, func(stored *api.PurgeSchedule) *api.PurgeSchedule {
+			if stored.GetLast().GetId() == id {
+				stored.Failure = api.AsError(why)
+			}
+			return stored
+		})
+	})
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -57,8 +58,10 @@ func purgeScheduleRemoveCommand(a *app) *cobra.Command {
 		if err != nil {
 			return unknownIfUnanswered(err)
 		}
-		return a.print(apijson.Object{}.With("removed", removed), "%s",
-			either(removed, "the schedule is removed", "no schedule has exactly this span: see 'waybill purge schedule list'"))
+		if !removed { // After a slip in the span, the schedule that was meant would go on deleting.
+			return api.Errorf(api.Code_NOT_FOUND, "no schedule has exactly this span: see 'waybill purge schedule list'")
+		}
+		return a.print(apijson.Object{}.With("removed", true), "the schedule is removed")
 	})
 	return cmd
 }

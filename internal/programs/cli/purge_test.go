@@ -50,6 +50,13 @@ func TestPurgeNeedsItsSpanNamed(t *testing.T) {
 	require.Equal(t, true, s.jobFields(0, "purge", "schedule", "remove", "--from", "p/", "--to", "p0")["removed"])
 }
 
+func TestRemovingTheScheduleOfAMistypedSpanFails(t *testing.T) {
+	s := clusterShell(t)
+	s.ok("purge", "schedule", "set", "--prefix", "session/", "--older-than", "30d")
+	require.Contains(t, s.fails(3, "not_found", "purge", "schedule", "remove", "--prefix", "session"), "purge schedule list")
+	s.ok("purge", "schedule", "remove", "--prefix", "session/")
+}
+
 func TestScanPrintsFieldsOfValues(t *testing.T) {
 	s := clusterShell(t)
 	s.ok("put", "a", `{"depot":"=Hull","kg":12345678901234567890,"legs":[1, 2]}`)
