@@ -22,10 +22,10 @@ import (
 // Founder is the store on which a cluster is initialised.
 const Founder wire.StoreID = 1
 
-const registrationVersion = 1
+const nodeTable, registrationVersion = "node", 1
 
 func nodeKey(number uint32) []byte {
-	return keys.System("node", binary.BigEndian.AppendUint32(nil, number))
+	return keys.System(nodeTable, binary.BigEndian.AppendUint32(nil, number))
 }
 
 func addressKey(address string) []byte { return keys.System("node_address", []byte(address)) }
@@ -100,13 +100,25 @@ func Decommissioned(node uint32) error {
 	return api.Errorf(api.Code_ABORTED, "this disk belonged to node %d, which was decommissioned: use an empty store directory to join as a new node", node)
 }
 
-// LastNode returns the highest number that a node has been given on joining.
-func LastNode(ctx context.Context, db *kv.DB) (last uint32, err error) {
+// granted returns the numbers that have a row, in order.
+func (r registry) granted() (numbers []uint32, _ error) {
+	table := keys.Table(nodeTable)
+	for row, err := range r.tx.Scan(table, kv.ScanOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		numbers = append(numbers, binary.BigEndian.Uint32(row.Key[len(table.Start):]))
+	}
+	return numbers, nil
+}
+
+// Numbers returns, in order, those that nodes have been given.
+func Numbers(ctx context.Context, db *kv.DB) (numbers []uint32, err error) {
 	_, err = db.Update(ctx, func(tx *kv.Tx) (err error) {
-		last, err = registry{tx}.number(keys.NodeCounter)
+		numbers, err = registry{tx}.granted()
 		return err
 	})
-	return last, err
+	return numbers, err
 }
 
 func (r registry) newNode() (wire.StoreID, error) {

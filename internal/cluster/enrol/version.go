@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -21,13 +22,19 @@ func CheckVersion(p *wire.Policy, newest uint32) error {
 }
 
 // CommonVersion returns the newest protocol version that all members speak, live or not, or zero if a node with a
-// number up to last has not been heard of. It leaves out the nodes that were given up.
-func CommonVersion(members *member.Table, last uint32) uint32 {
+// number up to last has not been heard of. It leaves out the nodes that were given up, and the numbers that none has had.
+func CommonVersion(members *member.Table, last uint32, skipped ...uint32) uint32 {
 	common, p := uint32(math.MaxUint32), members.Policy()
+	var numbers []uint32
 	for _, m := range members.Members() {
-		last = max(last, wire.NodeOf(m.Store))
+		numbers = append(numbers, wire.NodeOf(m.Store))
 	}
 	for number := wire.NodeOf(Founder); number <= last; number++ {
+		if !slices.Contains(skipped, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	for _, number := range numbers {
 		if m := members.Node(number); !givenUp(m) && p.OrderFor(number).GetKind() != wire.Order_REMOVED {
 			common = min(common, m.GetProtocol())
 		}
@@ -54,6 +61,17 @@ func (r registry) rejoining(members []*wire.Member) (bool, error) {
 	return false, nil
 }
 
+// skipped returns the numbers up to last that were never granted, because a recovery passed over them.
+func (r registry) skipped(last uint32) (numbers []uint32, _ error) {
+	granted, err := r.granted()
+	for number := wire.NodeOf(Founder) + 1; number <= last; number++ {
+		if _, found := slices.BinarySearch(granted, number); !found {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
 // RaiseVersion raises the cluster version to the newest that all members speak. A node that joins meanwhile
 // is either counted, or meets the new version.
 func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
@@ -65,7 +83,11 @@ func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
 		}
 		// The table may change while it is counted.
 		before := members.Members()
-		common := CommonVersion(members, last)
+		skipped, err := registry{tx}.skipped(last)
+		if err != nil {
+			return err
+		}
+		common := CommonVersion(members, last, skipped...)
 		if raised, err = policy.ReadIn(tx, members); err != nil || common <= member.ClusterVersion(raised) {
 			return err
 		}

@@ -47,9 +47,9 @@ func (s *Service) awaitGossip(ctx context.Context) {
 	defer cancel()
 	members := s.cfg.Members
 	heard := func(m *wire.Member) bool { return m != nil && (members.Live(m.Store) || members.Removed(m.Store)) }
-	last, _ := enrol.LastNode(ctx, s.cfg.DB)
-	for node := last; node > 0 && last > balance.Replicas; node-- {
-		for !heard(members.Node(node)) && pace.Sleep(ctx, pollTime) {
+	numbers, _ := enrol.Numbers(ctx, s.cfg.DB)
+	for _, node := range numbers {
+		for len(numbers) > balance.Replicas && !heard(members.Node(node)) && pace.Sleep(ctx, pollTime) {
 			continue
 		}
 	}

@@ -28,6 +28,9 @@ import (
 // skipped is how many replica serials and range IDs are passed over, since lost replicas may have used some.
 const skipped = 1 << 16
 
+// skippedNodes is the same for nodes' numbers. There are few of those, so none is passed over from lastSkippedNode on.
+const skippedNodes, lastSkippedNode = 100, 60_000
+
 // Store is one that is open, and does not run.
 type Store struct {
 	datadir.Paths
@@ -280,7 +283,10 @@ func (w work) endFindings(ctx context.Context) error {
 func (w work) put(batch *mvcc.Batch, m command.Machine) error {
 	for key, raise := range map[string]func(uint64) uint64{
 		string(keys.RangeCounter): func(n uint64) uint64 { return n + skipped },
-		string(keys.NodeCounter):  func(n uint64) uint64 { return max(n, uint64(w.LastNode)) },
+		string(keys.NodeCounter): func(n uint64) uint64 {
+			n = max(n, uint64(w.LastNode))
+			return max(n, min(n+skippedNodes, lastSkippedNode))
+		},
 	} {
 		if !m.State.Range.Span().Contains([]byte(key)) {
 			continue
