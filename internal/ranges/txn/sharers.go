@@ -61,6 +61,16 @@ func (s *sharers) of(key []byte) []*Intent {
 	return s.lines[hashOf(key)]
 }
 
+// last returns the last of those that matches, or nil.
+func (s *sharers) last(key []byte, match func(*Intent) bool) *Intent {
+	for _, in := range slices.Backward(s.of(key)) {
+		if in.shares(key) && match(in) {
+			return in
+		}
+	}
+	return nil
+}
+
 // against leaves out of those the ones beside which p may share it.
 func (s *sharers) against(p *Plan, key []byte) []*Intent {
 	if len(s.lines) > 0 && find(p.Adds, key, nil) != nil {

@@ -175,13 +175,14 @@ func first(intents []*Intent, match func(*Intent) bool) *Intent {
 }
 
 // writers visits the intents that write in [start, end). It may leave out commits later than one that it has visited.
-func (t *Table) writers(start, end []byte, visit func(*Intent)) {
+// Of those that share a single key, it visits only the given ones.
+func (t *Table) writers(start, end []byte, sharers []*Intent, visit func(*Intent)) {
 	if t.Empty() {
 		return
 	}
 	lists := [3][]*Intent{t.all}
 	if len(end) == 0 {
-		lists = [3][]*Intent{t.byKey.findKey(start), t.wide, t.sharers.of(start)}
+		lists = [3][]*Intent{t.byKey.findKey(start), t.wide, sharers}
 	}
 	for _, list := range lists {
 		for _, in := range list {
@@ -238,12 +239,11 @@ func (t *Table) Blocker(p *Plan) (blocker *Intent) {
 // lastSharer returns the part for which an add waits while the range is full, or nil. Those who wait then try again once
 // the line is through, and not after each of its parts. A written part does not count: its sum is known, so it cannot overflow.
 func (t *Table) lastSharer(adds []*command.Version) (last *Intent) {
-	t.near(&Plan{Writes: adds}, func(in *Intent) bool {
-		if in.Part != nil && !in.Written() && (last == nil || in.position() > last.position()) && shareKey(in.Writes, adds) {
+	for _, add := range adds {
+		if in := t.Past(anyTime).PreparedWriter(add.Key, nil, anyTime); in != nil && (last == nil || in.position() > last.position()) {
 			last = in
 		}
-		return false
-	})
+	}
 	return last
 }
 

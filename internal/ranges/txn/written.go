@@ -38,7 +38,7 @@ func (t *Table) Past(ts hlc.Timestamp) Pending { return Pending{t, ts} }
 
 // Writer returns the earliest intent that may write in [start, end) at or below ts, or nil (X3).
 func (p Pending) Writer(start, end []byte, ts hlc.Timestamp) (earliest *Intent) {
-	p.table.writers(start, end, func(in *Intent) {
+	p.table.writers(start, end, p.table.sharers.of(start), func(in *Intent) {
 		if in.Timestamp <= ts && !in.writtenBy(p.past) {
 			earliest, ts = in, in.Timestamp
 		}
@@ -53,8 +53,12 @@ func (p Pending) PreparedWriter(start, end []byte, ts hlc.Timestamp) (part *Inte
 	if p.table.parts == 0 {
 		return nil
 	}
-	p.table.writers(start, end, func(in *Intent) {
-		if in.Part != nil && in.Timestamp <= ts && !in.writtenBy(p.past) && (part == nil || in.position() > part.position()) {
+	pending := func(in *Intent) bool { return in.Part != nil && in.Timestamp <= ts && !in.writtenBy(p.past) }
+	if len(end) == 0 {
+		part = p.table.sharers.last(start, pending)
+	}
+	p.table.writers(start, end, nil, func(in *Intent) {
+		if pending(in) && (part == nil || in.position() > part.position()) {
 			part = in
 		}
 	})
