@@ -47,3 +47,19 @@ func TestWhichChainsAgreeWithOtherReads(t *testing.T) {
 		require.Equal(t, i == 0, wait == nil, "in the log, with %v", everywhere)
 	}
 }
+
+// In a queue that is over a second long, every call is sent back at least once.
+func TestChainOutlastsTheSendingBackOfALink(t *testing.T) {
+	const leaves = time.Second
+	var q Queue
+	hot := []byte("uhot")
+	link := func(nonce uint64, leaves time.Duration) *Queued {
+		c := &Queued{ID: &wire.TxnID{Nonce: nonce}, Keys: [][]byte{hot}, Origin: Origin{key: hot}, Leaves: leaves, Expires: leaves + LockTime}
+		q.Add(c)
+		return c
+	}
+	first, second := link(1, leaves), link(2, time.Hour)
+	require.Same(t, first, q.Ahead(second, leaves+LockTime/2))
+	require.False(t, second.Doubtful)
+	require.Nil(t, q.Ahead(second, leaves+LockTime), "its caller has gone")
+}

@@ -57,7 +57,7 @@ type Queued struct {
 	// Expires is the monotonic time from which others need not wait for it.
 	Expires time.Duration
 	// Leaves, if not zero, is when its call is sent back. It keeps its place until it expires, but since its caller
-	// may have gone, no later commit waits for it meanwhile.
+	// may have gone, it may count as absent meanwhile.
 	Leaves time.Duration
 	// Prepared is when its coordinator began.
 	Prepared time.Duration
@@ -73,7 +73,10 @@ func (c *Queued) Prepare(o Owner, now time.Duration) {
 	c.Preparing, c.Prepared, c.Expires, c.Leaves = true, now, now+max(PrepareTime, o.lockTime()), 0
 }
 
-func (c *Queued) absent(now time.Duration) bool { return c.Leaves != 0 && c.Leaves <= now }
+// absent reports whether later commits may pass this one. They wait for the return of a link of a chain, without which they would fail.
+func (c *Queued) absent(now time.Duration) bool {
+	return c.Leaves != 0 && c.Leaves <= now && (c.Origin.key == nil || c.Doubtful)
+}
 
 // Empty reports whether no commit is queued.
 func (q *Queue) Empty() bool { return q.byID.size == 0 }
