@@ -105,12 +105,15 @@ func (s *State) Committed(id uint64) hlc.Timestamp {
 	return 0
 }
 
-// Restored returns when a restore last committed among keys that include this one, or zero.
-func (s *State) Restored(key []byte) hlc.Timestamp { return s.lastCommit(key, (*Import).Restores) }
+// Restored returns when the last restore that has committed over a key began, or zero. It brought no write of a later transaction.
+func (s *State) Restored(key []byte) hlc.Timestamp {
+	last := s.lastCommit(key, (*Import).Restores)
+	return cmp.Or(last.GetOpened(), last.GetTimestamp())
+}
 
-// Replaced is Restored for the anchor of an own ID, which nothing else imports and no restore reserves.
+// Replaced returns when a restore last committed over the anchor of an own ID, which nothing else imports and no restore reserves.
 func (s *State) Replaced(anchor []byte) hlc.Timestamp {
-	return s.lastCommit(anchor, func(*Import) bool { return true })
+	return s.lastCommit(anchor, func(*Import) bool { return true }).GetTimestamp()
 }
 
 // Undone reports whether restores of own IDs have taken the range back to before something that happened at a time. The last one
@@ -131,13 +134,13 @@ func (s *State) Undone(anchor []byte, at hlc.Timestamp) bool {
 	return true
 }
 
-func (s *State) lastCommit(key []byte, match func(*Import) bool) (at hlc.Timestamp) {
+func (s *State) lastCommit(key []byte, match func(*Import) bool) (last *Import) {
 	for _, imp := range s.Imports {
-		if match(imp) && imp.Phase == Import_COMMITTED && imp.overlaps(key, nil) {
-			at = max(at, imp.Timestamp)
+		if match(imp) && imp.Phase == Import_COMMITTED && imp.Timestamp > last.GetTimestamp() && imp.overlaps(key, nil) {
+			last = imp
 		}
 	}
-	return at
+	return last
 }
 
 // Forget drops the decided imports that match. One time stands in for them from then on: a step that began
