@@ -14,6 +14,9 @@ import (
 // Among a hundred nodes there are tens of thousands of connections, and most never need a large buffer.
 const firstBuffer, largestBuffer = 4 << 10, 128 << 10
 
+// longestRest is well under the time that a caller gives a new connection, which waits for the next listing.
+const longestRest = 250 * time.Millisecond
+
 // network is a TCP proxy at each node's advertised address. Cutting a node off needs no root: the
 // proxies stop copying on the connections into that node, and on those that its process opened.
 type network struct {
@@ -49,7 +52,7 @@ func (c *cut) dialled(conn net.Conn, accepted time.Time) bool {
 	if c.listed.Before(accepted) {
 		c.listed = time.Now()
 		c.holds = c.node.connections()
-		c.rested = c.listed.Add(10 * time.Since(c.listed))
+		c.rested = c.listed.Add(min(10*time.Since(c.listed), longestRest))
 	}
 	return c.holds(port(conn.RemoteAddr()), port(conn.LocalAddr()))
 }
