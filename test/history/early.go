@@ -46,18 +46,21 @@ func (c *checker) sawOneState(op *Op, sights []sight) bool {
 	}
 	return slices.ContainsFunc(sights, func(early sight) bool {
 		others := slices.DeleteFunc(slices.Clone(sights), func(s sight) bool { return s.Row == early.Row })
-		return early.Timestamp == 0 && c.currentOrAttempted(op, early) && !slices.ContainsFunc(others, stale) && c.follows(op, early, others)
+		return early.Timestamp == 0 && c.currentOrAttempted(op, early) && !slices.ContainsFunc(others, stale) && c.follows(op, early, others, false)
 	})
 }
 
 // follows reports whether an early sight comes from attempts that built on each other, such that all their other reads held
-// together with the given ones, and none wrote what a later one read.
-func (c *checker) follows(op *Op, early sight, others []sight) bool {
+// together with the given ones, and none wrote what a later one read. pastDeletion says that a later one saw the key absent.
+func (c *checker) follows(op *Op, early sight, others []sight, pastDeletion bool) bool {
 	if !together(op, others) {
 		return false
 	}
 	if together(op, append(slices.Clip(others), early)) {
 		return true
+	}
+	if early.Absent && pastDeletion { // Deletions cannot be told apart, so a shorter chain gives whatever this one could.
+		return false
 	}
 	writers := slices.Clone(c.model.failed[early.state()])
 	for _, v := range early.timeline {
@@ -73,9 +76,6 @@ func (c *checker) follows(op *Op, early sight, others []sight) bool {
 		}
 		reads := c.model.sights(writer)
 		i := slices.IndexFunc(reads, func(s sight) bool { return s.Key == early.Key })
-		if i < 0 || early.Absent { // Deletions cannot be told apart, so their chains might never end.
-			return true
-		}
 		all := slices.Clip(others)
 		for _, s := range reads {
 			// Once a failover has lost the writer, a wrong clock can put a later write beneath its reads.
@@ -83,7 +83,10 @@ func (c *checker) follows(op *Op, early sight, others []sight) bool {
 				all = append(all, s)
 			}
 		}
-		return c.follows(op, reads[i], all)
+		if i < 0 { // A blind write begins its chain.
+			return together(op, all)
+		}
+		return c.follows(op, reads[i], all, pastDeletion || early.Absent)
 	})
 }
 

@@ -18,17 +18,21 @@ func TestDiscardedReplayMustHaveSeenOneState(t *testing.T) {
 		reads []Read
 		sound bool
 	}{
-		"a committed state":                     {sees("hot", "h0", "y", "y1", "z", "z1"), true},
-		"the attempt, on the state that it saw": {sees("hot", "h1", "y", "y0", "z", "z0"), true},
-		"half of a commit":                      {sees("x", "x0", "y", "y1"), false},
-		"half of the attempt":                   {sees("hot", "h1", "copy", "c0"), false},
-		"the attempt, and what doomed it":       {sees("hot", "h1", "y", "y1"), false},
-		"a value from nowhere":                  {sees("hot", "h2", "y", "y0"), false},
+		"a committed state":                       {sees("hot", "h0", "y", "y1", "z", "z1"), true},
+		"the attempt, on the state that it saw":   {sees("hot", "h1", "y", "y0", "z", "z0"), true},
+		"half of a commit":                        {sees("x", "x0", "y", "y1"), false},
+		"half of the attempt":                     {sees("hot", "h1", "copy", "c0"), false},
+		"the attempt, and what doomed it":         {sees("hot", "h1", "y", "y1"), false},
+		"a blind write, on the state that it saw": {sees("copy", "c1", "y", "y0"), true},
+		"a blind write, and what doomed it":       {sees("copy", "c1", "y", "y1"), false},
+		"a deletion, on the state that it saw":    {append(saw(Key("gone")), sees("y", "y0")...), true},
+		"a deletion, and what doomed it":          {append(saw(Key("gone")), saw(Key("y"), row("y", "y1", 20))...), false},
+		"a value from nowhere":                    {sees("hot", "h2", "y", "y0"), false},
 	} {
 		lost := Reply{Outcome: Failed, Code: Conflict}
 		record := &Record{Ops: []*Op{
-			{Reply: at(10), Writes: puts("hot", "h0", "copy", "c0", "x", "x0", "y", "y0", "z", "z0")},
-			{Reply: lost, Reads: sees("hot", "h0", "x", "x0"), Writes: puts("hot", "h1", "copy", "c1")},
+			{Reply: at(10), Writes: puts("hot", "h0", "copy", "c0", "x", "x0", "y", "y0", "z", "z0", "gone", "g0")},
+			{Reply: lost, Reads: sees("hot", "h0", "x", "x0"), Writes: append(puts("hot", "h1", "copy", "c1"), Write{Verb: Delete, Key: "gone"})},
 			{Reply: at(20), Writes: puts("x", "x1", "y", "y1")},
 			{Reply: at(30), Writes: puts("z", "z1")},
 			{Reply: lost, Early: true, Replay: true, Reads: c.reads},

@@ -132,6 +132,8 @@ type Op struct {
 	// A restore in place has its span here.
 	Clears *Span  `json:",omitempty"`
 	Before uint64 `json:",omitempty"`
+	// Undone says that an abort of it had succeeded by Return.
+	Undone bool `json:",omitempty"`
 	// RevertsTo, if not zero, makes the import a revert: it gives the keys of Clears the state that they had at this time.
 	RevertsTo uint64 `json:",omitempty"`
 	// UnchangedSince, if not zero, is the time after which none of an import's keys may have been written.

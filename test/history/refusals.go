@@ -26,7 +26,7 @@ func (c *checker) inATarget(w Write) bool {
 // mayHaveMetAReplacement knows only when one ended, since a held import's Call is that of its decision.
 func (c *checker) mayHaveMetAReplacement(writer *Op) bool {
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool {
-		if op == writer || op.Clears == nil || op.Before != 0 || op.Outcome == OK && op.Return < writer.Call {
+		if op == writer || op.Clears == nil || op.Before != 0 || (op.Outcome == OK || op.Undone) && op.Return < writer.Call {
 			return false
 		}
 		return slices.ContainsFunc(writer.Writes, func(w Write) bool { return op.Clears.Contains(w.Key) })

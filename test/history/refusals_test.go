@@ -62,6 +62,15 @@ func TestReplacementThatHasCommittedMakesNoKeyBusy(t *testing.T) {
 	require.Empty(t, findings(&s.Record))
 }
 
+func TestReplacementThatWasAbortedMakesNoKeyBusy(t *testing.T) {
+	s := newStory()
+	s.add("replacement", Op{Kind: Import, Reply: Reply{Outcome: Failed}, Clears: &Span{"y/", "y0"}})
+	s.add("busy write", Op{Writes: puts("y/b", "no"), Reply: Reply{Outcome: Failed, Code: SpanBusy}})
+	require.Empty(t, findings(&s.Record))
+	s.op("replacement").Undone = true
+	require.Equal(t, []string{"P6 refusal"}, findings(&s.Record))
+}
+
 func TestOnlyARunningRestoreMakesAScanBusy(t *testing.T) {
 	s := newStory()
 	s.add("busy scan", Op{Asked: &Span{"r/", "r0"}, Reply: Reply{Outcome: Failed, Code: SpanBusy}})

@@ -90,8 +90,9 @@ func (c *client) decide(ctx context.Context, op *history.Op, job waybill.JobID) 
 	}
 	if c.oneIn(3) {
 		op.Name += "-abort"
-		c.end(op, 0, errors.Join(c.db.AbortImport(ctx, job), waybill.ErrAborted))
-		op.Outcome = history.Failed
+		err := c.db.AbortImport(ctx, job)
+		c.end(op, 0, errors.Join(err, waybill.ErrAborted))
+		op.Outcome, op.Undone = history.Failed, err == nil
 		c.doubt(op, (*client).askImport)
 		return
 	}
