@@ -27,7 +27,7 @@ const farDelay = 230 * time.Millisecond
 // A client of HTTP gets a gateway whose requests for the keys under "far" reach their holders late, so that
 // fewer rows last as long, on any machine. lockTime stands in for the 30 s that a node gives a call for locks.
 func (s *stage) distant(lockTime time.Duration) []string {
-	if !s.driver.http {
+	if !s.driver.http || s.near {
 		return s.net.endpoints
 	}
 	router, err := route.Open(s.Context(), s.cluster.Endpoints, rpc.Options{Dial: func(ctx context.Context, address string) (net.Conn, error) {

@@ -38,6 +38,8 @@ type stage struct {
 	net     *network
 	cluster *cluster
 	prefix  string
+	// near has distant give the nodes' own endpoints.
+	near bool
 }
 
 func TestScenes(t *testing.T) {
@@ -55,6 +57,18 @@ func TestScenes(t *testing.T) {
 func TestLongScenes(t *testing.T) {
 	t.Parallel()
 	playScenes(t, languages, time.Second, map[string]func(*stage){"held import": heldImport, "long run": longRun, "many locks": manyLocks})
+}
+
+// The other languages play those at the nodes anyway.
+func TestLongScenesAtTheNodesOwnHTTPServers(t *testing.T) {
+	t.Parallel()
+	near := func(scene func(*stage)) func(*stage) {
+		return func(s *stage) {
+			s.near = true
+			scene(s)
+		}
+	}
+	playScenes(t, []language{typescript}, time.Second, map[string]func(*stage){"held import": near(heldImport), "long run": near(longRun), "many locks": near(manyLocks)})
 }
 
 func playScenes(t *testing.T, languages []language, nodeTimeout time.Duration, scenes map[string]func(*stage)) {

@@ -10,7 +10,9 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
 // operator reshapes ranges through a node's own router, as the balancer does. It thus reaches what
@@ -52,7 +54,7 @@ func (o operator) act(ctx context.Context) {
 			o.logf("replica of range %d from store %d to %d: %v", d.Id, remove, add, moveReplica(ctx, router, d, add, remove))
 		}
 	case 3:
-		o.logf("collection in range %d: %v", d.Id, collect(ctx, router, d))
+		o.logf("collection in range %d: %v", d.Id, collect(ctx, db, d))
 	default:
 		o.logf("merge into range %d: %v", d.Id, merge(ctx, router, d))
 	}
@@ -78,11 +80,23 @@ func moveReplica(ctx context.Context, router *route.Router, d *wire.Descriptor, 
 	return err
 }
 
-// collect removes old versions. The workload checks all of its own, and its backups hold those of the own IDs, so those must stay.
-func collect(ctx context.Context, router *route.Router, d *wire.Descriptor) error {
-	request := &wire.Collect{}
-	if !keys.BackedUp.Contains(d.Start) {
+// collect removes old versions. The workload checks all of its own, so those must stay, as must those that backups hold (B8).
+func collect(ctx context.Context, db *kv.DB, d *wire.Descriptor) error {
+	request, router := &wire.Collect{}, db.Router()
+	if !keys.Users.Contains(d.Start) {
 		request.Oldest = hlc.Add(router.Time(), -time.Second)
+	}
+	if keys.Txns.Contains(d.Start) {
+		// The time is read first, so that a later backup needs nothing before it.
+		seen, err := router.Do(ctx, &wire.Request{Key: keys.Systems.Start, End: keys.Systems.End, Observe: &wire.Observe{}})
+		if err != nil {
+			return err
+		}
+		holds, err := backup.LoadHolds(ctx, db)
+		if err != nil {
+			return err
+		}
+		request.Oldest = holds.Limit(d.Span(), min(request.Oldest, hlc.Add(seen.Timestamp, -time.Second)))
 	}
 	build := func(s span.Span) *wire.Request { return &wire.Request{Key: s.Start, End: s.End, Collect: request} }
 	return router.Each(ctx, d.Span(), 1, build, func(span.Span, *wire.Response) error { return nil })

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -165,7 +166,29 @@ func collectParts(engine *mvcc.Engine, s *command.State) (err error) {
 		deeper = append(deeper, d.Span.Span())
 	}
 	for _, part := range append(span.NewSet(deeper...).Gaps(s.Range.Span()), deeper...) {
-		err = errors.Join(err, engine.Collect(part, s.OldestIn(part), s.Committed))
+		err = errors.Join(err, collectUnseen(engine, part, s))
+	}
+	return err
+}
+
+// collectUnseen fails if the collection changes what any read would return, since it could then hide a difference.
+func collectUnseen(engine *mvcc.Engine, part span.Span, s *command.State) error {
+	readable := func() (uint64, error) {
+		view, err := engine.Pin()
+		if err != nil {
+			return 0, err
+		}
+		defer view.Close()
+		digest, err := view.Digest(&wire.DigestPage{Start: part.Start, End: part.End, Oldest: s.OldestIn(part), Newest: hlc.Max}, s.Committed, 0)
+		return digest.GetSum(), err
+	}
+	before, err := readable()
+	if err := errors.Join(err, engine.Collect(part, s.OldestIn(part), s.Committed)); err != nil {
+		return err
+	}
+	after, err := readable()
+	if err == nil && after != before {
+		return fmt.Errorf("a collection changed what can be read of %v", part)
 	}
 	return err
 }

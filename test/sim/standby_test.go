@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -198,7 +199,7 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 		own := d.fork()
 		faults.Go(func() {
 			site.injectFaults(own)
-			_ = site.awaitHealth() // Ranges may wait until an empty disk's node is abandoned (P9). Health is required below.
+			assert.NoError(t, site.awaitHealth()) // Ranges may wait until an empty disk's node is abandoned (P9).
 		})
 		time.Sleep(between(d, time.Second, 4*time.Second))
 		var at waybill.Timestamp

@@ -2,11 +2,14 @@ package gateway_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -14,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -118,6 +122,37 @@ func TestBatchAnswersEachCallAndHintsAtTheHolder(t *testing.T) {
 	}
 	require.Len(t, silent, 1, "only the holder gives no hint")
 	require.Equal(t, []uint32{silent[0], silent[0]}, hinted)
+}
+
+func TestBatchAnswersWhileTheLeaseMovesAndItsHintsFollow(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3)
+	var streams []*batch
+	for _, addr := range c.Endpoints() {
+		streams = append(streams, openBatch(t, addr))
+	}
+	for move := range 9 {
+		to := move % 3
+		for began, followed := time.Now(), 0; followed < len(streams); {
+			require.Less(t, time.Since(began), servertest.Patience, "the hints do not follow the lease")
+			var moving sync.WaitGroup
+			moving.Go(func() {
+				_, _ = c.KV(to).Router().Do(t.Context(), &wire.Request{Key: keys.User([]byte("key")), TransferLease: &wire.TransferLease{Store: c.Node(to).Store()}})
+			})
+			followed = 0
+			for i, b := range streams {
+				written := streams[(i+1)%3].put("key", []byte{byte(move)})
+				answer := b.ok(getCall("key"))
+				require.Equal(t, written, answer.Rows[0].Timestamp)
+				require.Equal(t, []byte{byte(move)}, answer.Rows[0].Value)
+				require.NotEqual(t, b.node, answer.Hint.GetNode())
+				if cmp.Or(answer.Hint.GetNode(), b.node) == streams[to].node {
+					followed++
+				}
+			}
+			moving.Wait()
+		}
+	}
 }
 
 // Gets that are answered from memory share their messages and buffers, and a message with those that are not.

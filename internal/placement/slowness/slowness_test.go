@@ -121,7 +121,10 @@ func TestSlowNodeIsFoundSoonAndIsWellAfterAProbation(t *testing.T) {
 				n.Reading, n.delay = sound, 0
 				c.run(firstProbation)
 				require.Equal(t, Verdict{Cause: fault.cause, OnProbation: true}, n.verdict)
-				c.run(3500 * ms)
+				c.run(2 * time.Second)
+				if fault.cause == CPU { // Its readings are averages, which take a while to fall.
+					c.run(time.Second)
+				}
 				require.Zero(t, n.verdict)
 				require.Equal(t, 1, n.spells)
 				requireNeverSlow(t, c.nodes[1:])

@@ -12,13 +12,26 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
-// The table has the ledger's shipments, in the blocks of a store of 1 TB with the default cache. Gets and scans do not
-// read the lowest level's filters, so those are left out. The upper runs' filters take the rest of the 6 GB that are allowed.
-func TestTheLowestLevelsIndexesTakeASmallShareOfATerabyte(t *testing.T) {
+// Gets and scans do not read the lowest level's filters. The tiers above it sink once they hold an eighth as much.
+func TestATerabyteOfTablesNeedsUnderSixGigabytesOfMemory(t *testing.T) {
+	indexes, unread, kept := footprintPerTB(t, false)
+	upperIndexes, upperFilters, upperKept := footprintPerTB(t, true)
+	all := (8*indexes + upperIndexes + upperFilters) / 9
+	t.Logf("for each TB, %.2f GB in all; the lowest level has %.2f GB of indexes and %.2f GB of filters", all/1e9, indexes/1e9, unread/1e9)
+	require.Less(t, indexes, 3.5e9)
+	require.Less(t, all, 6e9)
+	require.Less(t, (8*kept+upperKept)/9, 100e6)
+}
+
+// footprintPerTB measures a table of the ledger's shipments, in the blocks of a store of 1 TB with the default cache.
+func footprintPerTB(t *testing.T, folders bool) (indexes, filters, tops float64) {
 	disk, random := vfs.NewMem(), rand.NewChaCha8([32]byte{})
 	file, err := disk.Create("table", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	w := NewWriter(file, 32<<10)
+	if folders {
+		w.ListFolders()
+	}
 	add := func(shipment int, rest string, size int) {
 		half := make([]byte, size/2)
 		_, _ = random.Read(half)
@@ -45,7 +58,5 @@ func TestTheLowestLevelsIndexesTakeASmallShareOfATerabyte(t *testing.T) {
 		cached += page.bytes()
 	}
 	perTB := func(bytes int64) float64 { return float64(bytes) / float64(info.FileBytes) * 1e12 }
-	t.Logf("for each TB, %.2f GB of index pages, and %.0f MB of top indexes", perTB(cached)/1e9, perTB(kept)/1e6)
-	require.Less(t, perTB(cached), 3.5e9)
-	require.Less(t, perTB(kept), 100e6)
+	return perTB(cached), perTB(info.FilterPages * filterPageBytes), perTB(kept)
 }
