@@ -292,8 +292,7 @@ func (r *Replica) rank() (rank int) {
 	replicas := r.desc().Replicas
 	standing, _ := lease.Condition{Odd: r.Odd(), Damaged: r.Unsound(), Backlogged: r.backlogged()}.Standing()
 	if standing == lease.Unfit && r.Shared() {
-		// It would only yield again, and two such would take turns ahead of the sound one. Nor may they split the vote:
-		// they apply no leases, so their next campaigns are stretched to half a minute.
+		// It would only yield again, and two such would take turns ahead of the sound one. Nor may they split the vote.
 		return 2*len(replicas) + slices.IndexFunc(replicas, func(m *wire.Replica) bool { return m.Store == r.env.Store })
 	}
 	if e := r.election; e.ledTerm != 0 && e.ledTerm+1 >= r.group.Status().Term {

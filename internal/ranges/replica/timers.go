@@ -33,7 +33,13 @@ func (p *repeat) heeded(now time.Duration) { *p = repeat{due: min(p.due, now+ret
 // only other voter may be so slow that it answers no election, and no new leader, within the usual time.
 func (r *Replica) stretched(usual time.Duration) time.Duration {
 	const usualTerms, mostDoublings, longest = 3, 8, 30 * time.Second
-	termsWithoutLease := int64(r.group.Status().Term - r.machine.Progress.LeaseTerm)
+	status, last := r.group.Status(), r.machine.Progress.LeaseTerm
+	if status.Term > last+usualTerms && r.Unsound() {
+		// It may be unable to apply a lease, so only a commit can show it that a term had its answers in time.
+		committed, _ := r.env.Log.Group(r.id).Term(status.Commit)
+		last = max(last, committed)
+	}
+	termsWithoutLease := int64(status.Term - last)
 	return min(usual<<min(max(termsWithoutLease-usualTerms, 0), mostDoublings), longest)
 }
 
