@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/uptime"
 )
 
 // Disk is where a store keeps its note. *raftlog.Log implements it.
@@ -55,7 +56,7 @@ type Config struct {
 // Table is one store's view of support, in both directions.
 type Table struct {
 	cfg     Config
-	start   time.Time
+	mono    *uptime.Clock
 	changed chan struct{}
 	synced  chan struct{}
 	closing chan struct{}
@@ -85,7 +86,7 @@ func Start(cfg Config) (*Table, error) {
 	}
 	t := &Table{
 		cfg:     cfg,
-		start:   time.Now(),
+		mono:    uptime.Start(),
 		changed: make(chan struct{}, 1),
 		synced:  make(chan struct{}, 1),
 		closing: make(chan struct{}),
@@ -280,7 +281,7 @@ func (t *Table) FoundOld(by wire.StoreID) {
 }
 
 // Mono reads the monotonic clock on which Grant.Until is counted.
-func (t *Table) Mono() time.Duration { return time.Since(t.start) }
+func (t *Table) Mono() time.Duration { return t.mono.Now() }
 
 // Settled reports whether all support promised before this store's last restart has run out (L3).
 func (t *Table) Settled() bool { return t.settled.Load() }
