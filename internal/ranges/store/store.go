@@ -137,7 +137,10 @@ func Open(cfg Config) (*Store, error) {
 	s.lobby.task = cfg.Reactor.NewTask(reactor.Replication, s.serveLobby)
 	s.news.init(cfg.Reactor)
 	s.early.claimed = make(chan struct{}, 1)
-	s.index.init(cfg.ID, cfg.Liveness.Want)
+	s.index.init(cfg.ID, func(peers []wire.StoreID, solo bool) {
+		cfg.Log.SetSole(solo)
+		cfg.Liveness.Want(peers, solo)
+	})
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, TakeRoom: cfg.TakeRoom, Horizon: &s.horizon.at,
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,

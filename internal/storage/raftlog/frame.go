@@ -52,6 +52,16 @@ func (f *frame) fillHeader(salt uint32) {
 	binary.LittleEndian.PutUint32(h[20:], crc32.Update(salt, castagnoli, h[:20]))
 }
 
+// proof returns a next frame whose body fails its checksum. That shows that f was synced, and passes for a torn write itself.
+// The real next frame overwrites it.
+func (f *frame) proof(salt uint32) *frame {
+	next := &frame{position: f.position + 1, address: f.end(), data: make([]byte, headerBytes+1)}
+	next.data[headerBytes] = 1
+	next.fillHeader(salt)
+	next.data[headerBytes] = 0
+	return next
+}
+
 func validHeader(b []byte, salt uint32) bool {
 	return len(b) >= headerBytes && binary.LittleEndian.Uint32(b[20:]) == crc32.Update(salt, castagnoli, b[:20])
 }

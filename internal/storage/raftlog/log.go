@@ -93,6 +93,7 @@ type Log struct {
 	// shelfGaveWay lasts until no entry that the log has dropped is wanted.
 	shelfGaveWay atomic.Bool
 	damage       atomic.Pointer[Damage]
+	sole         atomic.Bool
 
 	wake        chan struct{}
 	cutting     chan struct{} // held by the one Cut that may run

@@ -74,6 +74,10 @@ func (l *Log) drain(due *[]waiter) error {
 	}
 }
 
+// SetSole says whether some entries will be on no other disk. Each frame with entries then takes a second sync, after which
+// damage to it cannot pass for a torn write.
+func (l *Log) SetSole(sole bool) { l.sole.Store(sole) }
+
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
 	if s := l.active(); f.beginsSegment || f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
@@ -89,6 +93,11 @@ func (l *Log) commit(f *frame) error {
 	f.fillHeader(l.disk.salt)
 	if err := l.disk.append(l.active(), f); err != nil {
 		return err
+	}
+	if f.hasEntries && l.sole.Load() {
+		if err := l.disk.append(l.active(), f.proof(l.disk.salt)); err != nil {
+			return err
+		}
 	}
 	l.mu.Lock()
 	l.tail.retire(time.Now(), l.opts.CacheBytes)

@@ -124,7 +124,9 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	p.engine, err = mvcc.Open(mvcc.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeEngine)), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
 	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.Any(errorfs.InjectorFunc(n.beforeLog), errorfs.InjectorFunc(c.beforeAnyLog))), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, ShelfBytes: max(c.ShelfBytes, 1), SideFileBytes: command.TableBytes, Logger: quiet})
-	require.NoError(c.T, err)
+	if err != nil {
+		return errors.Join(err, p.engine.Close())
+	}
 	if bootstrap {
 		require.NoError(c.T, store.Bootstrap(p.engine, n.id, clock.Now()))
 	}
