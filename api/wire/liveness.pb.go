@@ -308,7 +308,9 @@ type SupportRequest struct {
 	// What is left of the promise that the requester made at a clean stop (R16).
 	Promise *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
 	// The requester knows that no recovery has given it up (R6).
-	Unbroken      bool `protobuf:"varint,22,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
+	Unbroken bool `protobuf:"varint,22,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
+	// How often other stores have started, for those that the requester has met since the receiver last answered it.
+	Starts        map[uint32]uint64 `protobuf:"bytes,23,rep,name=starts,proto3" json:"starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *SupportRequest) GetUnbroken() bool {
 		return x.Unbroken
 	}
 	return false
+}
+
+func (x *SupportRequest) GetStarts() map[uint32]uint64 {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
 }
 
 // Vitals is what a store tells its peers, so that each can judge whether it is slow itself. Times are in nanoseconds.
@@ -1083,7 +1092,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xca\x03\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xc7\x04\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -1098,7 +1107,11 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
 	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12\x1a\n" +
-	"\bunbroken\x18\x16 \x01(\bR\bunbrokenJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\bunbroken\x18\x16 \x01(\bR\bunbroken\x12@\n" +
+	"\x06starts\x18\x17 \x03(\v2(.waybill.wire.SupportRequest.StartsEntryR\x06starts\x1a9\n" +
+	"\vStartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\v\"\xdc\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
@@ -1174,7 +1187,7 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_wire_liveness_proto_goTypes = []any{
 	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
 	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
@@ -1189,9 +1202,10 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*Uptime)(nil),           // 10: waybill.wire.Uptime
 	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
 	(*StoppedReplica)(nil),   // 12: waybill.wire.StoppedReplica
-	nil,                      // 13: waybill.wire.LivenessNote.ReplicasEntry
-	(*Promise)(nil),          // 14: waybill.wire.Promise
-	(*Seal)(nil),             // 15: waybill.wire.Seal
+	nil,                      // 13: waybill.wire.SupportRequest.StartsEntry
+	nil,                      // 14: waybill.wire.LivenessNote.ReplicasEntry
+	(*Promise)(nil),          // 15: waybill.wire.Promise
+	(*Seal)(nil),             // 16: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	4,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
@@ -1199,22 +1213,23 @@ var file_api_wire_liveness_proto_depIdxs = []int32{
 	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
 	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
 	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	14, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
-	8,  // 6: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	7,  // 7: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	11, // 8: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	15, // 9: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	14, // 10: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	13, // 11: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
-	10, // 12: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
-	12, // 13: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
-	1,  // 14: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	2,  // 15: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	13, // 6: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.SupportRequest.StartsEntry
+	8,  // 7: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	7,  // 8: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	11, // 9: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	16, // 10: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	15, // 11: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	14, // 12: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	10, // 13: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
+	12, // 14: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	1,  // 15: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	2,  // 16: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1229,7 +1244,7 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

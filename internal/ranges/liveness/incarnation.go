@@ -116,11 +116,11 @@ func (k *seenPosition) within(lineage []*wire.LogPosition) bool {
 // A delayed request from an earlier incarnation fails too. That does no harm, because the answer
 // names the incarnation that it is for.
 func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
-	if !p.seen.note(h.Incarnation, h.Position) {
-		if h.Request.Lineage == nil {
+	if superseded := starts(h.Incarnation) < p.starts; superseded || !p.seen.note(h.Incarnation, h.Position) {
+		if !superseded && h.Request.Lineage == nil {
 			return false
 		}
-		if !p.seen.within(h.Request.Lineage.Ends) {
+		if superseded || !p.seen.within(h.Request.Lineage.Ends) {
 			probeOldDisk.Hit()
 			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
 			return false
@@ -130,6 +130,7 @@ func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
 	m.endEpoch(p)
 	m.endSession(p)
 	p.session.open, m.dirty = true, true
+	m.announceStart(now, p)
 	return true
 }
 

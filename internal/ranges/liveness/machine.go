@@ -56,6 +56,7 @@ type machine struct {
 	peers     []*peer // the others, in a fixed order
 	byID      map[wire.StoreID]*peer
 	lastEpoch uint64
+	lastMet   time.Duration // when a session last opened
 	time      *clustertime.Keeper
 	vouching  vouching
 	vitals    vitals
@@ -90,6 +91,9 @@ type peer struct {
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
 	lost    bool
+	// metAt is when the session opened, and starts the most that other stores have said of the peer's.
+	metAt  time.Duration
+	starts uint64
 	// promise is that of the incarnation last heard, or nil.
 	promise *wire.Promise
 	// These are as in Past.

@@ -30,6 +30,7 @@ type view struct {
 	support  support
 	seen     *seenPosition
 	admitted bool
+	metAt    time.Duration
 	lost     bool
 	slow     bool
 	promise  *wire.Promise
@@ -40,7 +41,7 @@ type view struct {
 
 func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
-		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), promise: from.promise,
+		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), metAt: from.metAt, promise: from.promise,
 		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard, slow: from.session.request.GetVitals().GetSlow(),
 	})
 }

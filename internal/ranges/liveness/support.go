@@ -51,6 +51,7 @@ func (m *machine) request(now instant, p *peer) {
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
 	r.Probe = p.probed
+	r.Starts = m.startsFor(p)
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
@@ -71,6 +72,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt = r, now.mono
 		m.notePromise(p, r.Promise)
+		m.heedStarts(r.Starts)
 		if !known || s.lineage == nil && r.Lineage != nil {
 			s.lineage = r.Lineage
 			m.weighPast(p)

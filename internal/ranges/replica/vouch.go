@@ -92,11 +92,12 @@ func (r *Replica) follows(term uint64) bool { return r.sure() || term == r.trust
 
 // vouchIn adds to a claim what this leader can say for a follower. The epoch shows which incarnation that is meant for.
 //
-// A holder has every committed entry, and knows of no later term. A leader that does not serve yet can only tell those who
+// A holder has every committed entry, and knows of no later term. Its majority must also have shut out the follower's earlier
+// incarnations, of which one may run on. A leader that does not serve yet can only tell those who
 // elected it that nothing which they may have forgotten stands against its term.
 func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.Duration) *wire.RangeMessage {
 	peer := r.peer(to.Store)
-	if r.Holder() != nil && r.quorum().Cover().Allows(now, 0) {
+	if r.Holder() != nil && r.quorum().Cover().Allows(max(now, r.env.Liveness.Peer(to.Store).AnnouncedBy()), 0) {
 		claim.Epoch = peer.Grant().Epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
 	} else if r.electedBy(to.Store) {

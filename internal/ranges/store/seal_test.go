@@ -199,6 +199,12 @@ func TestOldDiskUnderASealLosesNothing(t *testing.T) {
 			time.Sleep(time.Second)
 			c.Cut(4, true) // It would find the old disk.
 		},
+		"back with no leave for long enough to be vouched for": func(c *Cluster) {
+			c.Stop(1)
+			c.Sever(1, 3, true)
+			c.Restart(1)
+			time.Sleep(time.Second)
+		},
 		"back with no leave": func(c *Cluster) {
 			c.Stop(1)
 			c.Sever(1, 3, true)

@@ -17,6 +17,6 @@ func TestOnlyVoterTakesNoDamagedWriteForATornOne(t *testing.T) {
 		c.Crash(1)
 		c.FlipInLog(1, "acknowledged")
 		err := c.TryRestart(1)
-		require.True(t, api.HasCode(err, api.Code_DAMAGED), "the start gave %v", err)
+		require.True(c.T, api.HasCode(err, api.Code_DAMAGED), "the start gave %v", err)
 	})
 }

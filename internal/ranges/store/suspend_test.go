@@ -14,6 +14,6 @@ func TestHolderServesNoReadOnceItsWallClockShowsASuspension(t *testing.T) {
 		c.Must(Put("k", "old"))
 		c.Cut(1, true)
 		c.Skew(failoverTime, 1)
-		require.True(t, (<-c.Start(1, Get("k", 0))).Redirect)
+		require.True(c.T, (<-c.Start(1, Get("k", 0))).Redirect)
 	})
 }

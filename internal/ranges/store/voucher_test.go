@@ -61,7 +61,7 @@ func TestOnlyAllOfARangesPeersStandInForTheVoucher(t *testing.T) {
 		eachPair([]wire.StoreID{1}, []wire.StoreID{3, 4}, c.Sever, false)
 		c.Restart(1)
 		if r, err := c.DoWithin(sealTime, Get("k", 0)); err == nil && unwritten == nil {
-			require.Equal(t, "later", Value(r))
+			require.Equal(c.T, "later", Value(r))
 		}
 	})
 }
@@ -77,14 +77,14 @@ func TestVoucherAloneResumesNoReplica(t *testing.T) {
 		c.Cut(4, true)
 		c.Restart(1)
 		time.Sleep(sealTime)
-		require.True(t, c.Store(1).Vouched(id))
+		require.True(c.T, c.Store(1).Vouched(id))
 		putBack()
 		c.Cut(2, true)
 		c.Cut(3, true)
 		c.Cut(4, false)
 		c.Restart(1)
 		time.Sleep(sealTime)
-		require.False(t, c.Store(1).Vouched(id))
+		require.False(c.T, c.Store(1).Vouched(id))
 	})
 }
 
@@ -103,6 +103,6 @@ func TestStoreWhoseVoucherIsMissingTakesANewReplica(t *testing.T) {
 		c.Restart(1)
 		d := c.Route("k").Range
 		_, err := c.Do(&wire.Request{Key: Key("k"), ChangeReplicas: &wire.ChangeReplicas{Add: 1, Remove: 5, Generation: d.Generation}})
-		require.True(t, err == nil && c.Store(1).Vouched(d.Id), "store 1 has no part in the range")
+		require.True(c.T, err == nil && c.Store(1).Vouched(d.Id), "store 1 has no part in the range")
 	})
 }

@@ -34,11 +34,11 @@ const OutcomeTime = 3 * time.Minute
 
 // Cluster is stores numbered from one.
 type Cluster struct {
-	T          *testing.T
-	nodes      []*node
-	rangeID    atomic.Uint64
-	filter     atomic.Pointer[Filter]
-	sealFilter atomic.Pointer[SealFilter]
+	T             *testing.T
+	nodes, copies []*node
+	rangeID       atomic.Uint64
+	filter        atomic.Pointer[Filter]
+	sealFilter    atomic.Pointer[SealFilter]
 	// severed has the pairs of stores, the lower first, that cannot reach each other.
 	severed sync.Map
 	// muted has the pairs of a sender and a receiver whose messages are lost.
@@ -71,6 +71,8 @@ type node struct {
 	answerLag    atomic.Int64
 	asks         atomic.Int64
 	running      atomic.Pointer[process]
+	// beside is nil, unless this is a copy and the one node that it reaches, or the other way round.
+	beside atomic.Pointer[node]
 }
 
 // process is one run of a node.
@@ -95,8 +97,8 @@ func Run(t *testing.T, n int, test func(*Cluster)) {
 			c.nodes = append(c.nodes, &node{id: id + 1, fs: crashfs.New()})
 		}
 		defer func() {
-			for _, n := range c.nodes {
-				c.Crash(n.id)
+			for _, n := range append(c.nodes, c.copies...) {
+				c.crash(n)
 			}
 			c.tasks.Wait()
 		}()
@@ -192,8 +194,9 @@ func (c *Cluster) SetSlow(id wire.StoreID) {
 }
 
 // Crash stops a store as a loss of power would.
-func (c *Cluster) Crash(id wire.StoreID) {
-	n := c.node(id)
+func (c *Cluster) Crash(id wire.StoreID) { c.crash(c.node(id)) }
+
+func (c *Cluster) crash(n *node) {
 	p := n.running.Swap(nil)
 	if p == nil {
 		return

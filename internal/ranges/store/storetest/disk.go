@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/statefile"
+	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
@@ -23,6 +24,20 @@ func (c *Cluster) CopyDisk(id wire.StoreID) (putBack func()) {
 		n.fs = disk
 		n.old.Store(true)
 	}
+}
+
+// StartCopy starts a copy of a store's disk while the original runs on. The copy exchanges messages only with one other
+// store, and that no longer with the original. Calls are not affected.
+func (c *Cluster) StartCopy(id, beside wire.StoreID) *store.Store {
+	original, other := c.node(id), c.node(beside)
+	n := &node{id: id, fs: original.fs.CrashClone(vfs.CrashCloneCfg{})}
+	original.old.Store(true)
+	n.old.Store(true)
+	n.beside.Store(other)
+	other.beside.Store(n)
+	c.copies = append(c.copies, n)
+	c.start(n, false)
+	return n.running.Load().store
 }
 
 // CopyEngine is CopyDisk for the engine's files alone.

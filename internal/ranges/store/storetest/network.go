@@ -44,6 +44,12 @@ type network struct {
 
 func (n network) reach(to wire.StoreID) *process {
 	other := n.cluster.node(to)
+	switch own, theirs := n.node.beside.Load(), other.beside.Load(); {
+	case own != nil && own.id == to:
+		other = own
+	case n.node != n.cluster.node(n.node.id), theirs != nil && theirs.id == n.node.id:
+		return nil
+	}
 	if n.ended() || n.cluster.parted(n.node.id, to) {
 		return nil
 	}
