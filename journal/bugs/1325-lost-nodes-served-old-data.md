@@ -9,9 +9,18 @@
 **Fix.** They cannot know of the recovery, but they can know whether one was possible: it needs every node to be stopped. So a voucher ends a store's doubt only if it has itself stayed up since it was named.
 The two now wait for the third, and learn of the recovery from it.
 
-**Cost.** If all nodes are shut down beside a dead one, its ranges wait afterwards for that node or for `node abandon`, as after a power cut. So can those of a node whose voucher restarted while it was down.
+**Cost.** If all nodes are shut down beside a dead one, its ranges wait afterwards for that node or for `node abandon`, as after a power cut. The first rule also waited whenever the voucher had restarted ([1700](1700-voucher-that-restarted.md)).
 
-**Still open.** If every replica of a range was named as lost and all of them return, that range lacks nobody. Nor has a node restarted that was only cut off. Both serve the old history until they meet a survivor.
-Awaiting every member after a stop would close the first, but one missing node would then stop ranges that have no replica on it.
+**The rest.** If every replica of a range was named as lost and all of them return, that range lacks nobody. Nor has a node restarted that was only cut off. Both serve the old history until they meet a survivor.
 
-**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.
+No fix in those nodes is possible. Take two histories in which all nodes stop, and all but A return. In one A has died, and in the other it was recovered without them. Their disks, flags and clocks, and all that they hear, are the same.
+In the first, a range whose own nodes are all back must serve ([1400](1400-missing-voucher-stops-ranges.md)). Awaiting a majority of the members would break that too, and not help when most were named as lost.
+
+A client can know more than they do. A test showed one reading the old value after it had written the new one. So each list of members now has the stores that were given up, and the Go library ignores a list that lacks one which it has seen.
+It then has no address for a lost store. It asks for a list every 10 s, and within 2 s while it misses a node.
+
+**Its cost.** If all disks go back to before a recovery, a Go program that saw it must open its handle again.
+
+**Still open.** A client that starts beside only the lost nodes cannot know. Thin clients and plain callers keep no such mark, and the Go library keeps a connection that has stayed open to a lost node. Fixes for those two are possible, and were not built.
+
+**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`, `TestClientThatKnowsOfARecoveryUsesNoLostNode`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.

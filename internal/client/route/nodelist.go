@@ -37,6 +37,8 @@ type nodeList struct {
 	// seeds says which store answered at which endpoint. Behind a tunnel or a proxy, that is the only
 	// address that works.
 	seeds map[wire.StoreID]string
+	// givenUp marks the latest history that the client has seen. Lost nodes may still serve an earlier one (R22).
+	givenUp []wire.StoreID
 }
 
 // IDSpace returns that of a client whose certificate had a remit at Open, and otherwise nil.
@@ -144,6 +146,15 @@ func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient) error 
 func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
+	if slices.ContainsFunc(ro.givenUp, func(store wire.StoreID) bool { return !slices.Contains(list.GivenUp, store) }) {
+		return
+	}
+	if len(list.GivenUp) > len(ro.givenUp) {
+		ro.givenUp = list.GivenUp
+		maps.DeleteFunc(ro.seeds, func(store wire.StoreID, _ string) bool {
+			return !slices.ContainsFunc(list.Nodes, func(n *wire.NodesResponse_Node) bool { return n.Store == store })
+		})
+	}
 	ro.relays.choose(list.Nodes)
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {

@@ -89,6 +89,8 @@ type NodeConfig struct {
 	DirectPeers int
 	// OtherAddresses, if set, returns addresses that are the cluster's, though no member may have them.
 	OtherAddresses func() []string
+	// GivenUp, if set, returns the stores that recoveries have given up.
+	GivenUp func() []wire.StoreID
 	// Cells, if set, numbers the cell of each store, from 1.
 	Cells func() map[wire.StoreID]uint32
 }

@@ -26,6 +26,13 @@ func covers(stores, others []wire.StoreID) bool {
 	return !slices.ContainsFunc(others, func(other wire.StoreID) bool { return !Among(stores, other) })
 }
 
+// GivenUp returns the stores that recoveries have given up.
+func (t *Table) GivenUp() []wire.StoreID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.givenUp
+}
+
 // Rival gives a store that has been through a recovery without this one, which has been through another. It is meant for one receiver.
 func (t *Table) Rival() <-chan wire.StoreID { return t.rival }
 

@@ -66,6 +66,9 @@ func (r routingService) Nodes(ctx context.Context, _ *wire.NodesRequest) (*wire.
 			list.Nodes = append(list.Nodes, &wire.NodesResponse_Node{Store: store, Address: address, Cell: cells[store]})
 		}
 	}
+	if s.node.GivenUp != nil {
+		list.GivenUp = s.node.GivenUp()
+	}
 	if s.node.OtherAddresses != nil {
 		list.OtherAddresses = s.node.OtherAddresses()
 	}

@@ -111,30 +111,13 @@ func TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn(t *testing.T) 
 	if known.Issue(t, "Lost nodes that have all replicas of a range can serve it after `recover`", `it read "given up"`) {
 		return
 	}
-	c := start(t, 3, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
-	c.Restart(c.Add())
-	router, k := c.KV(1).Router(), keys.User(key(1))
-	require.Eventually(t, func() bool {
-		d := must(router.Do(c.ctx, &wire.Request{Key: k, Describe: &wire.Describe{}})).Routes[0].Range
-		if d.ReplicaOn(1) != nil {
-			_, _ = router.Do(c.ctx, &wire.Request{Key: k, TransferLease: &wire.TransferLease{Store: 2}})
-			_, _ = router.Do(c.ctx, &wire.Request{Key: k, ChangeReplicas: &wire.ChangeReplicas{Generation: d.Generation, Add: 4, Remove: 1}})
-		}
-		return d.ReplicaOn(1) == nil
-	}, servertest.Patience, poll)
-	c.put(key(1), "given up")
-	c.awaitHealth()
-	for i := range 4 {
-		c.Stop(i)
-	}
-	c.rescue(2, 3, 4)
-	c.put(key(1), "after")
+	c := recoveredWithoutARange(t)
 	c.Stop(0)
 
 	c.launch(1, 2, 3)
 	ctx, cancel := context.WithTimeout(c.ctx, servertest.Patience)
 	defer cancel()
-	row, err := c.KV(1).Get(ctx, k, 0)
+	row, err := c.KV(1).Get(ctx, keys.User(key(1)), 0)
 	require.Error(t, err, "it read %q", row.GetValue())
 }
 
@@ -157,4 +140,42 @@ func TestLostNodeThatNoSurvivorKnewIsNotBelieved(t *testing.T) {
 	c.awaitUnready(3, "waiting to rejoin")
 	require.NoError(t, c.Node(0).Ready())
 	require.Equal(t, "after", string(must(c.KV(0).Get(c.ctx, keys.User(key(1)), 0)).Value))
+}
+
+// recoveredWithoutARange returns a cluster whose first node has gone on alone. The three others had all replicas of a key.
+func recoveredWithoutARange(t *testing.T) *cluster {
+	c := start(t, 3, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
+	c.Restart(c.Add())
+	router, k := c.KV(1).Router(), keys.User(key(1))
+	require.Eventually(t, func() bool {
+		d := must(router.Do(c.ctx, &wire.Request{Key: k, Describe: &wire.Describe{}})).Routes[0].Range
+		if d.ReplicaOn(1) != nil {
+			_, _ = router.Do(c.ctx, &wire.Request{Key: k, TransferLease: &wire.TransferLease{Store: 2}})
+			_, _ = router.Do(c.ctx, &wire.Request{Key: k, ChangeReplicas: &wire.ChangeReplicas{Generation: d.Generation, Add: 4, Remove: 1}})
+		}
+		return d.ReplicaOn(1) == nil
+	}, servertest.Patience, poll)
+	c.put(key(1), "given up")
+	c.awaitHealth()
+	for i := range 4 {
+		c.Stop(i)
+	}
+	c.rescue(2, 3, 4)
+	c.put(key(1), "after")
+	return c
+}
+
+// R22
+func TestClientThatKnowsOfARecoveryUsesNoLostNode(t *testing.T) {
+	c := recoveredWithoutARange(t)
+	db := must(waybill.Open(c.ctx, c.Endpoints()))
+	defer db.Close()
+	c.Stop(0)
+	c.launch(1, 2, 3)
+	require.Equal(t, "given up", string(must(c.KV(1).Get(c.ctx, keys.User(key(1)), 0)).Value), "the lost nodes serve")
+
+	ctx, cancel := context.WithTimeout(c.ctx, 4*time.Second)
+	defer cancel()
+	value, err := db.Get(ctx, key(1))
+	require.Error(t, err, "it read %q", value)
 }

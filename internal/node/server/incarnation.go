@@ -169,7 +169,8 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	}
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
+		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp,
+		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
 	inc.store, err = store.Open(store.Config{
