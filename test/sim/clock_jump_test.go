@@ -34,3 +34,21 @@ func TestLastingJumpOfAllClocksMakesNothingOld(t *testing.T) {
 		require.ErrorIs(t, err, waybill.ErrNotFound, "that much time has really passed")
 	})
 }
+
+// T4: no node's own clock jumps while it runs.
+func TestJumpOfMostClocksThroughRestartsMakesNothingOld(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		require.NoError(t, s.put("r/live"))
+		purge := waybill.PurgeSchedule{Span: waybill.Prefix("r/"), OlderThan: 3 * time.Hour, Every: 2 * time.Minute}
+		require.NoError(t, s.db.SetPurgeSchedule(s.within(patience), purge))
+		for _, m := range s.machines[:3] {
+			s.terminate(m)
+			m.skew.Add(int64(day))
+			m.start(0)
+			time.Sleep(30 * time.Second)
+		}
+		time.Sleep(66 * time.Minute)
+		_, err := s.db.Get(s.within(patience), []byte("r/live"))
+		require.NoError(t, err)
+	})
+}

@@ -66,15 +66,16 @@ func (j *Jumps) Before(t Timestamp, age time.Duration) Timestamp {
 	return then
 }
 
-// noteJump compares the moments at which this clock agrees with a majority, so a minority's jump leaves nothing (T3).
-// The caller holds past.mu.
-func (c *Clock) noteJump(confirmed, wall Timestamp) {
-	if confirmed < Add(wall, -farOff) || confirmed > Add(wall, farOff) {
-		return
+// noteJump follows the confirmed time, so a minority's jump leaves nothing (T3). This clock need not jump with the others,
+// whose nodes may have restarted and seen none. The caller holds past.mu.
+func (c *Clock) noteJump(confirmed, wall Timestamp, now time.Duration) {
+	p, offset := &c.past, int64(confirmed)-int64(now)
+	by := time.Duration(offset - p.shared)
+	jumped := p.shared != 0 && by >= leastJump
+	if jumped {
+		c.Jumps.Add(Jump{Add(confirmed, -by), confirmed})
 	}
-	p := &c.past
-	if by := time.Duration(p.wall - p.shared); p.shared != 0 && by >= leastJump {
-		c.Jumps.Add(Jump{Add(wall, -by), wall})
+	if jumped || Add(wall, -farOff) <= confirmed && confirmed <= Add(wall, farOff) {
+		p.shared = offset
 	}
-	p.shared = p.wall
 }

@@ -41,7 +41,7 @@ type past struct {
 	wall int64
 	// confirmed is the offset of the confirmed time.
 	confirmed int64
-	// shared is the wall clock's offset when it last agreed with the confirmed time, or zero.
+	// shared is that offset when the wall clock last agreed with it, or after its last jump, or zero.
 	shared int64
 	peak   Timestamp
 	// lows rise in offset and in time. Each is the lowest since the end of the one before.
@@ -60,7 +60,7 @@ func (c *Clock) Agree(a Agreement) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, wall := c.noteStepBack()
-	c.noteJump(a.Confirmed, wall)
+	c.noteJump(a.Confirmed, wall, now)
 	p.agreed.Store(int64(a.Time) - int64(now))
 	p.fresh.Store(!a.Stale)
 	p.confirmed = int64(a.Confirmed) - int64(now)
