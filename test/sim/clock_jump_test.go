@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // T4: the jump outlasts the hour for which clocks are doubted anyway, and a restart of each node.
@@ -37,6 +38,9 @@ func TestLastingJumpOfAllClocksMakesNothingOld(t *testing.T) {
 
 // T4: no node's own clock jumps while it runs.
 func TestJumpOfMostClocksThroughRestartsMakesNothingOld(t *testing.T) {
+	if bubble.Raced {
+		t.Skip("an hour of three nodes takes many minutes under the race detector")
+	}
 	onStage(t, 3, func(s stage) {
 		require.NoError(t, s.put("r/live"))
 		purge := waybill.PurgeSchedule{Span: waybill.Prefix("r/"), OlderThan: 3 * time.Hour, Every: 2 * time.Minute}
