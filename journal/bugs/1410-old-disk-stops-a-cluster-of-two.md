@@ -6,6 +6,11 @@
 
 **Cause.** A store that is found out never runs again, and it was half of each range's voters. Its node's next life needs a majority of the cluster's own tables.
 
-**Why it is open.** Either the old store must catch up in place, or one voter of two must go on alone. Each changes the rules for old disks, so it waits for an exhaustive search of the real code. Neither was built.
+**Why it is open.** It is not shown that no fix exists.
+
+| Way | What stands against it |
+|---|---|
+| The old disk is not refused, and catches up in doubt | Tried, by leaving out the check of positions. [The search](../decisions/search.md) lost a write: a copy from when it was the only voter elects itself. Keeping the check only for such copies would leave a cluster that has grown stopped as before |
+| The sound voter goes on alone once the other is given up | It has every acknowledged write, so this may be safe. But it must commit without a majority, until a change of voters has ended. And two nodes that were each told to abandon the other would both serve. Not built |
 
 **Test.** `TestRangeOfTwoVotersOutlivesAnOldDisk` is expected to fail.

@@ -51,6 +51,11 @@ var sealBugs = []bug{
 		storeTests, "TestVoteForALongerLogClearsNobody",
 	},
 	{
+		"R14", "a range inherits a seal that was made after it split off",
+		[]edit{{"internal/ranges/replica/seal.go", "r.machine.Progress.Index > r.sealing.since", "true"}},
+		storeTests, "TestRangeThatSplitOffBeforeASealDoesNotInheritIt",
+	},
+	{
 		"R15", "one keeper is enough to lift a seal",
 		[]edit{{"internal/ranges/seal/duty.go", "len(s.Tickets)-len(d.forgotten) < confirmations", "true"}},
 		storeTests, oldDiskUnderSeal + "one_keeper",

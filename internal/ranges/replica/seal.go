@@ -29,6 +29,8 @@ var (
 type sealing struct {
 	// relied may be nil, or no longer stand. It may be read on any goroutine.
 	relied atomic.Pointer[wire.Seal]
+	// since is where the log ended when the replica came to rely on that.
+	since uint64
 	// endorsedBy has said that it endorses this run, so a campaign may succeed.
 	endorsedBy wire.StoreID
 	// changed is where the log ended when a voter became a learner. Until the log is longer, that one may not know, and can be elected.
@@ -188,9 +190,18 @@ func (r *Replica) rely(s *wire.Seal) bool {
 	s = r.env.Seals.Rely(s)
 	if s != nil {
 		sealTaken.Hit()
-		r.sealing.relied.Store(s)
+		if r.sealing.relied.Swap(s) != s {
+			r.sealing.since = r.group.LastIndex()
+		}
 	}
 	return s != nil
+}
+
+// bequeathSeal lets a range that has just split off rely on its parent's seal, if that is the older. The absent store has then had no part in it.
+func (r *Replica) bequeathSeal(right *Replica) {
+	if r.machine.Progress.Index > r.sealing.since {
+		right.sealing.relied.Store(r.sealing.relied.Load())
+	}
 }
 
 // standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it endorses.

@@ -127,6 +127,7 @@ func (r *Replica) bequeath(right *Replica) {
 	right.trust.parent = r.stopped()
 	if right.trust.inherited = r.trust.inherited; r.sure() && r.machine.Progress.Index > r.trust.since {
 		right.vouch(0)
+		r.bequeathSeal(right)
 	}
 }
 
