@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
@@ -32,9 +35,19 @@ type memberList struct {
 	endpoint string
 	received time.Time
 	err      error
+	// reached says that a node took the call.
+	reached bool
 }
 
-func askEndpoint(ctx context.Context, endpoint string, options rpc.Options) (*wire.NodesResponse, error) {
+// saysMore reports whether one failure is to be shown rather than another: a node's own reason, or else the later one.
+func (m memberList) saysMore(than memberList) bool {
+	if m.reached != than.reached {
+		return m.reached
+	}
+	return !than.received.After(m.received)
+}
+
+func askEndpoint(ctx context.Context, endpoint string, options rpc.Options, call ...grpc.CallOption) (*wire.NodesResponse, error) {
 	conn, err := rpc.Dial(endpoint, options)
 	if err != nil {
 		return nil, err
@@ -42,7 +55,7 @@ func askEndpoint(ctx context.Context, endpoint string, options rpc.Options) (*wi
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return wire.NewRoutingClient(conn).Nodes(ctx, &wire.NodesRequest{})
+	return wire.NewRoutingClient(conn).Nodes(ctx, &wire.NodesRequest{}, call...)
 }
 
 // CheckNoCluster fails with REFUSED if a node at one of the endpoints serves a cluster.
@@ -158,12 +171,13 @@ func newPoll(endpoints []string, options rpc.Options) (*poll, error) {
 
 func (p *poll) keepAsking(ctx context.Context, endpoint string, replies chan<- memberList) {
 	for range askAgain.Attempts(ctx) {
-		list, err := askEndpoint(ctx, endpoint, p.options)
+		var node peer.Peer
+		list, err := askEndpoint(ctx, endpoint, p.options, grpc.Peer(&node))
 		if ctx.Err() != nil {
 			return
 		}
 		select {
-		case replies <- memberList{list, endpoint, time.Now(), err}:
+		case replies <- memberList{list, endpoint, time.Now(), err, node.Addr != nil}:
 		case <-ctx.Done():
 		}
 		if err == nil {
@@ -185,7 +199,7 @@ func (p *poll) judge(ctx context.Context) (lists []memberList, err error) {
 		}
 		if answers = append(answers, answer); api.HasCode(reply.err, api.Code_REFUSED) {
 			refusal = incompatible(endpoint, reply.err)
-		} else if reply.err != nil && !failure.received.After(reply.received) {
+		} else if reply.err != nil && reply.saysMore(failure) {
 			failure = reply
 		}
 	}
