@@ -13,4 +13,4 @@ Clearing cannot be refused, since it is what gives the room back. Among live row
 
 **Cost.** A purge that does not fit fails, where it could sometimes just finish. Beside such a disk, each node clears about 2.5 MB of keys a second.
 
-**Tests.** `TestBulkDeletionsStopShortOfADisksEnd`, `TestTransactionsStopShortOfADisksEnd`.
+**Tests.** `TestBulkDeletionsStopShortOfADisksEnd`, `TestTransactionsStopShortOfADisksEnd`, `TestClearingAmongLiveRowsIsSlowedBesideAnExhaustedDisk`.

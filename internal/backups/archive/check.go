@@ -8,8 +8,6 @@ import (
 	"sort"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
@@ -17,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -42,7 +41,7 @@ func (d *LinkDamage) Unwrap() error { return d.Err }
 // at most. One lists objects, and so soon finds any that is lost or cut off. The other reads blocks, and so
 // in the end finds any that has changed. The cursor stays before damage, which is a [*LinkDamage].
 func Check(ctx context.Context, store blob.Store, c chain.Chain, at *wire.CheckCursor, budget int) error {
-	var group errgroup.Group
+	var group panics.Group
 	group.Go(func() error {
 		return goAround(c, &at.ListLink, budget, func(l chain.Link, fresh bool, budget *int) (bool, error) {
 			if fresh || at.ListJob != l.Job {

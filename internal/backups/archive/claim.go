@@ -7,12 +7,11 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
@@ -114,7 +113,7 @@ func raceWrites(ctx context.Context, store blob.Store) error {
 	for range races {
 		name := probeName()
 		var winners atomic.Int32
-		var group errgroup.Group
+		var group panics.Group
 		for i := range racers {
 			group.Go(func() error {
 				won, err := tryCreate(ctx, store, name, []byte{byte(i)})

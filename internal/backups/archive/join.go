@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
@@ -96,7 +95,7 @@ func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf 
 }
 
 func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	for _, one := range all {
 		group.Go(func() error { return do(ctx, one) })

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // Load reads the manifests under a URL that readers go by. Damage is recorded in the catalog, and is no
@@ -74,7 +73,7 @@ func readInventory(ctx context.Context, store blob.Store, all bool) (inventory, 
 
 func readChains(ctx context.Context, store blob.Store, first uint32, all bool, ignore func(chain.File) bool) (s inventory, err error) {
 	var flaws map[string][]byte
-	var beside errgroup.Group
+	var beside panics.Group
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	beside.Go(func() (err error) {
@@ -138,7 +137,7 @@ func listFiles(ctx context.Context, store blob.Store, prefixes ...string) (files
 func readAll[K comparable](ctx context.Context, store blob.Store, wanted []K, name func(K) string) (map[K][]byte, error) {
 	var mu sync.Mutex
 	files := make(map[K][]byte, len(wanted))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(parallelSmallReads)
 	for _, key := range wanted {
 		group.Go(func() error {

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// pinFor is how long a pin outlasts a cluster that has died.
-	pinFor         = time.Hour
-	renewEvery     = pinFor / 12
+	// PinFor is how long a pin outlasts a cluster that has died.
+	PinFor         = time.Hour
+	renewEvery     = PinFor / 12
 	unpinWithin    = 2 * time.Second
 	optionalWithin = 3 * time.Second
 )
@@ -63,7 +63,7 @@ func pin(ctx context.Context, store blob.Store, job uint64, from pinned, now hlc
 	ctx, cancel := context.WithCancel(ctx)
 	began := time.Now()
 	write := func() error {
-		return store.Put(ctx, pinName(job), chain.Encode(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Onward: from.onward, Until: hlc.Add(now, time.Since(began)+pinFor)}))
+		return store.Put(ctx, pinName(job), chain.Encode(&chainpb.Pin{Chain: from.Chain, Link: from.Link, Onward: from.onward, Until: hlc.Add(now, time.Since(began)+PinFor)}))
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() {

@@ -217,7 +217,7 @@ func TestPinThatRacesAnExpiryKeepsTheFilesOrFails(t *testing.T) {
 	require.Zero(t, result.Objects)
 	require.True(t, api.HasCode(pin(8), api.Code_NOT_COVERED))
 
-	x.Now = hlc.Add(x.Now, 2*pinFor)
+	x.Now = hlc.Add(x.Now, 2*PinFor)
 	_, err = x.Run(t.Context(), store)
 	require.NoError(t, err)
 	require.Empty(t, names(t, store, chain.PinsPrefix), "the pins of a cluster that has died lapse")

@@ -6,11 +6,11 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // striped spreads objects over several servers, and keeps all other files on the first, whose
@@ -88,20 +88,20 @@ func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object,
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		listings, names := make([]listing, len(s)), make([][]byte, len(s))
-		var first sync.WaitGroup
+		var first panics.Group
 		for i, server := range s {
 			next, stop := iter.Pull2(server.List(ctx, prefix))
 			defer stop()
 			listings[i].next = next
 			// One after another, a hundred servers would take a second to say that they have nothing.
-			first.Go(func() { names[i] = listings[i].advance() })
+			first.Go(func() error {
+				names[i] = listings[i].advance()
+				return listings[i].err
+			})
 		}
-		first.Wait()
-		for _, l := range listings {
-			if l.err != nil {
-				yield(blob.Object{}, l.err)
-				return
-			}
+		if err := first.Wait(); err != nil {
+			yield(blob.Object{}, err)
+			return
 		}
 		order, last := newTournament(names, 0), ""
 		for i, more := order.winner(); more; i, more = order.winner() {

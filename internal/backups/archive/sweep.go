@@ -7,11 +7,10 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // parallelDeletes is low, since S3 counts each object of a batch against its rate.
@@ -64,7 +63,7 @@ func madeBy(writers []string, name string) bool {
 
 // remove counts the files under some prefixes that are unused, and with apply deletes them.
 func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string, apply bool, unused func(name string) (bool, error)) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(1 + parallelDeletes)
 	var batch []string
 	flush := func() {

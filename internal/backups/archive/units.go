@@ -6,12 +6,12 @@ import (
 	"iter"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -131,7 +131,7 @@ func Total(units []Unit) (weight uint64) {
 
 // sweep visits references that together hold all of the layers, in order of their first keys.
 func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBytes uint64, visit func(*chainpb.Ref)) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	src = limitedSource{src, semaphore.NewWeighted(parallelReads)}
 	total := float64(max(Weight(layers), 1))
 	cursors := make([]refCursor, len(layers))

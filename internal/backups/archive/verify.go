@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
@@ -17,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 const (
@@ -131,7 +131,7 @@ func (v *verification) run(ctx context.Context, store blob.Store, s inventory, e
 	versions, damage := make([]uint64, len(trees)), make([]error, len(trees))
 	// An untrue link has all its blocks, so it gets no note of a flaw.
 	untrue := make([]error, len(trees))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	readers := semaphore.NewWeighted(parallelReads)
 	for i, t := range trees {

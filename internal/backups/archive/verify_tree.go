@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
@@ -12,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -45,7 +45,7 @@ func (t tree) verify(ctx context.Context, src pack.Source, readers *semaphore.We
 		introduced = chain.Union(introduced, chainpb.Set(l.Introduced))
 	}
 	pieces := make([]piece, len(units))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	for i, unit := range units {
 		if err = readers.Acquire(ctx, 1); err != nil {
 			break

@@ -7,12 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // Watch looks again and again whether the chains at one URL are whole. It loads them as any reader does, but reads
@@ -40,7 +39,7 @@ type Findings struct {
 // if it is a promoted standby.
 func (w *Watch) Damage(ctx context.Context, store blob.Store, tips []*chainpb.Tip, ownFrom hlc.Timestamp) (Findings, error) {
 	damage := make([]error, len(tips))
-	var group errgroup.Group
+	var group panics.Group
 	for i, tip := range tips {
 		group.Go(func() error {
 			c, err := w.load(ctx, store, tip)

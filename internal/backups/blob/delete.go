@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 const (
@@ -35,7 +35,7 @@ func (s *s3Store) Delete(ctx context.Context, names ...string) error {
 				return err
 			}
 		}
-		group, ctx := errgroup.WithContext(ctx)
+		group, ctx := panics.WithContext(ctx)
 		group.SetLimit(singleDeletes)
 		for _, name := range left {
 			group.Go(func() error { return s.deleteOne(ctx, name) })

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -53,7 +54,7 @@ func startFeed(ctx context.Context, src Source, root []*chainpb.Ref, want span.S
 	f.grant()
 	f.tasks.Go(func() {
 		defer close(f.batches)
-		f.failure = f.fetch(root, f.Spool != nil && f.BatchBytes < spooledBatchBytes)
+		f.failure = panics.Catch(func() error { return f.fetch(root, f.Spool != nil && f.BatchBytes < spooledBatchBytes) })
 	})
 	return f
 }
@@ -113,7 +114,7 @@ func (f *feed) start(refs []*chainpb.Ref, spooling bool) error {
 	}
 	b.fetched = make(chan error, 1)
 	f.batches <- b
-	f.tasks.Go(func() { b.fetched <- b.fetch(f.ctx, f.src) })
+	f.tasks.Go(func() { b.fetched <- panics.Catch(func() error { return b.fetch(f.ctx, f.src) }) })
 	return nil
 }
 

@@ -8,12 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // Source is the part of a blob store that reading needs.
@@ -90,7 +89,7 @@ func (b *batch) fetch(ctx context.Context, src Source) error {
 	if b.spooled == nil && cap(b.memory) < b.size {
 		b.memory = make([]byte, b.size+b.size/16) // The next batch then fits too.
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for _, read := range b.reads {
 		first, last := read[0].ref, read[len(read)-1].ref

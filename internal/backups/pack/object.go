@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 const (
@@ -28,7 +27,7 @@ type objects struct {
 	stored uint64
 
 	// uploads has those of spooled objects, and is nil before the first. uploading ends once one has failed.
-	uploads   *errgroup.Group
+	uploads   *panics.Group
 	uploading context.Context
 	cancel    context.CancelFunc
 }
@@ -109,7 +108,7 @@ func (s *objects) end(ctx context.Context) error {
 	o.held = nil
 	if s.uploads == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
-		s.uploads, s.uploading = errgroup.WithContext(ctx)
+		s.uploads, s.uploading = panics.WithContext(ctx)
 		s.uploads.SetLimit(uploadsAtOnce)
 	}
 	s.uploads.Go(func() error { return s.upload(s.uploading, &o) })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -95,8 +96,12 @@ func (w Walker) visit(ctx context.Context, refs []*chainpb.Ref, reading *sync.Wa
 				result := make(chan fetchedIndex, 1)
 				coming = append(coming, result)
 				reading.Go(func() {
-					stored, err := readBlock(ctx, w.Source, next)
-					result <- fetchedIndex{stored, err}
+					var index fetchedIndex
+					index.err = panics.Catch(func() (err error) {
+						index.stored, err = readBlock(ctx, w.Source, next)
+						return err
+					})
+					result <- index
 				})
 			}
 		}

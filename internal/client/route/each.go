@@ -6,10 +6,9 @@ import (
 	"iter"
 	"math/rand/v2"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -40,7 +39,7 @@ func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, bu
 		piece := s.Intersect(span.Span{Start: s.Start, End: route.Range.End})
 		pieces, s.Start = append(pieces, piece), piece.End
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(parallel)
 	for _, i := range rand.Perm(len(pieces)) {
 		if err := ctx.Err(); err != nil {
@@ -61,7 +60,7 @@ type walk struct {
 
 // spread cuts the span where ranges are thought to end, and covers the pieces in parallel.
 func (t walk) spread(ctx context.Context, s span.Span, parallel int, ranges func(context.Context, span.Span) iter.Seq2[*wire.Route, error]) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(parallel)
 	for route, err := range ranges(ctx, s) {
 		if err == nil && ctx.Err() != nil {
@@ -96,15 +95,18 @@ func (t walk) cover(ctx context.Context, rest span.Span) error {
 		default:
 			covered.End, rest.Start = resp.Resume, resp.Resume
 		}
-		t.mutex <- struct{}{}
-		err = t.got(covered, resp)
-		<-t.mutex
-		if err != nil {
+		if err := t.deliver(covered, resp); err != nil {
 			return err
 		}
 		last = resp
 	}
 	return nil
+}
+
+func (t walk) deliver(piece span.Span, resp *wire.Response) error {
+	t.mutex <- struct{}{}
+	defer func() { <-t.mutex }()
+	return t.got(piece, resp)
 }
 
 func (t walk) request(piece span.Span, last *wire.Response) *wire.Request {

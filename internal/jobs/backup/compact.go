@@ -5,12 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -132,7 +131,7 @@ func (m *merger) mergeAll(ctx context.Context, target *chain.Chain, runs []chain
 	phase := fmt.Sprintf("merging %d links at a time", runs[0].Len())
 	var done atomic.Uint64
 	m.handle.Report(phase, 0, uint64(len(runs)), "runs")
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(runsAtOnce)
 	for i, run := range runs {
 		group.Go(func() error {

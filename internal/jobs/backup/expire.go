@@ -84,7 +84,7 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 		return nil, err
 	}
 	x, err := archive.Expiry{
-		Before: req.Before, BaseBefore: req.BaseBefore, Now: began, Apply: req.Apply, Signer: signer,
+		Before: req.Before, BaseBefore: req.BaseBefore, Now: e.steady(began, archive.PinFor), Apply: req.Apply, Signer: signer,
 		Known: tipsOf(published), Held: m.held, Settled: m.settledAt(ctx, began),
 		GivingUp: func(c chain.Chain) error { return m.noteGivenUp(ctx, c) },
 		Keyless:  func(c chain.Catalog) ([]uint32, error) { return e.keylessChains(ctx, c) },

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -15,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -166,11 +166,13 @@ func (c *cursor) copy(ctx context.Context, from ranges, out *spill) error {
 		if c.rest.Empty() {
 			return out.addPage(ctx, page, covered)
 		}
-		var next sync.WaitGroup
-		next.Go(func() { resp, err = from.Do(ctx, c.request()) })
+		var next panics.Group
+		next.Go(func() (err error) {
+			resp, err = from.Do(ctx, c.request())
+			return err
+		})
 		failure = out.addPage(ctx, page, covered)
-		next.Wait()
-		err = cmp.Or(failure, err)
+		err = cmp.Or(failure, next.Wait())
 	}
 	return err
 }

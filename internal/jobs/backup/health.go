@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -78,7 +79,7 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 		if byURL[identity(location)] = h; p.Damage != "" {
 			h.Damage = errors.New(p.Damage)
 		} else if len(p.Head) > 0 {
-			asking.Go(func() { h.Unchecked = s.findDamage(ctx, p, h) })
+			asking.Go(func() { h.Unchecked = panics.Logged(s.cfg.Logger, func() error { return s.findDamage(ctx, p, h) }) })
 		}
 	}
 	for _, row := range schedules {

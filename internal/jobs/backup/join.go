@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -12,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
@@ -23,7 +23,7 @@ func (m *merger) join(ctx context.Context, target *chain.Chain) error {
 			return err
 		}
 		var done atomic.Uint64
-		group, groupCtx := errgroup.WithContext(ctx)
+		group, groupCtx := panics.WithContext(ctx)
 		group.SetLimit(runsAtOnce)
 		for _, run := range runs {
 			group.Go(func() error {
@@ -83,5 +83,6 @@ func (m *merger) prune(ctx context.Context) error {
 	}
 	const phase = "deleting joined links"
 	m.handle.Report(phase, 0, 0, "")
-	return archive.Prune(ctx, m.store, hlc.Add(now, -m.Limits.keepJoined()), now, m.held, m.readBack(ctx, phase))
+	keep := m.Limits.keepJoined()
+	return archive.Prune(ctx, m.store, hlc.Add(m.steady(now, keep), -keep), m.steady(now, archive.PinFor), m.held, m.readBack(ctx, phase))
 }

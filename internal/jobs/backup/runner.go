@@ -8,14 +8,13 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	feedcursor "github.com/tallowmere/waybill/internal/client/cursor"
@@ -114,7 +113,7 @@ func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 
 // claimAndAddLink tests the server beside the exports, since only the manifest depends on that.
 func (r *run) claimAndAddLink(ctx context.Context, catalog chain.Part) (link chain.Link, err error) {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	claimed := make(chan struct{})
 	group.Go(func() error {
 		err := archive.Claim(ctx, r.store, r.Cluster)

@@ -86,11 +86,16 @@ func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool,
 // chain is twice as long as it must be. It returns nil if all is kept, or this node cannot tell yet what is old (T4).
 func (c Config) scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp) *api.StartExpiryRequest {
 	keep := time.Duration(schedule.Keep)
-	before := hlc.Add(min(now, c.DB.Router().Steady(keep)), -keep)
+	before := hlc.Add(c.steady(now, keep), -keep)
 	if keep <= 0 || before == 0 {
 		return nil
 	}
 	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -keep), 1)}
+}
+
+// steady returns the time by which to judge whether something has reached an age, so that a jump of the clocks deletes nothing (T4).
+func (c Config) steady(now hlc.Timestamp, age time.Duration) hlc.Timestamp {
+	return min(now, c.DB.Router().Steady(age))
 }
 
 // stillKeeps returns what fails unless a schedule is still there, and keeps as much as it did.

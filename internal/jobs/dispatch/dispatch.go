@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
@@ -82,7 +82,7 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 		}
 		r.queues[task.Near] = append(r.queues[task.Near], task)
 	}
-	group, ctx := errgroup.WithContext(retry.LongWork(ctx))
+	group, ctx := panics.WithContext(retry.LongWork(ctx))
 	first := limits.PerNode
 	if limits.SlowStart {
 		first = 1

@@ -5,12 +5,12 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
@@ -46,7 +46,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	defer sorter.Close()
 	batches, room := make(chan *api.ImportRows, batchesAhead), semaphore.NewWeighted(bytesAhead)
 	weight := func(batch *api.ImportRows) int64 { return int64(min(len(batch.Data)+16*len(batch.Lines), bytesAhead)) }
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.Go(func() error {
 		defer close(batches)
 		return in.read(ctx, func(batch *api.ImportRows) error {

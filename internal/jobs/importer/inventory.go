@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
@@ -80,7 +80,7 @@ func (s *inventory) checksums() (sums []uint32) {
 func (t *task) takeInventory(ctx context.Context) (*inventory, error) {
 	stores := slices.Sorted(maps.Keys(t.sorters))
 	found := make([]*wire.RunSet, len(stores))
-	var group errgroup.Group
+	var group panics.Group
 	for i, store := range stores {
 		group.Go(func() (err error) {
 			found[i], err = t.describeOne(ctx, store, &wire.DescribeRunSetRequest{Job: t.job.ID(), RunSets: uint32(len(stores))})
@@ -142,7 +142,7 @@ func (t *task) sortMissing(ctx context.Context, have *inventory) error {
 			return err
 		}})
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	if len(streams) > 0 {
 		group.Go(func() error { return t.sortUpload(ctx, streams, progress) })
 	}

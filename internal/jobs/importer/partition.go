@@ -10,10 +10,9 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
@@ -78,7 +77,7 @@ func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartition
 }
 
 func (p *partition) gather(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(runSetsAtOnce)
 	// Partitions that start together must not all begin with the same node.
 	for _, i := range rand.Perm(len(p.Sources)) {

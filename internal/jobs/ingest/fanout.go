@@ -5,11 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -102,7 +101,7 @@ func (p *Protocol) announce(ctx context.Context, s span.Span, step *wire.ImportS
 		return nil
 	}
 	var (
-		group errgroup.Group
+		group panics.Group
 		mu    sync.Mutex
 		told  []span.Span
 	)
@@ -126,7 +125,7 @@ func (p *Protocol) announce(ctx context.Context, s span.Span, step *wire.ImportS
 	}
 	_ = group.Wait() // What failed is missing from told.
 
-	var rest errgroup.Group
+	var rest panics.Group
 	rest.SetLimit(rangesAtOnce)
 	for _, gap := range span.NewSet(told...).Gaps(s) {
 		rest.Go(func() error {

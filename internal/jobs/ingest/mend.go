@@ -7,13 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -52,7 +51,7 @@ func (m *Mender) Run(ctx context.Context) {
 	pace.Every(ctx, m.Protocol.limits.MendEvery, func() {
 		ctx, cancel := context.WithTimeout(ctx, mendWithin)
 		defer cancel()
-		if err := m.round(ctx); err != nil {
+		if err := panics.Logged(m.Logger, func() error { return m.round(ctx) }); err != nil {
 			m.Logger.Debug("an import cannot be mended yet", "error", err)
 		}
 	})
@@ -86,7 +85,7 @@ func (m *Mender) round(ctx context.Context) error {
 	for _, id := range append(found, m.unrecorded(ctx, shown)...) {
 		suspects[id] = true
 	}
-	var group errgroup.Group
+	var group panics.Group
 	group.SetLimit(mendAtOnce)
 	for id, doubted := range suspects {
 		group.Go(func() error { return m.mend(ctx, id, doubted) })

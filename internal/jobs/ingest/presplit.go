@@ -5,9 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -113,7 +112,7 @@ func (p *Protocol) split(ctx context.Context, points [][]byte, levels int) error
 	if err := p.router.Split(ctx, points[middle], false); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	if levels <= 0 {
 		group.SetLimit(1)
 	}

@@ -6,12 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -54,7 +53,7 @@ type Writer struct {
 
 	p        *Protocol
 	ctx      context.Context
-	group    *errgroup.Group
+	group    *panics.Group
 	id       uint64
 	progress func(rows uint64)
 	// until, unless zero, makes the rows a standby's versions up to that time.
@@ -83,7 +82,7 @@ type answer struct {
 // NewWriter returns a Writer for an import that has begun. Unless it is nil, progress is told of each
 // further number of rows that ranges have taken, from several goroutines.
 func (p *Protocol) NewWriter(ctx context.Context, id uint64, progress func(rows uint64)) *Writer {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(rangesAtOnce)
 	w := &Writer{p: p, ctx: ctx, group: group, id: id, progress: progress}
 	if last := p.lastAnswer.Load(); last != nil && last.id == id {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
@@ -47,7 +48,7 @@ func (t execution) drive(ctx context.Context) {
 			step = t.undo
 		}
 		err := step(ctx)
-		if errors.Is(err, errPanicked) {
+		if panics.Caused(err) {
 			err = t.change(ctx, (*state).park)
 		}
 		if err != nil && ctx.Err() == nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
@@ -107,7 +108,12 @@ func (m *Manager) Go(task func(context.Context)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.ctx.Err() == nil {
-		m.tasks.Go(func() { task(m.ctx) })
+		m.tasks.Go(func() {
+			_ = panics.Logged(m.log, func() error { // Only the log can be told.
+				task(m.ctx)
+				return nil
+			})
+		})
 	}
 }
 

@@ -2,14 +2,12 @@ package job
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"runtime/debug"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -23,18 +21,8 @@ const (
 	steadyAfter = time.Minute
 )
 
-var errPanicked = errors.New("the job met a bug")
-
 // guarded turns a runner's panic into an error.
-func (t execution) guarded(call func() error) (err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			t.log.Error("job panicked", "panic", p, "stack", string(debug.Stack()))
-			err = fmt.Errorf("%w, and its node's log has the details: %v", errPanicked, p)
-		}
-	}()
-	return call()
-}
+func (t execution) guarded(call func() error) error { return panics.Logged(t.log, call) }
 
 // loseOwner counts an owner that has gone. It fails a job that has lost too many, and parks one that cannot fail any more.
 func (s *state) loseOwner() {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -43,7 +43,7 @@ func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan
 	if r.stretch != nil {
 		limits.Attempts = 2 // A standby tries again by itself, and a promotion may be waiting for the answer.
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	group.SetLimit(sectionsAtOnce + sectionsAhead)
 	cutting, merging := semaphore.NewWeighted(sectionsAtOnce), semaphore.NewWeighted(sectionsAtOnce)
 	for _, section := range sections {

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -99,7 +99,7 @@ func (s *Scratch) recycle(b *buffer) {
 type Sorter struct {
 	scratch *Scratch
 	ctx     context.Context
-	workers *errgroup.Group
+	workers *panics.Group
 	// failed ends when a worker fails.
 	failed context.Context
 
@@ -111,7 +111,7 @@ type Sorter struct {
 
 // NewSorter starts a sort, which ends early if ctx does.
 func (s *Scratch) NewSorter(ctx context.Context) *Sorter {
-	workers, failed := errgroup.WithContext(ctx)
+	workers, failed := panics.WithContext(ctx)
 	workers.SetLimit(s.Workers)
 	return &Sorter{scratch: s, ctx: ctx, workers: workers, failed: failed, filling: s.buffers.Get().(*buffer), adding: s.breaks()}
 }

@@ -5,9 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 // cursor gives rows in order.
@@ -31,7 +30,7 @@ func drain(c cursor, take func(*Row) error, breaks *pace.Breaks) error {
 // reduce merges runs until at most so many are left. Even if it fails, those that it returns hold every row.
 func (s *Scratch) reduce(ctx context.Context, runs []*run, most int) (_ []*run, err error) {
 	for len(runs) > most && err == nil {
-		workers, ctx := errgroup.WithContext(ctx)
+		workers, ctx := panics.WithContext(ctx)
 		workers.SetLimit(s.Workers)
 		groups := slices.Collect(slices.Chunk(runs, min((len(runs)+most-1)/most, s.FanIn)))
 		for i := range groups {

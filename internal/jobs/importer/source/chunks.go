@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/cores"
+	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
 const (
@@ -55,7 +56,7 @@ func (c *chunker) parseAll(parse func(chunk []byte, line uint64) error) error {
 		go func() {
 			defer release()
 			defer Recycle(chunk)
-			done <- parse(chunk, line)
+			done <- panics.Catch(func() error { return parse(chunk, line) })
 		}()
 		if parsing = append(parsing, done); len(parsing) > min(cores.Available(), maxParsers) {
 			parseErr, parsing = <-parsing[0], parsing[1:]
