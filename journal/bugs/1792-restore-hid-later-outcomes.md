@@ -8,10 +8,7 @@
 
 **Fix.** It doubts only those from before then.
 
-**Limit.** One that began earlier and did not commit is still `too_old`, as X7 says. Seed 195 then failed on that, since the random load asked until it got an outcome.
-For the writes that it makes beside a restore in place, it now takes `too_old` for an abort, and so requires that no read ever shows them.
-
-**Not chosen.** Doubting only what began before the restored time. An ID's time can be later than its commit's if clocks differ, and a restored commit would then be called aborted.
+**Limit.** One that began earlier and did not commit is still `too_old`, as X7 says. The random load has no excuse for that, so a seed can still fail if it leaves a write in doubt just before such a restore.
 
 **Test.** `TestTransactionFromDuringARestoreHasAKnownOutcome`.
 

@@ -30,7 +30,7 @@ func (c *client) changeInBulk(ctx context.Context) {
 	var meanwhile sync.WaitGroup
 	defer meanwhile.Wait()
 	other := c.another()
-	meanwhile.Go(func() { other.disturbYard(ctx, yard, "yard-write") })
+	meanwhile.Go(func() { other.disturbYard(ctx, yard) })
 	if c.oneIn(2) {
 		c.purgeYard(ctx, yard, since+1)
 	} else {
@@ -62,14 +62,14 @@ func (c *client) writeYard(ctx context.Context, op *history.Op, writes []history
 	return c.commit(ctx, op)
 }
 
-func (c *client) disturbYard(ctx context.Context, yard history.Span, name string) {
+func (c *client) disturbYard(ctx context.Context, yard history.Span) {
 	for pause := c.JobPause / 20; pause <= c.JobPause && sleep(ctx, c.upTo(pause)); pause *= 20 {
 		if c.oneIn(8) {
 			splitting, cancel := context.WithTimeout(ctx, c.Timeout)
 			_ = c.db.Split(splitting, fmt.Append(nil, yard.From, yardRows/2)) // The change must be right either way.
 			cancel()
 		}
-		op := c.recorder.Begin(history.Txn, name)
+		op := c.recorder.Begin(history.Txn, "yard-write")
 		c.writeYard(ctx, op, c.yardWrites(op, yard, 1))
 	}
 }

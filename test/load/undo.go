@@ -37,8 +37,6 @@ func (c *client) spoiledYard(ctx context.Context) (yard history.Span, sentinel s
 	return yard, sentinel, asOf
 }
 
-const writeUnderRestore = "write-under-restore"
-
 // restoreYard restores a spoiled yard in place while it is still being written.
 func (c *client) restoreYard(ctx context.Context) {
 	yard, sentinel, asOf := c.spoiledYard(ctx)
@@ -51,7 +49,7 @@ func (c *client) restoreYard(ctx context.Context) {
 	var meanwhile sync.WaitGroup
 	defer meanwhile.Wait()
 	other := c.another()
-	meanwhile.Go(func() { other.disturbYard(ctx, yard, writeUnderRestore) })
+	meanwhile.Go(func() { other.disturbYard(ctx, yard) })
 
 	op := c.recorder.Begin(history.Restore, "restore-in-place")
 	op.Source, op.Clears = &history.Source{Span: yard, AsOf: uint64(asOf)}, &yard

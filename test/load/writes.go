@@ -210,10 +210,6 @@ func (c *client) resend(ctx context.Context, op *history.Op) error {
 func (c *client) askStatus(ctx context.Context, op *history.Op) error {
 	outcome, err := c.db.TxnStatus(ctx, op.TxnID)
 	switch {
-	case op.Name == writeUnderRestore && errors.Is(err, waybill.ErrTooOld):
-		// Its range has no commit of it, but cannot tell that the restore brought none (X7). The checker holds it to having failed.
-		c.learn(op, replyOf(0, waybill.ErrAborted))
-		return nil
 	case err != nil:
 	case outcome.State == waybill.TxnCommitted:
 		c.learn(op, replyOf(outcome.Timestamp, nil))
