@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
@@ -75,6 +76,9 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
+	if err := feed.CheckGiven(ctx, db.kv, (*api.TxnRequest)(t).GetReadTimestamp()); err != nil {
+		return Result{}, err
+	}
 	resp, err := db.kv.Exec(ctx, (*api.TxnRequest)(t))
 	if err != nil {
 		return Result{}, err

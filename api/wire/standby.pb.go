@@ -154,9 +154,8 @@ type StandbyCheckpoint struct {
 	ScopeFrom uint64 `protobuf:"fixed64,21,opt,name=scope_from,json=scopeFrom,proto3" json:"scope_from,omitempty"`
 	// The keys by which scope has grown.
 	Widened []*chainpb.Span `protobuf:"bytes,22,rep,name=widened,proto3" json:"widened,omitempty"`
-	// When the job last went back because its ranges had lost history, and the latest time that one of them showed then.
+	// When the job last went back because its ranges had lost history.
 	WentBackAt    uint64 `protobuf:"fixed64,23,opt,name=went_back_at,json=wentBackAt,proto3" json:"went_back_at,omitempty"`
-	ShownUpTo     uint64 `protobuf:"fixed64,24,opt,name=shown_up_to,json=shownUpTo,proto3" json:"shown_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,13 +295,6 @@ func (x *StandbyCheckpoint) GetWentBackAt() uint64 {
 	return 0
 }
 
-func (x *StandbyCheckpoint) GetShownUpTo() uint64 {
-	if x != nil {
-		return x.ShownUpTo
-	}
-	return 0
-}
-
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +363,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
 	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
-	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\xa9\x04\n" +
+	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\x89\x04\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -390,8 +382,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"scope_from\x18\x15 \x01(\x06R\tscopeFrom\x12-\n" +
 	"\awidened\x18\x16 \x03(\v2\x13.waybill.chain.SpanR\awidened\x12 \n" +
 	"\fwent_back_at\x18\x17 \x01(\x06R\n" +
-	"wentBackAt\x12\x1e\n" +
-	"\vshown_up_to\x18\x18 \x01(\x06R\tshownUpTo\"S\n" +
+	"wentBackAt\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +

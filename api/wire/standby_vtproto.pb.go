@@ -83,7 +83,6 @@ func (m *StandbyCheckpoint) CloneVT() *StandbyCheckpoint {
 	r.OwnFrom = m.OwnFrom
 	r.ScopeFrom = m.ScopeFrom
 	r.WentBackAt = m.WentBackAt
-	r.ShownUpTo = m.ShownUpTo
 	if rhs := m.Scope; rhs != nil {
 		tmpContainer := make([]*chainpb.Span, len(rhs))
 		for k, v := range rhs {
@@ -332,14 +331,6 @@ func (m *StandbyCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ShownUpTo != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ShownUpTo))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc1
 	}
 	if m.WentBackAt != 0 {
 		i -= 8
@@ -737,9 +728,6 @@ func (m *StandbyCheckpoint) SizeVT() (n int) {
 		}
 	}
 	if m.WentBackAt != 0 {
-		n += 10
-	}
-	if m.ShownUpTo != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -1452,16 +1440,6 @@ func (m *StandbyCheckpoint) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WentBackAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 24:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShownUpTo", wireType)
-			}
-			m.ShownUpTo = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShownUpTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2278,16 +2256,6 @@ func (m *StandbyCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WentBackAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 24:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShownUpTo", wireType)
-			}
-			m.ShownUpTo = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ShownUpTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

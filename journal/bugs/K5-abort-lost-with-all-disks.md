@@ -6,7 +6,7 @@
 
 | Case | Now |
 |---|---|
-| The abort was acknowledged before its marker had reached the backup | The abort waits for that, for up to 3 s |
+| The abort was acknowledged before its marker had reached the backup | The abort waits for that, for up to 3 s. A marker that fails is tried again until a link lists the abort, also after a restart |
 | The import was held, and the backup with the marker could not be read at its commit | The commit waits until it can, and `status` says why (I9). No range has promised yet, so no request waits with it |
 | No storage outside the cluster took the abort | Unchanged |
 
@@ -19,4 +19,4 @@ The same holds for an earlier `history`, `--keep` or purge schedule that returns
 
 **What is left by choice.** If the storage is down from the abort until the disks are put back, no marker is stored. An abort that failed for that would keep a replaced span closed to writes, or report a failure though its rows are gone, in every outage of the storage.
 
-**Tests.** `TestAbortIsWithTheBackupOnceItIsAcknowledged`, `TestHeldImportAwaitsTheBackupThatMayHaveItsAbort`. `TestAbortOutlastsAllDisksBeingPutBack` shows the assumption.
+**Tests.** `TestAbortReachesABackupThatRefusedItAtFirst`, `TestAbortIsWithTheBackupOnceItIsAcknowledged`, `TestHeldImportAwaitsTheBackupThatMayHaveItsAbort`. `TestAbortOutlastsAllDisksBeingPutBack` shows the assumption.

@@ -9,28 +9,49 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
-// checkBareStart refuses a timestamp that the cluster cannot have given, because none of its stores was running then (F5).
-// A whole millisecond is a time that somebody chose, and may well lie in an outage.
-func (f *reader) checkBareStart(ctx context.Context) error {
-	if f.Since%hlc.Timestamp(time.Millisecond) == 0 || !keys.Users.Covers(f.Span) {
+// isChosen reports whether a time is a whole millisecond. Somebody chose such a one, and it may well lie in an outage.
+func isChosen(at hlc.Timestamp) bool { return at%hlc.Timestamp(time.Millisecond) == 0 }
+
+// CheckGiven refuses a timestamp that the cluster cannot have given, because none of its stores was running then (F5).
+// If the cluster serves though too few stores answer to tell, as after a recovery, it leaves the time to the ranges.
+func CheckGiven(ctx context.Context, db *kv.DB, at hlc.Timestamp) error {
+	if isChosen(at) {
 		return nil
 	}
-	try := 0
-	return f.persist(ctx, func(ctx context.Context) error {
-		for {
-			try++
-			if settled, err := f.askUptimes(ctx, try).judge(f.Since); settled || try >= silentTries {
-				return err
-			}
-			f.pulse()
-			backoff.Wait(ctx, try)
-			if ctx.Err() != nil {
-				return api.AsError(ctx.Err())
-			}
+	f := newReader(ctx, db, Options{Span: keys.Users, Since: at})
+	if settled, err := f.askUptimes(ctx, 1).judge(at); settled {
+		return err
+	}
+	if _, err := f.router.Now(ctx); err != nil {
+		return err
+	}
+	if err := f.callRoll(ctx); ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) {
+		return err
+	}
+	return nil
+}
+
+// checkBareStart is CheckGiven for the feed's start, but waits for the stores that can tell.
+func (f *reader) checkBareStart(ctx context.Context) error {
+	if isChosen(f.Since) || !keys.Users.Covers(f.Span) {
+		return nil
+	}
+	return f.persist(ctx, f.callRoll)
+}
+
+// callRoll asks the stores about the feed's start until their answers settle it, or the silent ones have had their tries.
+func (f *reader) callRoll(ctx context.Context) error {
+	for try := 1; ctx.Err() == nil; try++ {
+		if settled, err := f.askUptimes(ctx, try).judge(f.Since); settled || try >= silentTries {
+			return err
 		}
-	})
+		f.pulse()
+		backoff.Wait(ctx, try)
+	}
+	return api.AsError(ctx.Err())
 }
 
 // roll counts what the stores say of a time.

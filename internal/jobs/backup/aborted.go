@@ -29,8 +29,12 @@ const markWithin = 3 * time.Second
 func (c Config) tellOfAbort(id uint64, at hlc.Timestamp) (await func(context.Context)) {
 	marked, late := make(chan struct{}), time.After(markWithin)
 	c.Jobs.Go(func(ctx context.Context) {
-		defer close(marked)
-		c.markAborted(ctx, id, at)
+		err := c.markAborted(ctx, id, at)
+		close(marked)
+		if err != nil && ctx.Err() == nil {
+			c.Logger.Warn("an abort is not yet recorded with every backup", "job", strconv.FormatUint(id, 10), "error", err)
+			persist(ctx, func() error { return c.markAborted(ctx, id, at) })
+		}
 	})
 	return func(ctx context.Context) {
 		select {
@@ -41,13 +45,40 @@ func (c Config) tellOfAbort(id uint64, at hlc.Timestamp) (await func(context.Con
 	}
 }
 
-// markAborted records an abort at all the URLs that the cluster backs up to. Where it fails, the next link lists the abort (I9).
-func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) {
-	ctx = retry.LongWork(ctx)
+func persist(ctx context.Context, try func() error) {
+	_ = retry.Policy{First: time.Second, Max: 10 * time.Second}.Do(ctx, func(error) bool { return true }, try) // Only ctx ends it.
+}
+
+// MarkEarlierAborts records the aborts that a node may have been marking when it stopped.
+func (s *Service) MarkEarlierAborts(ctx context.Context) {
+	persist(ctx, func() error {
+		chains, err := Protections(ctx, s.cfg.DB)
+		if err != nil || len(chains) == 0 {
+			return err
+		}
+		aborts, err := s.cfg.Protocol.Aborts(ctx)
+		for id, at := range aborts {
+			err = cmp.Or(s.cfg.markAt(ctx, chains, id, at), err)
+		}
+		return err
+	})
+}
+
+// markAborted records an abort at all the URLs that the cluster backs up to (I9).
+func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) error {
 	chains, err := Protections(ctx, c.DB)
+	if err != nil {
+		return err
+	}
+	return c.markAt(ctx, chains, id, at)
+}
+
+// markAt passes over the URLs where a link lists the abort.
+func (c Config) markAt(ctx context.Context, chains map[string]*wire.Protection, id uint64, at hlc.Timestamp) error {
+	ctx = retry.LongWork(ctx)
 	var marking errgroup.Group
 	for _, p := range chains {
-		if p.Url == "" {
+		if p.Url == "" || covered(p) >= at {
 			continue
 		}
 		marking.Go(func() error {
@@ -58,9 +89,7 @@ func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) {
 			return archive.MarkAborted(ctx, store, id, at)
 		})
 	}
-	if err := cmp.Or(marking.Wait(), err); err != nil && ctx.Err() == nil {
-		c.Logger.Warn("an abort is not recorded with every backup until its next link", "job", strconv.FormatUint(id, 10), "error", err)
-	}
+	return marking.Wait()
 }
 
 // testify asks all the URLs that the cluster backs up to about an import whose job began at a time (I9).

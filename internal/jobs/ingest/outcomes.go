@@ -43,6 +43,18 @@ func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chai
 	return slices.SortedFunc(maps.Values(found), func(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }), asOf, err
 }
 
+// Aborts returns when each of the status table's aborted imports was decided.
+func (p *Protocol) Aborts(ctx context.Context) (map[uint64]hlc.Timestamp, error) {
+	found, aborts := outcomes{}, map[uint64]hlc.Timestamp{}
+	err := found.addScan(ctx, p.statuses.db, keys.Table(statusTableName), 0, 0)
+	for id, o := range found {
+		if o.GetAborted() != 0 {
+			aborts[id] = o.GetAborted()
+		}
+	}
+	return aborts, err
+}
+
 type outcomes map[uint64]*chainpb.Outcome
 
 func (o outcomes) addChanges(ctx context.Context, db *kv.DB, period feed.Options) error {

@@ -63,9 +63,16 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			c.putBack(saved)
 			return c
 		},
-		"all disks, as a backup has found": func(t *testing.T, read func(*cluster)) *cluster {
+		"all disks": func(t *testing.T, read func(*cluster)) *cluster {
 			c := seeded(t, 1)
 			saved := c.coldCopy()
+			read(c)
+			c.putBack(saved)
+			return c
+		},
+		"all disks, as a backup has found": func(t *testing.T, read func(*cluster)) *cluster {
+			c := seeded(t, 1)
+			saved := c.copyDisks(0)
 			read(c)
 			c.backUp()
 			c.putBack(saved)
@@ -86,7 +93,7 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			var cursor waybill.Cursor
 			c := lose(t, func(c *cluster) {
 				c.write(state{"m": "lost"})
-				at, cursor = c.now("").at, c.scanned()
+				at, cursor = c.now("").at|1, c.scanned() // A whole millisecond would count as a chosen time.
 			})
 			require.Empty(t, c.scan("m"))
 			c.split("x")

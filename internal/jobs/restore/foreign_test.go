@@ -72,3 +72,17 @@ func TestOldPrimaryTakesNoWritesAfterAPromotion(t *testing.T) {
 	start(t, 1, primary.blobs).takeOver(t.Context())
 	require.Error(t, failureOf(primary.db.Put(t.Context(), []byte("k"), nil)), "the promoted cluster lacks this write")
 }
+
+func TestOpenTransactionCommitsOnNoReadThatWasPutBack(t *testing.T) {
+	if known.Issue(t, "A transaction that stays open while all disks are put back can commit on lost reads", `the commit rests on a lost read`) {
+		return
+	}
+	c := seeded(t, 1)
+	saved := c.copyDisks(0)
+	c.write(state{"stock": "100"})
+	tx := c.db.Begin(c.patience())
+	require.NoError(t, failureOf(tx.Get([]byte("stock"))))
+	c.putBack(saved)
+	require.NoError(t, tx.Put([]byte("stock"), []byte("99")))
+	require.Error(t, failureOf(tx.Commit()), "the commit rests on a lost read")
+}

@@ -270,6 +270,24 @@ func TestAbortIsWithTheBackupOnceItIsAcknowledged(t *testing.T) {
 	require.Empty(t, c.scan("m/"))
 }
 
+func TestAbortReachesABackupThatRefusedItAtFirst(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"running on": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, 1)
+			c.backUp()
+			id := c.hold(state{"m": "v"})
+			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
+			require.NoError(t, c.db.AbortImport(t.Context(), id))
+			if restarts {
+				c.coldCopy()
+			}
+			c.blobs.SetFault(nil)
+			c.awaitAbortMarker()
+		})
+	}
+}
+
 func TestHeldImportAwaitsTheBackupThatMayHaveItsAbort(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()

@@ -71,12 +71,16 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 }
 
 // mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
-// history that it has lost, but only if its nodes have started since.
+// history that it has lost, which looks to it like a time when no node was running.
 func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error) {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
-	return r.Protocol.StartedAfter(ctx, plan.AsOf)
+	err := r.CheckGiven(ctx, plan.AsOf|1) // A time that somebody chose counts too.
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		return true, nil
+	}
+	return false, err
 }
 
 // admitUnknown tells the cluster up to when own IDs may have outcomes that it will not get (X7).

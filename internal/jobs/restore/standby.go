@@ -36,8 +36,6 @@ var (
 	errOrdered = errors.New("a promotion has been ordered")
 	// errPromoted ends a job whose record a recovery has taken back to before its end (S9).
 	errPromoted = errors.New("the cluster has been promoted")
-	// errBehindItself keeps a promotion from being decided for a time that some range would refuse.
-	errBehindItself = api.Errorf(api.Code_REFUSED, "some of the standby's ranges have lost history, and have yet to get it from the backup again")
 )
 
 // standbyRunner is the job.Runner for standbys.
@@ -50,8 +48,8 @@ type standby struct {
 	published bool
 	// careful makes stretches one link long after a failure, so that the standby stops at the last good time.
 	careful bool
-	// wentBack says that this owner has done goBack.
-	wentBack bool
+	// wentBack is when this owner last did goBack.
+	wentBack time.Time
 	// toldScopeFrom is the last addition of keys that it has told the ranges of.
 	toldScopeFrom hlc.Timestamp
 	savedAt       time.Time
@@ -181,6 +179,10 @@ func (s *standby) heed(ctx context.Context) error {
 		err = s.unlessOrdered(retry.WithPatience(ctx, stretchPatience), order, func(ctx context.Context) (err error) {
 			if order != nil {
 				decided, err = s.approach(ctx, order)
+				if decided {
+					err = s.checkLevel(ctx)
+					decided = err == nil
+				}
 			} else {
 				err = s.handle.PassOrFail(ctx, s.keepUp(ctx))
 			}
@@ -254,9 +256,6 @@ func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest
 		if s.saved.Standby.Applied == 0 {
 			return false, api.Errorf(api.Code_REFUSED, "the standby is still loading its backup, and has no time to take over at")
 		}
-		if at := s.saved.Standby; at.Applied < at.ShownUpTo {
-			return false, errBehindItself
-		}
 		return true, nil
 	}
 	// The order was read before the catalog is, so this end has every link that was published by then.
@@ -265,9 +264,6 @@ func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest
 		return false, err
 	} else if err != nil {
 		return false, api.Errorf(api.Code_REFUSED, "the backup cannot be applied to its end: %v. To take over without the rest, use --as-applied", err)
-	}
-	if at := s.saved.Standby; !moved && at.Applied < at.ShownUpTo {
-		return false, errBehindItself
 	}
 	if moved || len(order.Expect) == 0 {
 		return !moved, nil

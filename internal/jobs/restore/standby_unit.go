@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
-	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 var probeIntroductionDeleted = probe.New("standby_deleted_what_an_introduction_lacks")
@@ -58,13 +57,32 @@ func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.Res
 		versions = archive.VersionsAfter(ctx, src, req.Plan, req.Mirror.Since)
 	}
 	for _, introduced := range chainpb.Set(req.Mirror.Introduced.GetSpans()) {
-		own := s.cfg.DB.Scan(ctx, introduced, kv.ScanOptions{At: req.Mirror.Since})
+		own := s.ownRows(ctx, introduced, req.Mirror.Since)
 		if err := store(corrections(own, liveRows(ctx, src, chain.Clip(req.Mirror.Introduced, introduced)), req.Mirror.Since+1)); err != nil {
 			return nil, err
 		}
 	}
 	err := store(versions)
 	return encodeSum(sum), err
+}
+
+// ownRows yields what the standby had stored at a time. It surveys, since a scan is refused the past of keys that came late.
+func (s *Service) ownRows(ctx context.Context, rest span.Span, at uint64) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		for len(rest.Start) > 0 {
+			page, err := s.cfg.DB.Router().Do(ctx, &wire.Request{Key: rest.Start, End: rest.End, Scan: &wire.Scan{Timestamp: at, Survey: true}})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			rest.Start = page.Resume
+		}
+	}
 }
 
 // liveRows is a plan's state without the outcomes that a restore in the primary has ended (X6).

@@ -143,3 +143,12 @@ func TestRestoreOfLostHistoryDeniesNoCommitThatItBrings(t *testing.T) {
 	assert.ErrorIs(t, failureOf(c.db.TxnStatus(t.Context(), lost.ID)), waybill.ErrTooOld)
 	assert.Equal(t, waybill.TxnUnknown, c.status("one that a link of the last release would lack").State)
 }
+
+// P4
+func TestRestoreAfterARestartLeavesOutcomesKnown(t *testing.T) {
+	c, some := seeded(t, 1), new(waybill.Prefix("k/"))
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: some})))
+	c.coldCopy()
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
+	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
+}

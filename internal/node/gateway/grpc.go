@@ -31,9 +31,10 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// sampler and hadPrimary may be nil.
+	// sampler, hadPrimary and checkGiven may be nil.
 	sampler    Sampler
 	hadPrimary func() bool
+	checkGiven func(context.Context, uint64) error
 
 	// These are for cutOff.
 	counting           rate.Sometimes
@@ -44,7 +45,7 @@ type service struct {
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, checkGiven: local.CheckGiven, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.

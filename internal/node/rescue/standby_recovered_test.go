@@ -1,15 +1,23 @@
 package rescue_test
 
 import (
+	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/test/known"
@@ -24,6 +32,59 @@ func (c *cluster) awaitApplied(link waybill.Link) {
 	}
 }
 
+// lagAsStandby makes it seem that the first node's replica of a key has got no link since a time, nor that key.
+func (c *cluster) lagAsStandby(missed []byte, shown waybill.Timestamp) {
+	missed = keys.User(missed)
+	c.lag(missed, shown)
+	c.alter(span.Key(missed), func(store *server.Stopped, m command.Machine) {
+		m.State = m.State.WithStandby(func(s *command.Standby) { s.Complete, s.Shown = uint64(shown), uint64(shown) })
+		require.NoError(c.t, store.Engine.Remove(span.Key(missed), replica.Locals(m)...))
+	})
+}
+
+func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
+	var down atomic.Bool
+	c := start(t, 3, func(cfg *server.Config) {
+		cfg.Blobs = func(ctx context.Context, url string) (blob.Store, error) {
+			if down.Load() {
+				return nil, waybill.ErrPermissionDenied
+			}
+			return blob.Open(ctx, url)
+		}
+	})
+	p := c.startPrimary()
+	c.stopThird()
+	first := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: new(waybill.Prefix("always"))}))
+	must(c.db.StartStandby(c.ctx, p.url))
+	c.awaitApplied(first)
+	must(p.Exec(c.ctx, payment(2)))
+	wider := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: &waybill.Span{}}))
+	for err := error(nil); !errors.Is(err, waybill.ErrNotCovered); time.Sleep(poll) {
+		require.NoError(t, c.ctx.Err())
+		_, err = c.db.AsOf(first.End).Get(c.ctx, key(2))
+	}
+	ordered := must(policy.Read(c.ctx, c.KV(0), noGossip{}))
+	ordered.Revision, ordered.Standby.Order = ordered.Revision+1, &api.PromoteStandbyRequest{Order: 1, AsApplied: true}
+	c.lagAsStandby(key(2), first.End)
+	// The order is there when the job wakes.
+	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
+	heard := must(store.LoadMembers())
+	heard.Policy = ordered
+	require.NoError(t, member.Save(c.Disk(0), store.Members, heard))
+	require.NoError(t, store.Close())
+	down.Store(true)
+	c.rescue(2, 3)
+
+	for must(policy.Read(c.ctx, c.KV(0), noGossip{})).Standby.Refusal == nil {
+		require.NotEqualValues(t, "promoting", must(c.db.Standby(c.ctx)).State)
+		time.Sleep(poll)
+	}
+	down.Store(false)
+	c.awaitApplied(wider)
+	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{AsApplied: true}))
+	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
+}
+
 func TestRecoveredStandbyGoesOnFollowing(t *testing.T) {
 	c := start(t, 3)
 	p := c.startPrimary()
@@ -31,12 +92,7 @@ func TestRecoveredStandbyGoesOnFollowing(t *testing.T) {
 	first := must(c.db.Standby(c.ctx)).Applied
 	must(p.Exec(c.ctx, payment(2)))
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
-	// The job knows of that link, and the survivor's range of users' keys does not.
-	c.lag(keys.User(key(2)), first)
-	c.alter(span.Key(keys.User(key(2))), func(store *server.Stopped, m command.Machine) {
-		m.State = m.State.WithStandby(func(s *command.Standby) { s.Complete, s.Shown = uint64(first), uint64(first) })
-		require.NoError(t, store.Engine.Remove(span.Key(keys.User(key(2))), replica.Locals(m)...))
-	})
+	c.lagAsStandby(key(2), first)
 	c.rescue(2, 3)
 
 	must(p.Exec(c.ctx, payment(3)))

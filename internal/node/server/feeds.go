@@ -41,3 +41,11 @@ func (inc *incarnation) stateAt(at uint64) wire.Uptime_State {
 	}
 	return inc.liveness.StateAt(at)
 }
+
+// checkGiven is feed.CheckGiven, but asks no other node if this one was running at the time.
+func (inc *incarnation) checkGiven(ctx context.Context, at uint64) error {
+	if at == 0 || inc.stateAt(at) == wire.Uptime_UP {
+		return nil
+	}
+	return feed.CheckGiven(ctx, inc.db, at)
+}

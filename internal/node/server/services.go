@@ -22,7 +22,7 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary}
+	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary, CheckGiven: inc.checkGiven}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, local))
@@ -38,7 +38,7 @@ func (inc *incarnation) startServices(n *Node) {
 	}
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.mayBeStandby,
-		Cluster: inc.identity.Cluster, OwnFrom: inc.ownFrom,
+		Cluster: inc.identity.Cluster, OwnFrom: inc.ownFrom, CheckGiven: inc.checkGiven,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
@@ -59,7 +59,8 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterBackupsServer(inc.server, backups)
 	wire.RegisterBackupWorkerServer(inc.server, backups)
 	restores := restore.New(restore.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
+		CheckGiven: inc.checkGiven,
+		DB:         inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
@@ -97,6 +98,9 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports())
 	inc.background(backups.RunSchedules)
+	if inc.liveness.BoundAtStart() != 0 {
+		inc.background(backups.MarkEarlierAborts)
+	}
 	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs

@@ -39,7 +39,7 @@ type Use int
 const (
 	// ReadAt asks for the state at the time.
 	ReadAt Use = iota
-	// FollowTo ends a feed's period there.
+	// FollowTo ends a feed's period there, or is a standby's look at its own rows.
 	FollowTo
 	// CutAt cuts a feed's period in two there.
 	CutAt

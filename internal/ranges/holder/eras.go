@@ -11,7 +11,7 @@ import (
 
 // useOfRead says what a request does with the time at which it reads.
 func useOfRead(req *wire.Request) command.Use {
-	if req.Export.GetChangesOnly() {
+	if req.Export.GetChangesOnly() || req.Scan.GetSurvey() {
 		return command.FollowTo
 	}
 	return command.ReadAt
