@@ -1,14 +1,32 @@
-# 1602. Four tests failed once each on a starved machine (open)
+# 1602. Four tests failed once each on a starved machine
 
 **Found by** a run of CI, beside other work that brought the load to as much as 170 on 32 cores.
 
-| Test | How it showed | Tried |
-|---|---|---|
-| `TestManySplitsAreDealtOutAsTheyAreMade` | One node got 16 replicas, where 30 to 90 are required | Ten copies on one core failed 39 of 40 runs, and 30 of 40 at `c0f6c2cb`. On six cores, both passed 20 of 20 |
-| `TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook` | Its scene never came about: the decision did not reach the first node's log | Ten copies on two cores passed 40 of 40, as at `c0f6c2cb` |
-| `TestLapsedCertificateLosesItsOpenConnections`, under `-race` | A caller that had dropped an authority still reached the blob server after 5 s | Twelve copies on two cores did not show that; one failed in its set-up |
-| `TestBurstInAClientThatIsShortOfCPULeavesNoTrace` | 86 transactions a second in the burst, where 95 were required | It passed 4 of 4 on cores of its own. At `c0f6c2cb` it failed 1 of 2 on shared cores |
+## `TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook`
 
-**Cause.** Not traced. By reading, a deal leaves out nodes that seem slow or have not been heard within 2 s. In the second test, the lease may have left the first node before the decision was proposed.
+**How it showed.** Its scene never came about: the decision did not reach the first node's log.
 
-None of the tests was changed.
+**Cause.** The test silences that node from the first message with the decision's bytes. If the node had lost the lease, that message was a request to the new holder, and no log got the entry.
+With the lease moved away on purpose, both cases failed in just that way. Forty runs in a process that kept being paused did not show it, but five showed [1790](1790-task-gave-up-untried.md).
+
+**Fix.** The test drops such a request, and gives the lease back until the entry is proposed. No assertion changed. It then passed 3 of 3 runs with the lease moved away, and 40 of 40 with pauses.
+
+## `TestLapsedCertificateLosesItsOpenConnections`
+
+See [1791](1791-late-timers-kept-a-connection.md). The test is unchanged, and passed 9 of 9 runs under `-race` with pauses of up to 2 s.
+
+## `TestManySplitsAreDealtOutAsTheyAreMade`
+
+**How it showed.** One node got 16 replicas, where 30 to 90 are required. Ten copies on one core failed 39 of 40 runs, and 30 of 40 at `c0f6c2cb`.
+
+**Cause,** by reading. A deal rightly leaves out nodes that seem slow or silent, and a starved machine makes some seem so.
+
+**Fix.** The test runs in the simulator, with the same sizes and limits. Its cluster is now ten seconds old, where it had only just started.
+
+## `TestBurstInAClientThatIsShortOfCPULeavesNoTrace` (open)
+
+**How it showed.** 86 transactions a second in the burst, where 95 were required.
+
+**Cause.** It compares the burst's rate with capacities measured before and after. With 40 busy loops on its two cores during only the burst, it got 7 where 254 were required, and the old rate was back afterwards. Without them it passed 3 of 3.
+
+It is unchanged, and needs cores of its own, which CI gives it.
