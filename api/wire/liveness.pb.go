@@ -307,8 +307,8 @@ type SupportRequest struct {
 	Vitals  *Vitals `protobuf:"bytes,20,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	// What is left of the promise that the requester made at a clean stop (R16).
 	Promise *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
-	// The requester knows that no recovery has given it up (R6).
-	Unbroken bool `protobuf:"varint,22,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
+	// The earliest run of each store, by its count of starts, from which runs that met each other lead to the requester's (R6).
+	Vigil map[uint32]uint64 `protobuf:"bytes,24,rep,name=vigil,proto3" json:"vigil,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// How often other stores have started, for those that the requester has met since the receiver last answered it.
 	Starts        map[uint32]uint64 `protobuf:"bytes,23,rep,name=starts,proto3" json:"starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -429,11 +429,11 @@ func (x *SupportRequest) GetPromise() *Promise {
 	return nil
 }
 
-func (x *SupportRequest) GetUnbroken() bool {
+func (x *SupportRequest) GetVigil() map[uint32]uint64 {
 	if x != nil {
-		return x.Unbroken
+		return x.Vigil
 	}
-	return false
+	return nil
 }
 
 func (x *SupportRequest) GetStarts() map[uint32]uint64 {
@@ -1092,7 +1092,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xc7\x04\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xa4\x05\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -1106,9 +1106,13 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\rset_back_from\x18\f \x01(\x06R\vsetBackFrom\x12\x18\n" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
-	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12\x1a\n" +
-	"\bunbroken\x18\x16 \x01(\bR\bunbroken\x12@\n" +
-	"\x06starts\x18\x17 \x03(\v2(.waybill.wire.SupportRequest.StartsEntryR\x06starts\x1a9\n" +
+	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12=\n" +
+	"\x05vigil\x18\x18 \x03(\v2'.waybill.wire.SupportRequest.VigilEntryR\x05vigil\x12@\n" +
+	"\x06starts\x18\x17 \x03(\v2(.waybill.wire.SupportRequest.StartsEntryR\x06starts\x1a8\n" +
+	"\n" +
+	"VigilEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
 	"\vStartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
@@ -1187,7 +1191,7 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_wire_liveness_proto_goTypes = []any{
 	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
 	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
@@ -1202,10 +1206,11 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*Uptime)(nil),           // 10: waybill.wire.Uptime
 	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
 	(*StoppedReplica)(nil),   // 12: waybill.wire.StoppedReplica
-	nil,                      // 13: waybill.wire.SupportRequest.StartsEntry
-	nil,                      // 14: waybill.wire.LivenessNote.ReplicasEntry
-	(*Promise)(nil),          // 15: waybill.wire.Promise
-	(*Seal)(nil),             // 16: waybill.wire.Seal
+	nil,                      // 13: waybill.wire.SupportRequest.VigilEntry
+	nil,                      // 14: waybill.wire.SupportRequest.StartsEntry
+	nil,                      // 15: waybill.wire.LivenessNote.ReplicasEntry
+	(*Promise)(nil),          // 16: waybill.wire.Promise
+	(*Seal)(nil),             // 17: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	4,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
@@ -1213,23 +1218,24 @@ var file_api_wire_liveness_proto_depIdxs = []int32{
 	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
 	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
 	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	15, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
-	13, // 6: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.SupportRequest.StartsEntry
-	8,  // 7: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	7,  // 8: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	11, // 9: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	16, // 10: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	15, // 11: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	14, // 12: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
-	10, // 13: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
-	12, // 14: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
-	1,  // 15: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	2,  // 16: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	13, // 6: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
+	14, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.SupportRequest.StartsEntry
+	8,  // 8: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	7,  // 9: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	11, // 10: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	17, // 11: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	16, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	15, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	10, // 14: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
+	12, // 15: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	1,  // 16: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	2,  // 17: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1244,7 +1250,7 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,6 +59,7 @@ type machine struct {
 	lastMet   time.Duration // when a session last opened
 	time      *clustertime.Keeper
 	vouching  vouching
+	vigil     vigil
 	vitals    vitals
 	uptimes   uptimes
 	// promised counts the stores, this one included, that have a promise.

@@ -74,6 +74,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		ends := append(identity.Lineage.GetEnds(), &wire.LogPosition{Incarnation: identity.Incarnation, Position: position})
 		m.lineage.Ends = trimLineage(ends, m.checked)
 	}
+	m.vigil.first = map[wire.StoreID]uint64{self: starts(m.incarnation)}
 	m.self, m.peers = m.peer(self), nil
 	// Epochs begin with the count of starts, so they keep rising across restarts.
 	m.lastEpoch = starts(m.incarnation) << 32

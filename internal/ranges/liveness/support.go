@@ -44,14 +44,14 @@ func (m *machine) request(now instant, p *peer) {
 	p.lastAsked, p.askDue = max(now.mono, p.lastAsked+1), false
 	r := &wire.SupportRequest{Sent: int64(p.lastAsked), Wanted: p.wanted}
 	r.WriteTime = int64(m.vitals.writeTime)
-	r.Vitals, r.Promise, r.Unbroken = m.vitals.told, m.self.promise, m.vouching.unbroken
+	r.Vitals, r.Promise = m.vitals.told, m.self.promise
 	own := m.time.OwnReading(now.clocks())
 	r.Ceiling, r.ClockConfirmed, r.SetBackFrom, r.Members = own.Ceiling, own.Confirmed, own.SetBackFrom, own.Members
 	// A store that cannot hear its supporters would otherwise keep them bound to leases that it cannot use (L10).
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
 	r.Probe = p.probed
-	r.Starts = m.startsFor(p)
+	r.Starts, r.Vigil = m.startsFor(p), m.vigil.newsFor(p)
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
@@ -73,6 +73,7 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 		s.request, s.receivedAt = r, now.mono
 		m.notePromise(p, r.Promise)
 		m.heedStarts(r.Starts)
+		m.vigil.merge(now, r.Vigil)
 		if !known || s.lineage == nil && r.Lineage != nil {
 			s.lineage = r.Lineage
 			m.weighPast(p)

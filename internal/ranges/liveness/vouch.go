@@ -14,7 +14,7 @@ import (
 // the very next run, there was no other.
 //
 // That counts only once the run knows that the silent peer was not recovered without them. A recovery stops every node, so it takes a
-// peer that has stayed up since the stop, or the checks of all peers, or the word of one that knows it in any of these ways.
+// peer that has stayed up since the stop, or a vigil that reaches back to it.
 
 // rollTime is how long a store that is about to stop waits to hear from its peers, and lateRollTime how long for those that are only slow.
 const rollTime, lateRollTime = Tick, Period
@@ -27,8 +27,8 @@ type vouching struct {
 	voucher *peer
 	// named says that the last run named the voucher, and passed that the voucher has since passed this one.
 	named, passed bool
-	// unbroken says that no recovery has given this store up, and resumed that it is passed as well.
-	unbroken, resumed bool
+	// resumed says that there has also been no recovery.
+	resumed bool
 	// replicas has what that stop said of each range. It never changes.
 	replicas map[uint64]*wire.StoppedReplica
 	// atStop has the peers' incarnations at the stop, if named.
@@ -64,9 +64,7 @@ func (m *machine) passedBy(p *peer) {
 	if p == v.voucher {
 		v.voucher, v.passed, m.out.changed = nil, v.named, true
 	}
-	v.unbroken = v.unbroken || p.seen.incarnation == v.atStop[p.id] || p.session.request.GetUnbroken() ||
-		p.wanted && !slices.ContainsFunc(m.peers, func(q *peer) bool { return q.wanted && !q.lost && !q.session.answered })
-	if v.passed && v.unbroken && !v.resumed {
+	if v.passed && !v.resumed && (p.seen.incarnation == v.atStop[p.id] || m.vigil.first[m.self.id] < starts(m.incarnation)) {
 		probeResumed.Hit()
 		v.resumed, m.out.changed = true, true
 	}

@@ -106,3 +106,18 @@ func TestStoreWhoseVoucherIsMissingTakesANewReplica(t *testing.T) {
 		require.True(c.T, err == nil && c.Store(1).Vouched(d.Id), "store 1 has no part in the range")
 	})
 }
+
+// R6: all were down at once, so store 3 may have been recovered. Store 4 misses nobody, and that proves nothing.
+func TestStoreThatMissesNobodyResumesNoOtherAfterAShutdown(t *testing.T) {
+	withVoucher4(t, func(c *Cluster) {
+		for _, id := range []wire.StoreID{5, 3, 1, 2, 4} {
+			c.Stop(id)
+		}
+		for _, id := range []wire.StoreID{1, 2, 4} {
+			c.Restart(id)
+		}
+		c.Must(Put("m", "v"))
+		_, err := c.Do(Get("k", 0))
+		require.Error(c.T, err)
+	})
+}

@@ -163,3 +163,26 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestSoleLogLosesNoEntrySilentlyToABadBlock(t *testing.T) {
+	const block = 4 << 10
+	for notes := range 30 {
+		fs := vfs.NewCrashableMem()
+		options := tiny(fs)
+		options.SegmentBytes = 16 * block
+		l := open(t, options)
+		l.SetSole(true)
+		fill(l, one, 3)
+		for range notes {
+			synced := make(chan struct{})
+			l.SetNote("n", make([]byte, 200), func() { close(synced) })
+			<-synced
+		}
+		fs = crash(fs)
+		path := segmentFiles(t, fs)[0]
+		content := readFile(t, fs, path)
+		clear(content[:min(block, len(content))])
+		writeFile(t, fs, path, content)
+		requireDamaged(t, fs, "with a block of zeros")
+	}
+}

@@ -78,6 +78,20 @@ func (l *Log) drain(due *[]waiter) error {
 // damage to it cannot pass for a torn write.
 func (l *Log) SetSole(sole bool) { l.sole.Store(sole) }
 
+// prove puts a frame's proof in the file's next block, where damage to the frame spares it. A frame without entries needs one
+// only if it has entered a block, and so overwritten the last.
+func (l *Log) prove(f *frame) error {
+	const blockBytes = 4 << 10
+	s := l.active()
+	nextBlock := func(address uint64) uint64 { return s.address + (address-s.address+blockBytes-1)/blockBytes*blockBytes }
+	if !l.sole.Load() || !f.hasEntries && f.end() <= nextBlock(f.address) {
+		return nil
+	}
+	proof := f.proof(l.disk.salt)
+	proof.address = nextBlock(proof.address)
+	return l.disk.append(s, proof)
+}
+
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
 	if s := l.active(); f.beginsSegment || f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
@@ -94,10 +108,8 @@ func (l *Log) commit(f *frame) error {
 	if err := l.disk.append(l.active(), f); err != nil {
 		return err
 	}
-	if f.hasEntries && l.sole.Load() {
-		if err := l.disk.append(l.active(), f.proof(l.disk.salt)); err != nil {
-			return err
-		}
+	if err := l.prove(f); err != nil {
+		return err
 	}
 	l.mu.Lock()
 	l.tail.retire(time.Now(), l.opts.CacheBytes)
