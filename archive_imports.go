@@ -23,7 +23,8 @@ const (
 	ImportNotCommitted ImportState = "not_committed"
 	// ImportPartial means that it committed, and that some ranges then lost their part of it, as in a recovery.
 	ImportPartial ImportState = "partial"
-	// ImportLost means that the cluster lost it. If it had committed, that is listed too, and its rows appear only in the chain that has that.
+	// ImportLost means that the cluster lost it. If it had committed, that is listed too, and its rows appear only in the chain that has that,
+	// or only until a recovery undid them.
 	ImportLost ImportState = "lost"
 )
 
@@ -47,6 +48,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 	byJob, listedUntil := map[JobID][]ArchivedImport{}, map[JobID]Timestamp{}
 	// An outcome is recorded some time after its timestamp. recordedBy has the first reading of the status table that shows each.
 	recordedBy := map[decision]Timestamp{}
+	undone := map[JobID]bool{}
 	for _, links := range chains {
 		newest := links[len(links)-1]
 		statuses, end := chain.StatusesOf(links), Timestamp(newest.End)
@@ -68,6 +70,7 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 		for _, o := range statuses {
 			byJob[JobID(o.Import)] = withOutcome(byJob[JobID(o.Import)], archivedImport(o), tooEarlyFor)
 			listedUntil[JobID(o.Import)] = read
+			undone[JobID(o.Import)] = undone[JobID(o.Import)] || o.Undone
 		}
 		for _, l := range links {
 			for _, o := range l.Ledger {
@@ -79,6 +82,9 @@ func (a *Archive) Imports() ([]ArchivedImport, error) {
 	var imports []ArchivedImport
 	for _, job := range slices.Sorted(maps.Keys(byJob)) {
 		imports = append(imports, byJob[job]...)
+		if last := imports[len(imports)-1]; undone[job] && last.showed() {
+			imports = append(imports, ArchivedImport{Job: job, State: ImportLost, Restore: last.Restore})
+		}
 	}
 	slices.SortStableFunc(imports, func(a, b ArchivedImport) int {
 		return cmp.Compare(cmp.Or(a.Timestamp, Latest), cmp.Or(b.Timestamp, Latest))

@@ -1392,7 +1392,9 @@ type Outcome struct {
 	// It committed, but some ranges have lost their part of it.
 	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
 	// It is a restore that replaces all outcomes under own IDs. Those from before its commit end there, though they are deleted later.
-	OwnIds        bool `protobuf:"varint,7,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
+	OwnIds bool `protobuf:"varint,7,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
+	// It committed, and a recovery has reverted its rows since. Earlier releases pass this over.
+	Undone        bool `protobuf:"varint,8,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1474,13 @@ func (x *Outcome) GetPartial() bool {
 func (x *Outcome) GetOwnIds() bool {
 	if x != nil {
 		return x.OwnIds
+	}
+	return false
+}
+
+func (x *Outcome) GetUndone() bool {
+	if x != nil {
+		return x.Undone
 	}
 	return false
 }
@@ -2069,7 +2078,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\rR\x04link\x12\x16\n" +
-	"\x06onward\x18\x04 \x01(\bR\x06onward\"\xd9\x01\n" +
+	"\x06onward\x18\x04 \x01(\bR\x06onward\"\xf1\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\x12\x1d\n" +
@@ -2077,7 +2086,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x04H\x01R\x04rows\x88\x01\x01\x12\x18\n" +
 	"\arestore\x18\x05 \x01(\bR\arestore\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\bR\apartial\x12\x17\n" +
-	"\aown_ids\x18\a \x01(\bR\x06ownIdsB\n" +
+	"\aown_ids\x18\a \x01(\bR\x06ownIds\x12\x16\n" +
+	"\x06undone\x18\b \x01(\bR\x06undoneB\n" +
 	"\n" +
 	"\b_abortedB\a\n" +
 	"\x05_rows\"\xb4\x02\n" +

@@ -418,7 +418,9 @@ type ImportEntry struct {
 	// How many rows it staged, once it has staged them all. Those that it skips are among them.
 	Rows *uint64 `protobuf:"varint,12,opt,name=rows,proto3,oneof" json:"rows,omitempty"`
 	// The keys whose ranges lost their part of a committed import, as in a recovery.
-	Lost          []*Span `protobuf:"bytes,13,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*Span `protobuf:"bytes,13,rep,name=lost,proto3" json:"lost,omitempty"`
+	// A recovery has reverted its rows, with all other writes of that time.
+	Undone        bool `protobuf:"varint,14,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *ImportEntry) GetLost() []*Span {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *ImportEntry) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
 }
 
 // ImportCommits is the one row that lists the undecided imports that are committing. None overlaps another.
@@ -1000,7 +1009,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aRunning\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xf2\x03\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\x8a\x04\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1018,7 +1027,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	" \x01(\bR\acounted\x12\x18\n" +
 	"\askipped\x18\v \x01(\x04R\askipped\x12\x17\n" +
 	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\x12&\n" +
-	"\x04lost\x18\r \x03(\v2\x12.waybill.wire.SpanR\x04lost\"4\n" +
+	"\x04lost\x18\r \x03(\v2\x12.waybill.wire.SpanR\x04lost\x12\x16\n" +
+	"\x06undone\x18\x0e \x01(\bR\x06undone\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

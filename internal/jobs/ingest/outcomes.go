@@ -55,6 +55,12 @@ func (p *Protocol) Aborts(ctx context.Context) (map[uint64]hlc.Timestamp, error)
 	return aborts, err
 }
 
+// NoteUndone has the backups say that a recovery has reverted a committed import's rows.
+func (p *Protocol) NoteUndone(ctx context.Context, id uint64) error {
+	_, err := p.statuses.update(ctx, id, func(e *wire.ImportEntry) bool { return e.Outcome == wire.ImportEntry_COMMITTED }, func(e *wire.ImportEntry) { e.Undone = true })
+	return err
+}
+
 type outcomes map[uint64]*chainpb.Outcome
 
 func (o outcomes) addChanges(ctx context.Context, db *kv.DB, period feed.Options) error {
@@ -89,7 +95,7 @@ func (o outcomes) add(value []byte, written hlc.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	outcome := &chainpb.Outcome{Import: entry.Id, Committed: entry.Timestamp, Restore: entry.OnExisting == wire.ImportStep_RESERVE}
+	outcome := &chainpb.Outcome{Import: entry.Id, Committed: entry.Timestamp, Restore: entry.OnExisting == wire.ImportStep_RESERVE, Undone: entry.Undone}
 	switch entry.Outcome {
 	case wire.ImportEntry_ABORTED:
 		outcome.Aborted = &written

@@ -7,13 +7,9 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestBackupSaysThatARecoveryUndidAnImport(t *testing.T) {
-	if known.Issue(t, "`backup imports` does not say that a recovery undid an import", `the list ends with its commit`) {
-		return
-	}
 	c := start(t, 3)
 	c.stopThird()
 	whole := must(c.db.Put(c.ctx, key(1), nil))
@@ -26,5 +22,7 @@ func TestBackupSaysThatARecoveryUndidAnImport(t *testing.T) {
 	url := "s3://backups/ledger?endpoint=" + endpoint
 	must(c.db.Backup(c.ctx, url, waybill.BackupOptions{}))
 	imports := must(must(waybill.OpenArchive(c.ctx, url)).Imports())
-	require.NotEqual(t, waybill.ImportCommitted, imports[len(imports)-1].State, "the list ends with its commit")
+	require.Len(t, imports, 2)
+	require.Equal(t, waybill.ImportCommitted, imports[0].State)
+	require.Equal(t, waybill.ImportLost, imports[1].State)
 }

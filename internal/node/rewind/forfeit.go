@@ -55,6 +55,9 @@ func (r *reverter) overruleJobs(ctx context.Context, code api.Code, did string) 
 			why := api.Errorf(code, "job %d had committed at %s, but a recovery %s all writes after %s",
 				o.Import, hlc.Format(o.Committed), did, hlc.Format(r.record.To))
 			err = r.Jobs.Overrule(ctx, job.Request{ID: o.Import, Kind: api.KindImport, Description: "an import or restore whose record was lost"}, why)
+			if err == nil && code == api.Code_ABORTED {
+				err = r.Imports.NoteUndone(ctx, o.Import)
+			}
 		}
 	}
 	return err
