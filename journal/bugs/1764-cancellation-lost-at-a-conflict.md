@@ -6,7 +6,7 @@
 
 **Cause.** After a conflict or a lost node, any exception was taken for the function's way of passing that on. And asyncio gives a child's error in place of a cancellation that comes with it.
 
-**Fix.** asyncio's client compares its task's count of cancellations before and after the function. The blocking one lets out whatever a signal's handler has raised, which it knows by the traceback: only a handler is given the frame that calls it. Java looks for the interrupt among the causes.
+**Fix.** asyncio's client compares its task's count of cancellations before and after the function. The blocking one lets out whatever a signal's handler has raised, even if that is wrapped. It knows a handler in the traceback by its being installed, or by its having the calling frame as an argument. Java looks for the interrupt among the causes.
 
 **Not chosen.** Letting out every exception that does not have the conflict in its chain. An alarm during the unwinding has it there, and a function that trips over an error that it had caught does not.
 

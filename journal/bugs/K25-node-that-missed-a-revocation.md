@@ -9,6 +9,8 @@
 **Fix.** Under TLS, a node takes requests for keys only while it has had a peer's news within 5 s, or has read the list from the cluster's table. When that ends, it closes its clients' connections.
 The read is for a node that can serve alone, such as the first of a cluster whose second has died while joining.
 
+**What failed.** At first the node refused the Go client's stream. A tester found that `status` then could not reach a lone survivor. It now refuses each request on the stream.
+
 **What cannot be fixed.** A node that hears nobody cannot tell a revoked administrator from a sound one. Refusing both would leave nobody to run `status` or `node abandon`, so operators' calls still pass.
 Nodes that are cut off together see the same whether the others have revoked something or have died. They must go on serving their ranges in the second case. The file `revoked` reaches both.
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/test/known"
@@ -28,17 +28,14 @@ func TestNodeThatMayHaveMissedARevocationTakesNoClients(t *testing.T) {
 	c.Stop(1)
 	c.Launch(returning)
 
-	stream, err := rpc.OpenStream(t.Context(), c.Endpoints()[returning], rpc.ClientRequests, rpc.Options{TLS: leaked.tls()})
-	if err == nil {
-		defer stream.Close()
-		_, err = stream.RecvFrame()
-	}
-	require.ErrorContains(t, err, "which certificates are revoked")
+	read := &wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Key: keys.User([]byte("k")), Get: &wire.Get{}}}}
+	require.ErrorContains(t, ask(t, leaked.stream(returning), read).Err(), "which certificates are revoked")
 	status, answer := leaked.post("/v1/txn", `{"then":[{"put":{"key":"k","value":"v"}}]}`)
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, answer, "which certificates are revoked")
-	status, _ = c.admin.post("/metrics", "")
-	require.Equal(t, http.StatusOK, status, "operators must see why a node is alone")
+	nodes, err := c.issue(auth.Subject{Role: auth.Admin}).db().Nodes(t.Context())
+	require.NoError(t, err, "operators must see why a node is alone")
+	require.Len(t, nodes, 3)
 
 	c.Launch(0)
 	c.Launch(1)

@@ -146,8 +146,9 @@ def cancel() -> None:
 def alarm() -> None:
     """Bug 1764: a signal's handler raises while the function is giving way to a conflict."""
 
-    def expire(*_: object) -> None:
-        raise TimeoutError
+    def expire(*unused: object) -> None:
+        del unused
+        raise InterruptedError
 
     def book(tx: Transaction) -> None:
         if tx.get(PREFIX + "a") is None:
@@ -155,7 +156,10 @@ def alarm() -> None:
             try:
                 tx.get(PREFIX + "b", for_update=True)
             except WaybillError:
-                signal.raise_signal(signal.SIGALRM)
+                try:
+                    signal.raise_signal(signal.SIGALRM)
+                except InterruptedError as error:
+                    raise TimeoutError from error
 
     signal.signal(signal.SIGALRM, expire)
     with Client() as db:

@@ -24,7 +24,15 @@ func (st *stream) check(req *wire.Request) error {
 	if err == nil {
 		err = st.checkRemit(req)
 	}
-	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req))
+	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req), st.checkInformed())
+}
+
+// checkInformed refuses a client while the node cannot tell whether its certificate is revoked (W4).
+func (st *stream) checkInformed() error {
+	if !st.fromClient || st.server.informed == nil {
+		return nil
+	}
+	return st.server.informed()
 }
 
 func (st *stream) checkRole(req *wire.Request) error {

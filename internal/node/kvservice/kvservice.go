@@ -85,6 +85,8 @@ type Config struct {
 	Disk  *diskspace.Disk
 	// CheckOpen says why the node takes no clients yet. Nil means that it always does.
 	CheckOpen func() error
+	// CheckInformed, if set, says why clients may not use keys now. They can still connect, as operators must.
+	CheckInformed func() error
 	// MayBeStandby is a hint that the cluster is a standby. Nil means never.
 	MayBeStandby func() bool
 	// Meter may be nil.
@@ -112,6 +114,7 @@ type Server struct {
 	clockOK      func() bool
 	takesLeases  func(wire.StoreID) bool
 	checkOpen    func() error
+	informed     func() error
 	mayBeStandby func() bool
 	meter        Meter
 	coordinator  *coordinate.Coordinator
@@ -140,6 +143,7 @@ func Start(config Config) *Server {
 		started:      time.Now(),
 		takesLeases:  config.TakesLeases,
 		checkOpen:    config.CheckOpen,
+		informed:     config.CheckInformed,
 		mayBeStandby: config.MayBeStandby,
 		admission:    config.Admission,
 		offers:       offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},

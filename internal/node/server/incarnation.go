@@ -190,7 +190,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
-		CheckOpen: inc.checkOpen, MayBeStandby: inc.mayBeStandby, Reactor: runs,
+		CheckOpen: inc.recovery.Check, CheckInformed: inc.checkInformed, MayBeStandby: inc.mayBeStandby, Reactor: runs,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)

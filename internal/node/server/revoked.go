@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -52,9 +53,11 @@ const (
 var errUninformed = api.Errorf(api.Code_UNAVAILABLE, "the node hears from no other, so it cannot tell which certificates are revoked")
 
 // checkOpen says why the node takes no requests for users' keys.
-func (inc *incarnation) checkOpen() error {
-	if err := inc.recovery.Check(); err != nil || inc.informed() {
-		return err
+func (inc *incarnation) checkOpen() error { return cmp.Or(inc.recovery.Check(), inc.checkInformed()) }
+
+func (inc *incarnation) checkInformed() error {
+	if inc.informed() {
+		return nil
 	}
 	return errUninformed
 }

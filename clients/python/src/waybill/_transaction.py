@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
@@ -191,7 +192,7 @@ def _has_yet_to_run(value: object) -> bool:
 
 @_fork.cut_only_once
 async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_only: bool, timeout: float | None) -> data.Committed[T]:
-    deadline = calls.deadline(timeout)
+    deadline, handled = calls.deadline(timeout), sys.exception()
     session = _Session(calls, deadline, read_only, None)
     try:
         while True:
@@ -199,7 +200,7 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
             try:
                 return await run.commit(await function(run))
             except Exception as error:
-                failure = None if from_handler(error) else run.failure
+                failure = None if from_handler(error, handled) else run.failure
                 if isinstance(failure, _Again):
                     continue
                 if not failure or not (passes(failure) or failure.code is Code.ABORTED):

@@ -5,9 +5,11 @@ import contextlib
 import inspect
 import queue
 import random
+import signal
 import time
 import traceback
 from collections.abc import AsyncGenerator, Coroutine, Generator
+from types import FrameType
 from typing import Any, Generic, Protocol, TypeAlias, TypeVar, cast
 
 from waybill._errors import WaybillError
@@ -55,15 +57,24 @@ class Blocking:
             raise
 
 
-def from_handler(error: BaseException) -> bool:
-    """Reports whether a signal's handler has raised it. Only such a function is given the frame that it interrupts."""
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        given = inspect.getargvalues(frame)
-        rest = given.locals.get(given.varargs or "")
-        arguments = [*map(given.locals.get, given.args), *(rest if isinstance(rest, tuple) else ())]
-        if frame.f_back and any(argument is frame.f_back for argument in arguments):
-            return True
-    return False
+def from_handler(error: BaseException, handled: BaseException | None) -> bool:
+    """Reports whether a signal's handler has raised it, or one that it wraps."""
+    chain = [error]
+    for link in chain:
+        wrapped = [link.__cause__, link.__context__, *(link.exceptions if isinstance(link, BaseExceptionGroup) else ())]
+        # One that the caller was handling before the call has ended no run.
+        chain.extend(each for each in wrapped if each and each is not handled and each not in chain)
+    return any(_is_handler(frame) for link in chain for frame, _ in traceback.walk_tb(link.__traceback__))
+
+
+def _is_handler(frame: FrameType) -> bool:
+    """It is still installed, or still has the frame that it interrupted among its arguments."""
+    given = inspect.getargvalues(frame)
+    rest = given.locals.get(given.varargs or "")
+    arguments = [*map(given.locals.get, given.args), *(rest if isinstance(rest, tuple) else ())]
+    installed = (getattr(handler, "func", handler) for handler in map(signal.getsignal, signal.valid_signals()))
+    has_frame = frame.f_back is not None and any(argument is frame.f_back for argument in arguments)
+    return has_frame or any(getattr(handler, "__code__", None) is frame.f_code for handler in installed)
 
 
 class OnLoop:
