@@ -12,8 +12,8 @@ An outcome's row already has an author. The shared one counts for a limited call
 Some rows have none: those from before a cluster had TLS, an earlier release's failed conditions, and the refusals that a recovery or a partial restore writes. Such a row counts if it is for the same content. Where that cannot be told, the ID is `unknown`, and its use fails with `too_old`.
 The same holds for an unused ID whose anchors an earlier release has split apart, which is at most one for each range.
 
-**Not chosen.** A part in another range for the second anchor, which would cost each commit a round. A scan of all anchors of the ID, which needs no new field but cannot use the tables' filters.
+**Not chosen.** A part in another range for the second anchor, which would cost each commit a round. A scan of all anchors of the ID cannot use the tables' filters, so it is only for old Go clients, which do not send the shared anchor.
 
-**Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`.
+**Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
 
-**Cost.** Under TLS, one more point read for each commit under an own ID; not measured. Nothing stored has a new form. It takes upgraded nodes and, for a Go program that gains prefixes, the new library, which sends the shared anchor.
+**Cost.** Under TLS, one more point read for each commit under an own ID; not measured. Nothing stored has a new form. It takes upgraded nodes. An old Go client with prefixes does not wait for a copy that is being stored at the other anchor in that very moment.

@@ -11,8 +11,10 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // wholeTeam is team without its prefixes.
@@ -103,4 +105,33 @@ func TestNoSplitPartsTheAnchorsOfAnOwnID(t *testing.T) {
 	repeat, err := c.issue(team).db().Exec(t.Context(), countUnder("order"))
 	require.NoError(t, err)
 	require.Equal(t, first, repeat)
+}
+
+// A client before protocol 6 does not send the shared anchor.
+func TestOldClientThatGainsPrefixesFindsItsOutcome(t *testing.T) {
+	c := startCluster(t, 1)
+	first, err := c.issue(wholeTeam).db().Exec(t.Context(), countUnder("mine"))
+	require.NoError(t, err)
+	c.must(c.admin.db().Exec(t.Context(), countUnder("another's")))
+	stream := c.issue(team).stream(0)
+	status := func(name string) *wire.Response {
+		id := &wire.TxnID{Anchor: keys.Txn(name)}
+		keys.InIDSpace(id.Anchor, keys.IDSpace([]byte(team.Name)))
+		return ask(t, stream, &wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Key: id.Anchor, Settle: &wire.Settle{Id: id}}}})
+	}
+	require.Equal(t, uint64(first.Timestamp), status("mine").Timestamp)
+	require.Equal(t, api.Code_NOT_FOUND, status("another's").Error.GetCode())
+}
+
+// Bug 1772.
+func TestRepeatOfAnothersCommitAfterAFirstPrefix(t *testing.T) {
+	if known.Issue(t, "A name that gains prefixes no longer shares the IDs that other names have used", "the repeat has applied") {
+		return
+	}
+	c := startCluster(t, 1)
+	for _, who := range []*caller{c.admin, c.issue(wholeTeam), c.issue(team)} {
+		result, err := who.db().Exec(t.Context(), countUnder("order"))
+		require.NoError(t, err)
+		require.Equal(t, "1", string(result.Counters[0].Value), "the repeat has applied")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"strings"
@@ -93,10 +94,13 @@ func (l listing[T]) print(a *app, items iter.Seq2[T, error]) error {
 			return errors.Join(err, flush(), l.markCut(a, err))
 		}
 	}
-	return flush()
+	if err := flush(); err != nil {
+		return errors.Join(err, l.markCut(a, err))
+	}
+	return nil
 }
 
-// markCut ends a file with a record that has no key, so that it does not pass for all the rows. A program that reads
+// markCut ends a file with a line that no import takes, so that it does not pass for all the rows. A program that reads
 // from a pipe expects no such line, and gets the exit code.
 func (l listing[T]) markCut(a *app, cause error) error {
 	file, ok := a.stdout.Writer.(fs.File)
@@ -106,9 +110,17 @@ func (l listing[T]) markCut(a *app, cause error) error {
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return err
 	}
+	var err error
 	if a.json {
-		return apijson.Write(a.stdout, apijson.Error(cause))
+		err = apijson.Write(a.stdout, apijson.Error(cause))
+	} else {
+		_, err = fmt.Fprintln(a.stdout, "\x00the command failed here, and rows are missing")
 	}
-	_, err := fmt.Fprintln(a.stdout, ",the command failed here and rows are missing")
+	// A file that cannot grow has its last byte spoilt instead.
+	if full, ok := file.(io.WriteSeeker); err != nil && ok {
+		if _, err = full.Seek(-1, io.SeekEnd); err == nil {
+			_, err = full.Write([]byte{0})
+		}
+	}
 	return err
 }

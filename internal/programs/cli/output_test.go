@@ -76,6 +76,18 @@ func (f interruptedFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+// fullFile takes only the start of what is written.
+type fullFile struct{ *os.File }
+
+func (f fullFile) Write(p []byte) (int, error) {
+	at, _ := f.Seek(0, io.SeekCurrent) // It is a plain file.
+	n, err := f.File.Write(p[:min(len(p), 8192-int(at))])
+	if n < len(p) {
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
 // Bug 1765.
 func TestFileOfAFailedExportIsNotImported(t *testing.T) {
 	s := clusterShell(t)
@@ -91,4 +103,9 @@ func TestFileOfAFailedExportIsNotImported(t *testing.T) {
 		require.NoError(t, file.Close())
 		require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "line ", export)
 	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "rows"))
+	require.NoError(t, err)
+	require.Equal(t, 1, cli.Run(t.Context(), []string{"scan", "--csv", "--endpoints", s.endpoints}, nil, fullFile{file}, io.Discard))
+	require.NoError(t, file.Close())
+	require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "NUL")
 }

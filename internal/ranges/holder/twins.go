@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -21,6 +22,7 @@ var errMayBeUsed = api.Errorf(api.Code_TOO_OLD, "this ID has been used, perhaps 
 type asker struct {
 	name, digest []byte
 	// twin is the ID at the anchor that the request does not name, and limited says that this is the shared one.
+	// It is nil for a limited client from before protocol 6, which does not send that.
 	twin    *wire.TxnID
 	limited bool
 }
@@ -34,7 +36,10 @@ func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte) *asker {
 	if len(twin) == 0 {
 		twin = append(bytes.Clone(stem), keys.IDSpace(name)...)
 	}
-	if bytes.Equal(twin, id.Anchor) || !bytes.Equal(keys.Stem(twin), stem) {
+	if bytes.Equal(twin, id.Anchor) {
+		return &asker{name: name}
+	}
+	if !bytes.Equal(keys.Stem(twin), stem) {
 		return nil
 	}
 	return &asker{name, digest, &wire.TxnID{Anchor: twin}, len(sharedAnchor) > 0}
@@ -43,7 +48,7 @@ func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte) *asker {
 // deciding returns the intent that is about to decide a transaction at either of its anchors, or nil.
 func (h *committer) deciding(id *wire.TxnID, a *asker) *txn.Intent {
 	in := h.txns.Intents.Deciding(id)
-	if in == nil && a != nil {
+	if in == nil && a != nil && a.twin != nil {
 		return h.txns.Intents.Deciding(a.twin)
 	}
 	return in
@@ -53,6 +58,12 @@ func (h *committer) deciding(id *wire.TxnID, a *asker) *txn.Intent {
 func (o outcomes) ofEitherAnchor(id *wire.TxnID) (*command.Outcome, error) {
 	a := o.asker
 	named, err := o.ofOwnID(id)
+	if a.twin == nil {
+		if named != nil || err != nil {
+			return named, err
+		}
+		return o.byAuthor(keys.Stem(id.Anchor))
+	}
 	apart := !o.state.Range.Span().Contains(a.twin.Anchor) // Only a release before protocol 6 splits there.
 	switch {
 	case err != nil || named != nil && (a.limited || apart):
@@ -69,18 +80,15 @@ func (o outcomes) ofEitherAnchor(id *wire.TxnID) (*command.Outcome, error) {
 
 // ifAskers returns the outcome at the shared anchor unless it is another caller's.
 func (o outcomes) ifAskers(shared *command.Outcome) (*command.Outcome, error) {
-	if o.brief {
-		return nil, mvcc.ErrWouldWait
-	}
 	a := o.asker
-	versions, _, err := o.core.env.Engine.History(a.twin.Anchor, hlc.Max, hlc.Max, 0, 1, o.state.Committed)
+	author, err := o.authorAt(a.twin.Anchor)
 	if err != nil {
 		return nil, err
 	}
 	// An outcome has no author if it is from before the cluster had TLS, or if a recovery has written it. Its content then tells.
 	own := bytes.Equal(shared.Digest, a.digest)
-	if len(versions) > 0 && len(versions[0].Author) > 0 {
-		own = bytes.Equal(versions[0].Author, a.name)
+	if len(author) > 0 {
+		own = bytes.Equal(author, a.name)
 	} else if len(shared.Digest) == 0 || len(a.digest) == 0 {
 		return nil, errMayBeUsed
 	}
@@ -88,4 +96,35 @@ func (o outcomes) ifAskers(shared *command.Outcome) (*command.Outcome, error) {
 		return nil, nil
 	}
 	return shared, nil
+}
+
+// byAuthor searches all of an ID's anchors for an outcome that the asker has stored.
+func (o outcomes) byAuthor(stem []byte) (*command.Outcome, error) {
+	bounds := o.state.Range.Span()
+	for rest := span.Prefix(stem); rest.Start != nil; {
+		page, err := o.core.env.Engine.Scan(rest, mvcc.ScanOptions{At: hlc.Max, KeysOnly: true, Outcomes: o.state.Committed, Brief: o.brief})
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range page.Rows {
+			if author, err := o.authorAt(row.Key); err != nil {
+				return nil, err
+			} else if bytes.Equal(author, o.asker.name) && bounds.Contains(row.Key) {
+				return o.ofOwnID(&wire.TxnID{Anchor: row.Key})
+			}
+		}
+		rest.Start = page.Resume
+	}
+	return nil, nil
+}
+
+func (o outcomes) authorAt(anchor []byte) ([]byte, error) {
+	if o.brief {
+		return nil, mvcc.ErrWouldWait
+	}
+	versions, _, err := o.core.env.Engine.History(anchor, hlc.Max, hlc.Max, 0, 1, o.state.Committed)
+	if len(versions) == 0 {
+		return nil, err
+	}
+	return versions[0].Author, nil
 }
