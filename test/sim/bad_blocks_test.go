@@ -10,9 +10,21 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
+	requireStoreOutlivesBadSideFiles(t, 3*time.Second)
+}
+
+func TestABadSideFileCostsNoStoreAtACrashAsItsImportEnds(t *testing.T) {
+	if known.Issue(t, "A crash beside a bad block in an import's latest tables costs the node's store", "the node's life") {
+		return
+	}
+	requireStoreOutlivesBadSideFiles(t, 0)
+}
+
+func requireStoreOutlivesBadSideFiles(t *testing.T, untilCrash time.Duration) {
 	onStage(t, 3, func(s stage) {
 		_, err := s.db.ImportRows(s.within(patience), func(yield func(waybill.Row, error) bool) {
 			for i := 0; i < 999 && yield(waybill.Row{Key: blockKey(0, i), Value: blockValue(i/256, i)}, nil); i++ {
@@ -20,7 +32,7 @@ func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
 			}
 		}, waybill.ImportOptions{})
 		require.NoError(t, err)
-		time.Sleep(3 * time.Second)
+		time.Sleep(untilCrash)
 		m := s.node(1)
 		m.crash()
 		const dir = dataDir + "/log/"
@@ -36,7 +48,7 @@ func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
 		m.ails.setRot(rot)
 		m.start(0)
 		require.NoError(t, s.awaitHealth())
-		require.Zero(t, s.status().Nodes[0].Life)
+		require.Zero(t, s.status().Nodes[0].Life, "the node's life")
 		s.requireRowsOn(1, 0)
 	})
 }

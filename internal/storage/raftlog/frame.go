@@ -3,6 +3,7 @@ package raftlog
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"sort"
 	"time"
 )
@@ -33,6 +34,9 @@ type frame struct {
 }
 
 func (f *frame) end() uint64 { return f.address + uint64(len(f.data)) }
+
+// large reports whether the frame has outgrown its slab. Nothing much smaller may then share its memory, and so keep that alive.
+func (f *frame) large() bool { return cap(f.data) > slabBytes }
 
 // weight is the memory that the frame keeps alive.
 func (f *frame) weight() int64 {
@@ -113,7 +117,7 @@ func (t *tail) open(segmentBytes int64) *frame {
 	t.forced = t.last.position
 	// Frames differ too much in size to guess it, so each goes on in the memory that the last one left.
 	room := t.last.data[len(t.last.data):]
-	if cap(room) < slabBytes/8 {
+	if cap(room) < slabBytes/8 || t.last.large() {
 		room = make([]byte, 0, slabBytes)
 	}
 	t.current = &frame{position: t.last.position + 1, address: t.last.end(), data: room[:headerBytes]}
@@ -170,5 +174,9 @@ func (t *tail) payload(r ref) []byte {
 	if i < 0 || r.address >= frames[i].end() {
 		return nil
 	}
-	return frames[i].data[r.address-frames[i].address:][:r.size:r.size]
+	payload := frames[i].data[r.address-frames[i].address:][:r.size:r.size]
+	if frames[i].large() && len(payload) < len(frames[i].data)/2 {
+		return slices.Clone(payload)
+	}
+	return payload
 }
