@@ -7,3 +7,6 @@
 **Fix.** A read's answer is kept only if [its connection's account](../decisions/accounts.md) has room. Otherwise it is dropped, and read again once there is some. A caller that keeps reading is not closed.
 
 **Test.** `TestSteadySlowReadersWaitForRoomAndAreAnsweredOnce`.
+
+**A later doubt.** That case once failed in five runs, and its output was not kept. It was run six more times, with 900 handles in one process, each behind a link of 100 KB/s.
+Every get was answered, and the node's resident memory peaked at 578 to 658 MiB. So the failure is neither reproduced nor explained.
