@@ -2,8 +2,8 @@ package wire
 
 import "slices"
 
-// maxOutlinedValue keeps an outcome about as small as its request. A large value that many commits get would fill the disks.
-const maxOutlinedValue = 256
+// These keep an outcome small. Values that many commits get would fill the disks.
+const maxOutlinedValue, maxOutline = 256, 4096
 
 // Outline returns what to store with the outcome under a generated ID, given the rows of the commit's own part.
 func (c *Commit) Outline(own []*Row) []byte {
@@ -12,6 +12,9 @@ func (c *Commit) Outline(own []*Row) []byte {
 		if len(row.Value) > maxOutlinedValue {
 			outline.Rows[i], outline.Withheld = &Row{Timestamp: row.Timestamp}, append(outline.Withheld, uint32(i))
 		}
+	}
+	if outline.SizeVT() > maxOutline {
+		return nil
 	}
 	encoded, _ := outline.MarshalVT() // It has no field that can fail.
 	return encoded

@@ -6,7 +6,7 @@
 
 **Cause.** A duration counted back from one reading of the command's own clock.
 
-**Fix.** In `purge`, `revert`, `restore` and `backup expire` it counts back from the cluster's time.
+**Fix.** In `purge`, `revert`, `restore` and `backup expire` it counts back from the cluster's time. The tester of the fix found `import run --unchanged-since` missing.
 
 **Test.** `TestCommandWhoseClockIsAheadPurgesNoNewRows`.
 

@@ -80,14 +80,19 @@ func (f *timeFlag) Set(text string) error {
 // byClusterClock has a duration count back from the cluster's time. It is for commands that delete or overwrite, since this machine's clock may be wrong.
 func (f *timeFlag) byClusterClock(run clusterFunc) clusterFunc {
 	return func(ctx context.Context, db *waybill.DB, args []string) error {
-		if strings.HasPrefix(strings.TrimSpace(f.text), "-") {
-			now, err := db.Now(ctx)
-			if err := cmp.Or(err, f.resolve(now.Time())); err != nil {
-				return err
-			}
+		if err := f.askCluster(ctx, db); err != nil {
+			return err
 		}
 		return run(ctx, db, args)
 	}
+}
+
+func (f *timeFlag) askCluster(ctx context.Context, db *waybill.DB) error {
+	if !strings.HasPrefix(strings.TrimSpace(f.text), "-") {
+		return nil
+	}
+	now, err := db.Now(ctx)
+	return cmp.Or(err, f.resolve(now.Time()))
 }
 
 func (f *timeFlag) resolve(now time.Time) error {

@@ -77,7 +77,6 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 			if replaceSpan {
 				opts.ReplaceSpan = new(keys.span())
 			}
-			opts.UnchangedSince = unchangedSince.at
 			_, err := source.NewFormat(&api.ImportFormat{
 				Syntax: opts.Format, KeyTemplate: opts.KeyTemplate, Delimiter: opts.Delimiter, Encoding: opts.Encoding, Quoting: opts.Quoting,
 				DeleteIf: opts.DeleteIf, HeaderLine: opts.HeaderLine,
@@ -85,7 +84,10 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 			return cmp.Or(err, keys.check())
 		},
 		RunE: a.job(func(ctx context.Context, db *waybill.DB, files []string) error {
-			if opts.UnchangedSince != 0 {
+			if err := unchangedSince.askCluster(ctx, db); err != nil {
+				return err
+			}
+			if opts.UnchangedSince = unchangedSince.at; opts.UnchangedSince != 0 {
 				opts.ReadIn = a.cluster
 			}
 			if i := slices.Index(files, "-"); i >= 0 {

@@ -189,6 +189,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 	req := c.Request.Settle
 	asker := askerOf(req.Id, req.SharedAnchor, req.Author, req.Digest)
 	var r reading
+	var follows bool
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
 		if in := h.deciding(req.Id, asker); in != nil {
 			return await(in.Gone())
@@ -196,7 +197,7 @@ func (h *committer) findOrBar(c *Call) verdict {
 		if req.Attempt == nil && h.awaitsOwnID(c, req.Id) {
 			return waitFor(soon)
 		}
-		r = h.begin(c.Request, 0)
+		r, follows = h.begin(c.Request, 0), h.standby != nil
 		return verdict{}
 	}); v.stops() {
 		return v
@@ -207,6 +208,9 @@ func (h *committer) findOrBar(c *Call) verdict {
 	outcome, err := stored.ofCall(req.Id, req.Began)
 	if req.Began != 0 {
 		record = command.CallRecord(req.Id, req.Began)
+	}
+	if follows { // The ID's outcome is the primary's, and a promotion may take it back.
+		outcome, err = stored.read(record)
 	}
 	if req.Attempt != nil {
 		record = command.AttemptRecord(req.Id, req.Attempt)
