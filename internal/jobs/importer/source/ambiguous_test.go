@@ -81,7 +81,7 @@ func TestConditionOnDeletedHidesNoOtherMark(t *testing.T) {
 }
 
 func TestConditionNeedsAValue(t *testing.T) {
-	for _, quoted := range []string{`op="CANCEL"`, `op='CANCEL'`} {
+	for _, quoted := range []string{`op="CANCEL"`, `op='CANCEL'`, `op=" CANCEL "`, `op=“CANCEL”`} {
 		assertRefused(t, &api.ImportFormat{DeleteIf: quoted}, map[string]string{"key,value,op\na,,CANCEL\n": "by quotes"})
 	}
 	assertRefused(t, &api.ImportFormat{DeleteIf: "op="}, map[string]string{"key,value,op\na,1,\n": "is a variable unset?"})

@@ -55,7 +55,7 @@ func (r *rowMaker) deletes() (bool, error) {
 	return yes, nil
 }
 
-func bare(mark string) string { return strings.Trim(strings.TrimSpace(mark), `"'`) }
+func bare(mark string) string { return strings.Trim(strings.TrimSpace(mark), `"'“”„‘’ `) }
 
 func readMark(mark string) (yes, plain bool) {
 	switch strings.ToLower(strings.TrimSpace(mark)) {
