@@ -39,6 +39,14 @@ Histories that reach the same state are continued once. The state leaves out etc
 
 `test/planted/search_bugs.go` plants each, and runs the branch that has it.
 
+## Runs
+
+| Search | Histories | Result |
+|---|---|---|
+| Elections, depth 3 | All 206,806 | Passed |
+| Stores, depth 1 | All, about 1,150 | Passed |
+| Stores, depth 2 | 13,000 with the rule of 1325, 17,000 with that of 1400, and 11,000 with inherited seals. Each run was stopped unfinished | No write was lost. Two left a range of two voters stopped ([1410](../bugs/1410-old-disk-stops-a-cluster-of-two.md)), so that move is now left out |
+
 ## What they do not show
 
 - The moves and endings were chosen with those four bugs in view. A hole that needs another kind of move is not found.

@@ -57,7 +57,7 @@ func (f *frame) fillHeader(salt uint32) {
 }
 
 // proof returns a next frame whose body fails its checksum. That shows that f was synced, and passes for a torn write itself.
-// The real next frame overwrites it.
+// Later frames overwrite it.
 func (f *frame) proof(salt uint32) *frame {
 	next := &frame{position: f.position + 1, address: f.end(), data: make([]byte, headerBytes+1)}
 	next.data[headerBytes] = 1
