@@ -12,4 +12,4 @@
 
 **Test.** `TestGetsOfOneShotsFillNoDisk`. `TestLostResultsOutliveTheHistory` now shortens the setting, as the first case of 1379 did.
 
-**Cost.** A part of 1379 is open again, and `TestLostResultsOutliveTheHistoryOfALargeValue` is expected to fail: a caller that is away for longer than `history` cannot learn a large value that has changed since, or very many. It gets `outcome_unknown`, with the commit's time.
+**Cost.** A part of 1379 is open again, and `TestLostResultsOutliveTheHistoryOfALargeValue` is expected to fail: a caller that is away for longer than `history` cannot learn a large value that has changed since, or very many. It gets `outcome_unknown`, with the commit's time. So it does for any results if `history` is lowered after the commit (`TestLostResultsOutliveAHistoryThatIsShortenedLater`).

@@ -10,7 +10,7 @@ import (
 
 // A deal leaves out slow nodes, and on real time a busy machine makes some seem so.
 func TestManySplitsAreDealtOutAsTheyAreMade(t *testing.T) {
-	onStage(t, 5, func(s stage) {
+	onFreshStage(t, 5, func(stage) {}, func(s stage) {
 		var keys [][]byte
 		for _, key := range numbered(100) {
 			keys = append(keys, []byte(key))

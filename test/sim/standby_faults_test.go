@@ -90,11 +90,14 @@ func TestStandbyWhoseStorageHangsRefusesItsPromotionSoon(t *testing.T) {
 			return nil
 		})
 	}, func(site stage, _ waybill.Link) {
+		promoted := aside(func() error {
+			_, err := site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
+			return err
+		})
 		time.Sleep(namedWithin)
 		status, err := site.db.Standby(site.within(patience))
 		require.NoError(site.t, err)
 		require.ErrorIs(site.t, status.Problem, waybill.ErrUnavailable)
-		_, err = site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
-		require.ErrorIs(site.t, err, waybill.ErrRefused, "the promotion was not refused in time")
+		require.ErrorIs(site.t, promoted(), waybill.ErrRefused, "the promotion was not refused in time")
 	})
 }

@@ -16,20 +16,28 @@ import (
 )
 
 // Bug 1379.
-func TestLostResultsOutliveTheHistory(t *testing.T) { requireLostResults(t, "a") }
+func TestLostResultsOutliveTheHistory(t *testing.T) { requireLostResults(t, "a", true) }
 
 func TestLostResultsOutliveTheHistoryOfALargeValue(t *testing.T) {
 	if !known.Issue(t, "A one-shot that has committed can fail with `outcome_unknown` if `history` is under an hour", "its results could not be read back") {
-		requireLostResults(t, "c")
+		requireLostResults(t, "c", true)
+	}
+}
+
+func TestLostResultsOutliveAHistoryThatIsShortenedLater(t *testing.T) {
+	if !known.Issue(t, "A one-shot that has committed can fail with `outcome_unknown` if `history` is under an hour", "its results could not be read back") {
+		requireLostResults(t, "a", false)
 	}
 }
 
 // requireLostResults changes one of the keys that were got, among others, before the caller hears of its commit.
-func requireLostResults(t *testing.T, changed string) {
+func requireLostResults(t *testing.T, changed string, shortFromTheStart bool) {
 	for name, splits := range map[string][]string{"one range": nil, "several": {"h", "p"}} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, 1, splits)
-			f.shortenHistory()
+			if shortFromTheStart {
+				f.shortenHistory()
+			}
 			var network lossyNetwork
 			db := f.connect(waybill.WithDialer(network.dial))
 			a, b, n, z := []byte("a"), []byte("b"), []byte("n"), []byte("z")
@@ -51,6 +59,7 @@ func requireLostResults(t *testing.T, changed string) {
 			})
 			f.awaitValue("n", "1")
 			f.awaitValue("b", "2")
+			f.shortenHistory()
 			collect := &wire.Collect{Oldest: uint64(f.put(changed, "", "n", "7", "z", ""))}
 			for _, key := range [][]byte{a, n, z} {
 				at, err := f.cluster.KV(0).Router().Locate(f.ctx, keys.User(key), false)

@@ -31,8 +31,7 @@ func widenedStandby(t *testing.T) (*cluster, waybill.Timestamp) {
 	before := backUp("always/")
 	primary.exec(waybill.NewTxn().Delete([]byte("later/gone")))
 	backUp("always/")
-	widened := backUp("later/")
-	standby.eventually("the wider link", func() bool { return standby.now("").at >= widened })
+	backUp("later/")
 	return standby, before
 }
 
@@ -46,6 +45,7 @@ func promotedAfterWidening(t *testing.T) (*cluster, waybill.Timestamp) {
 func TestStandbyShowsNoEmptyPastOfKeysThatItsBackupGotLate(t *testing.T) {
 	t.Parallel()
 	c, before := widenedStandby(t)
+	c.eventually("the wider link", func() bool { return len(c.scan("later/")) > 0 })
 	c.eventually("a refusal", func() bool {
 		return errors.Is(failureOf(c.db.AsOf(before).Get(t.Context(), []byte("later/gone"))), waybill.ErrNotCovered)
 	})

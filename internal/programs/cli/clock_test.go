@@ -16,5 +16,5 @@ func TestCommandWhoseClockIsAheadPurgesNoNewRows(t *testing.T) {
 	}).Endpoints()[0]}
 	s.ok("put", "p/1", "live")
 	require.EqualValues(t, 0, s.jobFields(0, "purge", "--prefix", "p/", "--before", "-3h")["deleted"])
-	s.fails(1, "conflict", "import", "run", s.importFile("key,value\np/1,stale\n"), "--on-existing", "replace", "--unchanged-since", "-2h59m")
+	s.fails(1, "not_covered", "import", "run", s.importFile("key,value\np/1,stale\n"), "--on-existing", "replace", "--unchanged-since", "-3h")
 }
