@@ -10,6 +10,8 @@
 With `--odd-rows keep` they are served from the start. Neither can be the default: one deletes rows that may have no other copy and are mostly right, and the other gives a wrong answer.
 The finding ends only after the store's change is durable, and a plan that follows an interrupted one asks again.
 
+**A first try** kept a replica whose keys were all dropped. It overlapped the empty range, and the node panicked.
+
 **Cost.** One more choice in such a recovery. Dropping rules out `--whole`, like any range that starts empty, and is refused for the cluster's own keys.
 
-**Tests.** `TestOddRowsAreDroppedForARestore`, `TestOddRowsAreServedOnTheOperatorsWord`, `TestPlansWithoutOddRows`.
+**Tests.** `TestOddRowsAreDroppedForARestore`, `TestOddRowsAreServedOnTheOperatorsWord`, `TestPlansWithoutOddRows`, `TestReplicaThatIsOddInAllItsKeysIsRemoved`.

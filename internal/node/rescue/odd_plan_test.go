@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/node/rescue/share"
 )
 
 func TestPlansWithoutOddRows(t *testing.T) {
@@ -43,6 +44,15 @@ func TestPlansWithoutOddRows(t *testing.T) {
 			require.Equal(t, c.want, got)
 		})
 	}
+}
+
+// It would overlap the empty range that takes its place.
+func TestReplicaThatIsOddInAllItsKeysIsRemoved(t *testing.T) {
+	odd := on(1, 4, 1, "", "", 1, 3, 4).with(func(r *Replica) { r.Odd = span.Set{keys.Users} })
+	plan, err := NewPlan(surveysOf(odd), []uint32{3, 4, 5})
+	require.NoError(t, err)
+	require.NoError(t, plan.DropOddRows())
+	require.Equal(t, []share.Spent{{Piece: share.Piece{ID: 4, Span: keys.Users}}}, plan.shareOf(1).Spent)
 }
 
 func TestOddRowsOfTheClustersOwnTablesCannotBeDropped(t *testing.T) {

@@ -87,6 +87,9 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 // decide works out the changes and what they give up, in place of any that it has worked out before.
 func (p *Plan) decide() error {
 	*p = Plan{TLS: p.TLS, LostAt: p.LostAt, cluster: p.cluster, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
+	for r := range p.dropped {
+		p.spend(p.rootOf(r)) // It may have no keys left, and so be in no change.
+	}
 	pieces, gaps := p.choose()
 	p.pick(pieces)
 	if err := p.fill(gaps); err != nil {
