@@ -9,12 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
@@ -76,7 +75,7 @@ func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) er
 // markAt passes over the URLs where a link lists the abort.
 func (c Config) markAt(ctx context.Context, chains map[string]*wire.Protection, id uint64, at hlc.Timestamp) error {
 	ctx = retry.LongWork(ctx)
-	var marking errgroup.Group
+	var marking panics.Group
 	for _, p := range chains {
 		if p.Url == "" || covered(p) >= at {
 			continue

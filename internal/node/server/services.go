@@ -27,6 +27,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, local))
 
+	forJobs := guarded{inc.server, inc.log}
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs, Note: inc.noteJob})
 	api.RegisterJobsServer(inc.server, jobs)
 	wire.RegisterJobOwnersServer(inc.server, jobs)
@@ -42,9 +43,9 @@ func (inc *incarnation) startServices(n *Node) {
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
-	inc.network.ServeRows(protocol.OfferBlocks(), imports.SendSorted)
-	api.RegisterImportsServer(inc.server, imports)
-	wire.RegisterImportWorkerServer(inc.server, imports)
+	inc.network.ServeRows(protocol.OfferBlocks(), forJobs.source(imports.SendSorted))
+	api.RegisterImportsServer(forJobs, imports)
+	wire.RegisterImportWorkerServer(forJobs, imports)
 	inc.background(imports.SweepRunSets)
 	archives, spool := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys), inc.newSpool()
 	readPolicy := func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) }
@@ -56,17 +57,17 @@ func (inc *incarnation) startServices(n *Node) {
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 		Has:  inc.has, Runs: inc.members.Runs, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
 	})
-	api.RegisterBackupsServer(inc.server, backups)
-	wire.RegisterBackupWorkerServer(inc.server, backups)
+	api.RegisterBackupsServer(forJobs, backups)
+	wire.RegisterBackupWorkerServer(forJobs, backups)
 	restores := restore.New(restore.Config{
 		CheckGiven: inc.checkGiven,
 		DB:         inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
-	api.RegisterStandbyServer(inc.server, restores)
-	api.RegisterRestoresServer(inc.server, restores)
-	wire.RegisterRestoreWorkerServer(inc.server, restores)
+	api.RegisterStandbyServer(forJobs, restores)
+	api.RegisterRestoresServer(forJobs, restores)
+	wire.RegisterRestoreWorkerServer(forJobs, restores)
 
 	inc.storage.engine.CollectInCompactions(replica.Horizons)
 	keeper := maintenance.New(maintenance.Config{
