@@ -17,8 +17,9 @@ A node of `c0f6c2cb` ignores the news, so the fix holds once a range's nodes are
 **Still open.**
 
 - If C is sealed out, B endorses the copy without it. The original can then have the keepers lift the seal, and go on with C. Keepers could refuse an earlier incarnation, but one that has restarted knows none, and must still count as having lifted. That was not built.
-- By reading, a copy of a keeper can answer one side and its original the other, and two starts from one stopped disk have the same count, so that neither shuts the other out.
+- If the original has restarted once since the copy, out of B's reach, both have the same count of starts, and neither is shut out. The tester of this fix showed that on real nodes. Telling of whole incarnations should close it, and was not tried.
+- By reading, a copy of a keeper can answer one side and its original the other.
 
 **What no program can check.** A machine that is resumed from an image of its memory: see [21](021-beyond-one-old-disk.md).
 
-**Tests.** `TestCopyBesideItsRunningOriginalForksNoRange`, `TestOriginalIsShutOutBeforeItsCopyIsVouchedFor`. `TestCopyThatKeepersEndorseForksNoRange` is expected to fail.
+**Tests.** `TestCopyBesideItsRunningOriginalForksNoRange`, `TestOriginalIsShutOutBeforeItsCopyIsVouchedFor`. `TestCopyThatKeepersEndorseForksNoRange` and `TestCopyWhoseOriginalHasRestartedForksNoRange` are expected to fail.

@@ -52,7 +52,7 @@ func TestOriginalIsShutOutBeforeItsCopyIsVouchedFor(t *testing.T) {
 }
 
 func TestCopyThatKeepersEndorseForksNoRange(t *testing.T) {
-	if known.Issue(t, "A copy of a running node's disk can fork a range whose third node is absent", `the range has forked`) {
+	if known.Issue(t, "A copy of a running node's disk can fork a range", `the range has forked`) {
 		return
 	}
 	Run(t, 6, func(c *Cluster) {
@@ -64,6 +64,27 @@ func TestCopyThatKeepersEndorseForksNoRange(t *testing.T) {
 		twin := c.StartCopy(1, 2)
 		time.Sleep(sealTime)
 		c.Cut(3, false)
+		requireNoFork(c, twin)
+	})
+}
+
+func TestCopyWhoseOriginalHasRestartedForksNoRange(t *testing.T) {
+	if known.Issue(t, "A copy of a running node's disk can fork a range", `the range has forked`) {
+		return
+	}
+	Run(t, 3, func(c *Cluster) {
+		c.Transfer("k", 3)
+		c.Sever(1, 2, true)
+		time.Sleep(100 * time.Millisecond)
+		start := c.PrepareCopy(1, 2)
+		c.Crash(1)
+		c.Restart(1)
+		time.Sleep(sealTime)
+		c.Transfer("k", 2)
+		twin := start()
+		c.Sever(1, 2, false)
+		time.Sleep(sealTime)
+		c.Sever(2, 3, true)
 		requireNoFork(c, twin)
 	})
 }

@@ -28,16 +28,21 @@ func (c *Cluster) CopyDisk(id wire.StoreID) (putBack func()) {
 
 // StartCopy starts a copy of a store's disk while the original runs on. The copy exchanges messages only with one other
 // store, and that no longer with the original. Calls are not affected.
-func (c *Cluster) StartCopy(id, beside wire.StoreID) *store.Store {
+func (c *Cluster) StartCopy(id, beside wire.StoreID) *store.Store { return c.PrepareCopy(id, beside)() }
+
+// PrepareCopy is StartCopy with time between the copy and its start.
+func (c *Cluster) PrepareCopy(id, beside wire.StoreID) (start func() *store.Store) {
 	original, other := c.node(id), c.node(beside)
 	n := &node{id: id, fs: original.fs.CrashClone(vfs.CrashCloneCfg{})}
 	original.old.Store(true)
 	n.old.Store(true)
 	n.beside.Store(other)
-	other.beside.Store(n)
-	c.copies = append(c.copies, n)
-	c.start(n, false)
-	return n.running.Load().store
+	return func() *store.Store {
+		other.beside.Store(n)
+		c.copies = append(c.copies, n)
+		c.start(n, false)
+		return n.running.Load().store
+	}
 }
 
 // CopyEngine is CopyDisk for the engine's files alone.
