@@ -58,7 +58,7 @@ func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
 	must(c.db.StartStandby(c.ctx, p.url))
 	c.awaitApplied(first)
 	must(p.Exec(c.ctx, payment(2)))
-	wider := must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: &waybill.Span{}}))
+	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: &waybill.Span{}}))
 	for err := error(nil); !errors.Is(err, waybill.ErrNotCovered); time.Sleep(poll) {
 		require.NoError(t, c.ctx.Err())
 		_, err = c.db.AsOf(first.End).Get(c.ctx, key(2))
@@ -80,7 +80,7 @@ func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
 		time.Sleep(poll)
 	}
 	down.Store(false)
-	c.awaitApplied(wider)
+	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
 	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{AsApplied: true}))
 	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
 }
