@@ -56,10 +56,10 @@ func TestStarvedStoresElectWithoutAStorm(t *testing.T) {
 
 // slowestAfterDenseLoss writes to one range in so many as their holder is lost, with more elections to hold than the others'
 // cores can in 3 s.
-func slowestAfterDenseLoss(t *testing.T, oneIn int, messageTime time.Duration) (slowest time.Duration) {
+func slowestAfterDenseLoss(t *testing.T, oneIn int, messageTime time.Duration, split func(*Cluster, int)) (slowest time.Duration) {
 	const ranges = 600
 	Run(t, 3, func(c *Cluster) {
-		splitInto(c, ranges)
+		split(c, ranges)
 		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool {
 			time.Sleep(messageTime)
 			return true
@@ -90,7 +90,32 @@ func slowestAfterDenseLoss(t *testing.T, oneIn int, messageTime time.Duration) (
 }
 
 func TestRangesThatRequestsWaitForElectFirst(t *testing.T) {
-	require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond), 3*time.Second)
+	require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond, splitEverywhere), 3*time.Second)
+}
+
+// splitEverywhere waits for the followers too, which can be seconds behind so many splits.
+func splitEverywhere(c *Cluster, ranges int) {
+	splitInto(c, ranges)
+	for min(len(c.Store(2).Ranges()), len(c.Store(3).Ranges())) < len(c.Store(1).Ranges()) {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestRangesElectSoonThoughAFollowerIsBehindTheirSplits(t *testing.T) {
+	if known.Issue(t, "A failover takes over 3 s while a follower is behind many splits", `is not less than "3s"`) {
+		return
+	}
+	missTheLast := func(c *Cluster, ranges int) {
+		for i := range ranges {
+			if i == ranges-100 {
+				c.SetFilter(func(_, to wire.StoreID, _ *wire.RangeMessage) bool { return to != 2 })
+			}
+			c.Split(fmt.Sprintf("%04d", i))
+		}
+	}
+	for range 6 { // Now and then one is just in time.
+		require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond, missTheLast), 3*time.Second)
+	}
 }
 
 func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
@@ -98,7 +123,7 @@ func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
 		return
 	}
 	// This is too much work even for the four loops that a store has on a large machine.
-	require.Less(t, slowestAfterDenseLoss(t, 1, time.Millisecond), 3*time.Second)
+	require.Less(t, slowestAfterDenseLoss(t, 1, time.Millisecond, splitEverywhere), 3*time.Second)
 }
 
 // The quick store sees no delay of its own, and must still wait longer for the slow one.
