@@ -527,3 +527,26 @@ Someone who wrote none of them read these, up to f9aeaa0d.
 | Planted bugs follow moved code | As strict. The five of leases were run again, and are caught |
 
 Both that were looser without need have since been made good: by `TestRevertWhoseCallerLeavesAppliesWholeOrNotAtAll`, and by an import with a header's line in the rolling upgrade.
+
+## From 95db9a32 to 7e7cb827
+
+Someone who wrote none of them read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRangesThatRequestsWaitForElectFirst`, `TestAllRangesOfADenseStoreServeWithinThreeSeconds` | They wait until the followers have all ranges | **Looser.** The first failed in 10 of 600 runs from a real fault, and no fix was tried. That scene is now an expected failure ([1701](1701-wanted-ranges-elect-late.md)). The limit stays |
+| `TestLostResultsOutliveTheHistory` | It shortens `history` before the commit | **Looser,** which bug 1814's fix needs. If that comes after the commit, it fails. That case and a changed large value are expected failures |
+| `TestStandbyWhoseStorageHangsRefusesItsPromotionSoon` | No longer an expected failure. A read hangs for 25 s, not 150 | The shorter hang follows the fix, and `TestCallThatHangsIsGivenUpAfterOneRequest` holds real stores to it. A sleep made the limit 90 s, **without need.** It is 60 s again (5c1195c5) |
+| `TestManySplitsAreDealtOutAsTheyAreMade` | It moved to the simulator | The same sizes and assertion. It let the cluster settle first, **without need,** until 5c1195c5 |
+| The two tests that use `promotedAfterWidening` | They awaited the wider link before the promotion | **Looser, without need, and undone** (5c1195c5) |
+| `TestStandbyGoesByIntroductions` | It reads its old time for one prefix, and lists changes from a cursor | The read is narrower, which bug 1611's refusal needs. The list is stricter: it names the keys that it counted |
+| `TestRunThatSawOnlyTheLaterOfTwoCommitsIsThrownAway`, which is new | Its two keys are in one range (48af9288) | Narrower, with need. Across ranges, 3 of 70 runs failed, each in setting the scene. Reads in two ranges are not staged |
+| `TestNoShortHistoryWithOneOldDiskLosesAWrite` | Rewritten | Stricter: more openings, moves and endings, and all ranges must serve in the end. **Looser under the race detector,** where it makes no moves. The old search still passes |
+| `strand`, `place` and `lastWords` | A forwarded request is dropped, and the lease is given back | As strict. The scene always needed the lease there, and the moves end when the fault begins |
+| `TestFeedIsToldThatAllDisksWerePutBack`, `TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss` | A lost bare time must be refused, unless it is a whole millisecond | Stricter on safety. A chosen time in an outage must now be rounded, which is K16's recorded cost |
+| `TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain`, which is new | It awaits a new link before its last promotion (288e3e11) | The refusal and the fingerprint stay. A little narrower: it no longer promotes as soon as the old link shows as applied |
+| Eleven expected failures, such as `TestRangeServesAfterAShutdownOnceItsOwnStoresAreBack` and `TestRecoveredStandbyGoesOnFollowing` | They must pass. `TestRepeatAfterARestartWithOtherPrefixes` replaces the one with a first prefix | Stricter |
+| `TestStatusNamesAnAbsentVoucher`, `TestConditionOnDeletedHidesNoOtherMark` | New messages | As strict |
+| `TestOldDiskUnderASealLosesNothing`, the ledgers, the slips, the checker's early reads and refusals, the simulator's exits and collections, a slow node's probation | More cases, fewer excuses or less time | Stricter |
+| `TestATerabyteOfTablesNeedsUnderSixGigabytesOfMemory` | Its 100 MB cover a mix of levels, and it limits the total | Stricter. The upper levels take 103 MB and the lowest 89, so the mix hides nothing |
+| `TestWholeTimeIsOneThatAPromotedStandbyCanRead` | It stands for the case that found bug 1812 | As strict: it requires the refusal, and exact rows after a recovery that is allowed. It does not try `--keep-partial` after the refusal. On real processes that served |
