@@ -76,10 +76,11 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
-	if err := feed.CheckGiven(ctx, db.kv, (*api.TxnRequest)(t).GetReadTimestamp()); err != nil {
+	req := (*api.TxnRequest)(t)
+	if err := db.kv.UnlessRepeat(ctx, req.GetId(), feed.CheckGiven(ctx, db.kv, req.GetReadTimestamp(), nil)); err != nil {
 		return Result{}, err
 	}
-	resp, err := db.kv.Exec(ctx, (*api.TxnRequest)(t))
+	resp, err := db.kv.Exec(ctx, req)
 	if err != nil {
 		return Result{}, err
 	}

@@ -13,6 +13,7 @@ Some rows have none: those from before a cluster had TLS, an earlier release's f
 The same holds for an unused ID whose anchors an earlier release has split apart, which is at most one for each range.
 
 **Not chosen.** A part in another range for the second anchor, which would cost each commit a round. A scan of all anchors of the ID cannot use the tables' filters, so it is only for old Go clients, which do not send the shared anchor.
+That scan first passed over rows with no author, as a tester of the fix found.
 
 **Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
 

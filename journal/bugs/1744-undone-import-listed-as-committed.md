@@ -11,3 +11,5 @@
 **Cost.** A field in the table and in manifests, which earlier releases pass over.
 
 **Test.** `TestBackupSaysThatARecoveryUndidAnImport`.
+
+The tester of this fix saw `job show` say "Its other rows stay" of an undone import, since the check of recovered ranges overruled the job again. It now leaves such a one aborted (`TestUndoneImportIsNotCalledPartial`).

@@ -121,6 +121,9 @@ func TestOldClientThatGainsPrefixesFindsItsOutcome(t *testing.T) {
 	}
 	require.Equal(t, uint64(first.Timestamp), status("mine").Timestamp)
 	require.Equal(t, api.Code_NOT_FOUND, status("another's").Error.GetCode())
+	_, err = c.KV(0).Exec(t.Context(), (*api.TxnRequest)(countUnder("with no author")))
+	require.NoError(t, err)
+	require.Equal(t, api.Code_TOO_OLD, status("with no author").Error.GetCode())
 }
 
 // Bug 1772.

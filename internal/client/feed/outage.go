@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,18 +18,19 @@ func isChosen(at hlc.Timestamp) bool { return at%hlc.Timestamp(time.Millisecond)
 
 // CheckGiven refuses a timestamp that the cluster cannot have given, because none of its stores was running then (F5).
 // If the cluster serves though too few stores answer to tell, as after a recovery, it leaves the time to the ranges.
-func CheckGiven(ctx context.Context, db *kv.DB, at hlc.Timestamp) error {
+// Unborn stores are known never to have run, and are not asked.
+func CheckGiven(ctx context.Context, db *kv.DB, at hlc.Timestamp, unborn []wire.StoreID) error {
 	if isChosen(at) {
 		return nil
 	}
 	f := newReader(ctx, db, Options{Span: keys.Users, Since: at})
-	if settled, err := f.askUptimes(ctx, 1).judge(at); settled {
+	if settled, err := f.askUptimes(ctx, 1, unborn).judge(at); settled {
 		return err
 	}
 	if _, err := f.router.Now(ctx); err != nil {
 		return err
 	}
-	if err := f.callRoll(ctx); ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) {
+	if err := f.callRoll(ctx, unborn); ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) {
 		return err
 	}
 	return nil
@@ -39,13 +41,13 @@ func (f *reader) checkBareStart(ctx context.Context) error {
 	if isChosen(f.Since) || !keys.Users.Covers(f.Span) {
 		return nil
 	}
-	return f.persist(ctx, f.callRoll)
+	return f.persist(ctx, func(ctx context.Context) error { return f.callRoll(ctx, nil) })
 }
 
 // callRoll asks the stores about the feed's start until their answers settle it, or the silent ones have had their tries.
-func (f *reader) callRoll(ctx context.Context) error {
+func (f *reader) callRoll(ctx context.Context, unborn []wire.StoreID) error {
 	for try := 1; ctx.Err() == nil; try++ {
-		if settled, err := f.askUptimes(ctx, try).judge(f.Since); settled || try >= silentTries {
+		if settled, err := f.askUptimes(ctx, try, unborn).judge(f.Since); settled || try >= silentTries {
 			return err
 		}
 		f.pulse()
@@ -61,7 +63,7 @@ type roll struct {
 }
 
 // askUptimes returns as soon as one store was running.
-func (f *reader) askUptimes(ctx context.Context, try int) roll {
+func (f *reader) askUptimes(ctx context.Context, try int, unborn []wire.StoreID) roll {
 	defer f.Pool.awaitCheck(ctx)()
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -72,6 +74,7 @@ func (f *reader) askUptimes(ctx context.Context, try int) roll {
 	// A few nearly always settle it.
 	const first = 3
 	r := roll{stores: len(stores)}
+	stores = slices.DeleteFunc(slices.Clone(stores), func(id wire.StoreID) bool { return slices.Contains(unborn, id) })
 	if try == 1 && len(stores) > first {
 		from := int(f.Since % hlc.Timestamp(len(stores)-first+1))
 		stores, r.silent = stores[from:from+first], len(stores)-first

@@ -223,9 +223,18 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	if entry, err = p.abort(ctx, id); err != nil {
 		return err
 	}
-	if partial := errPartial(entry); partial != nil {
-		m.Logger.Warn("an import is neither whole nor absent", "error", partial)
-		return m.Jobs.Overrule(ctx, job.Request{ID: id, Kind: api.KindImport, Description: "an import or restore whose record was lost"}, partial)
+	partial := errPartial(entry)
+	if partial == nil || entry.Undone {
+		return nil
 	}
-	return nil
+	m.Logger.Warn("an import is neither whole nor absent", "error", partial)
+	lost := job.Request{ID: id, Kind: api.KindImport, Description: "an import or restore whose record was lost"}
+	if err := m.Jobs.Overrule(ctx, lost, partial); err != nil {
+		return err
+	}
+	// A recovery may have undone it meanwhile.
+	if entry, err = p.abort(ctx, id); err != nil || !entry.Undone {
+		return err
+	}
+	return m.Jobs.Overrule(ctx, lost, api.Errorf(api.Code_ABORTED, "job %d had committed, but a recovery has undone it", id))
 }

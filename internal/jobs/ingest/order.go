@@ -28,7 +28,7 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if entry, err := p.awaitReview(ctx, h); err != nil || entry.GetOutcome() == wire.ImportEntry_COMMITTED {
 		return err
 	}
-	restarted, err := p.startedAfter(ctx, h.Created())
+	restarted, err := p.StartedAfter(ctx, h.Created())
 	if err != nil {
 		return err
 	}
@@ -68,8 +68,8 @@ type Testimony struct {
 	Unread string
 }
 
-// startedAfter reports whether this node has started since a time. If not, the cluster's disks were not all put back since.
-func (p *Protocol) startedAfter(ctx context.Context, at hlc.Timestamp) (bool, error) {
+// StartedAfter reports whether this node has started since a time. If not, the cluster's disks were not all put back since.
+func (p *Protocol) StartedAfter(ctx context.Context, at hlc.Timestamp) (bool, error) {
 	started, err := latestTimeOf(p.started, func() (hlc.Timestamp, error) { return systable.Now(ctx, p.statuses.db) })
 	return started > at, err
 }
@@ -176,7 +176,7 @@ func (p *Protocol) review(ctx context.Context, id uint64) (*wire.ImportEntry, er
 	} else if err != nil || record.Irrevocable || record.Job.State == api.Job_SUCCEEDED {
 		return entry, err
 	}
-	restarted, err := p.startedAfter(ctx, row.Timestamp)
+	restarted, err := p.StartedAfter(ctx, row.Timestamp)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -111,4 +112,19 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The survivor was down at the time, and the nodes that could tell are gone.
+func TestImportSinceALostTimeIsRefusedAtOnceAfterARecovery(t *testing.T) {
+	c := seeded(t, 3)
+	lose := c.lag(2)
+	time.Sleep(3 * time.Second) // Its disk says that it ran on for a moment.
+	at := c.now("").at | 1
+	lose()
+	c.scan("m")
+	began := time.Now()
+	_, err := c.db.ImportRows(c.patience(), func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte("m")}, nil) },
+		waybill.ImportOptions{OnExisting: waybill.ReplaceExisting, UnchangedSince: at})
+	require.ErrorIs(t, err, waybill.ErrNotCovered)
+	require.Less(t, time.Since(began), 25*time.Second)
 }

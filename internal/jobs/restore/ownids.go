@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
 // dropAtOnce is how many outcomes one transaction removes.
@@ -71,16 +72,19 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 }
 
 // mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
-// history that it has lost, which looks to it like a time when no node was running.
+// history that it has lost. Its nodes have then started since, and it has lost the record of the link too.
 func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error) {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
-	err := r.CheckGiven(ctx, plan.AsOf|1) // A time that somebody chose counts too.
-	if api.HasCode(err, api.Code_NOT_COVERED) {
-		return true, nil
+	if r.CheckGiven(ctx, plan.AsOf|1) != nil { // A time that somebody chose counts too.
+		return true, ctx.Err()
 	}
-	return false, err
+	if restarted, err := r.Protocol.StartedAfter(ctx, plan.AsOf); !restarted {
+		return false, err
+	}
+	own, err := backup.Remembers(ctx, r.DB, r.req.Url, plan.Chain, plan.AsOf)
+	return !own, err
 }
 
 // admitUnknown tells the cluster up to when own IDs may have outcomes that it will not get (X7).

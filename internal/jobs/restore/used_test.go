@@ -2,11 +2,13 @@ package restore_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -151,4 +153,32 @@ func TestRestoreAfterARestartLeavesOutcomesKnown(t *testing.T) {
 	c.coldCopy()
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
 	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
+}
+
+// X7: a running store's disk says that it ran on for a moment.
+func TestRestoreOfHistoryFromJustAfterACopyDeniesNoCommit(t *testing.T) {
+	t.Parallel()
+	c, some := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open)), new(waybill.Prefix("p"))
+	saved := c.copyDisks(0)
+	lost := c.exec(waybill.NewTxn().Put([]byte("p"), nil))
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Span: some})))
+	c.putBack(saved)
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
+	require.ErrorIs(t, failureOf(c.db.TxnStatus(t.Context(), lost.ID)), waybill.ErrTooOld)
+}
+
+// P4
+func TestRepeatOfARestoredCommitSucceedsThoughItsReadsAreOfALostTime(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+	saved := c.coldCopy()
+	time.Sleep(3 * time.Second) // From then on, the ranges of the copy would take the time for their own.
+	txn := (*waybill.Txn)(&api.TxnRequest{
+		Id: "own", ReadTimestamp: uint64(c.now("").at | 1), ReadKeys: [][]byte{[]byte("p")}, Writes: []*api.TxnRequest_Write{{Key: []byte("p")}},
+	})
+	first := c.exec(txn)
+	c.backUp()
+	c.putBack(saved)
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
+	require.Equal(t, first, c.exec(txn))
 }

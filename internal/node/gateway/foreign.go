@@ -16,14 +16,14 @@ var errUnnamedCluster = api.Errorf(api.Code_REFUSED, "this cluster has been a st
 
 // checkReadsOwn refuses reads that may have been made in another cluster with the same rows, or in lost history (S11).
 // The node has refused any call that names another cluster.
-func (s *service) checkReadsOwn(ctx context.Context, readTimestamp uint64) error {
+func (s *service) checkReadsOwn(ctx context.Context, id string, readTimestamp uint64) error {
 	if readTimestamp != 0 && s.hadPrimary != nil && s.hadPrimary() && strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") == "" {
 		return errUnnamedCluster
 	}
 	if s.checkGiven == nil {
 		return nil
 	}
-	return s.checkGiven(ctx, readTimestamp)
+	return s.db.UnlessRepeat(ctx, id, s.checkGiven(ctx, readTimestamp))
 }
 
 // withCluster returns a request's context, with the cluster that it names where a gRPC call has that.

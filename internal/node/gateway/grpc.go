@@ -132,7 +132,7 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
+	if err := h.checkReadsOwn(ctx, req.Id, req.ReadTimestamp); err != nil {
 		return nil, err
 	}
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
@@ -145,7 +145,7 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
+	if err := h.checkReadsOwn(ctx, "", req.ReadTimestamp); err != nil {
 		return nil, err
 	}
 	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {

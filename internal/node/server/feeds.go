@@ -47,5 +47,12 @@ func (inc *incarnation) checkGiven(ctx context.Context, at uint64) error {
 	if at == 0 || inc.stateAt(at) == wire.Uptime_UP {
 		return nil
 	}
-	return feed.CheckGiven(ctx, inc.db, at)
+	// Those are the next lives of the nodes that a recovery has given up. Awaiting them would outlast a caller's try.
+	var unborn []wire.StoreID
+	for _, m := range inc.members.Members() {
+		if wire.LifeOf(m.Store) > 0 && len(m.Runs) == 0 && !inc.members.Live(m.Store) {
+			unborn = append(unborn, m.Store)
+		}
+	}
+	return feed.CheckGiven(ctx, inc.db, at, unborn)
 }

@@ -116,11 +116,25 @@ func (l listing[T]) markCut(a *app, cause error) error {
 	} else {
 		_, err = fmt.Fprintln(a.stdout, "\x00the command failed here, and rows are missing")
 	}
-	// A file that cannot grow has its last byte spoilt instead.
-	if full, ok := file.(io.WriteSeeker); err != nil && ok {
-		if _, err = full.Seek(-1, io.SeekEnd); err == nil {
-			_, err = full.Write([]byte{0})
-		}
+	if full, ok := file.(shrinkable); err != nil && ok {
+		return spoilLastByte(full)
+	}
+	return err
+}
+
+type shrinkable interface {
+	io.WriteSeeker
+	Truncate(size int64) error
+}
+
+// spoilLastByte marks a file that cannot grow. It first takes the byte away, since one that was opened to append cannot be overwritten.
+func spoilLastByte(file shrinkable) error {
+	last, err := file.Seek(-1, io.SeekEnd)
+	if err == nil {
+		err = file.Truncate(last)
+	}
+	if err == nil {
+		_, err = file.Write([]byte{0})
 	}
 	return err
 }

@@ -77,10 +77,16 @@ func (f interruptedFile) Write(p []byte) (int, error) {
 }
 
 // fullFile takes only the start of what is written.
-type fullFile struct{ *os.File }
+type fullFile struct {
+	*os.File
+	appends bool
+}
 
 func (f fullFile) Write(p []byte) (int, error) {
 	at, _ := f.Seek(0, io.SeekCurrent) // It is a plain file.
+	if f.appends {
+		at, _ = f.Seek(0, io.SeekEnd)
+	}
 	n, err := f.File.Write(p[:min(len(p), 8192-int(at))])
 	if n < len(p) {
 		err = syscall.ENOSPC
@@ -103,9 +109,11 @@ func TestFileOfAFailedExportIsNotImported(t *testing.T) {
 		require.NoError(t, file.Close())
 		require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "line ", export)
 	}
-	file, err := os.Create(filepath.Join(t.TempDir(), "rows"))
-	require.NoError(t, err)
-	require.Equal(t, 1, cli.Run(t.Context(), []string{"scan", "--csv", "--endpoints", s.endpoints}, nil, fullFile{file}, io.Discard))
-	require.NoError(t, file.Close())
-	require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "NUL")
+	for _, flag := range []int{0, os.O_APPEND} {
+		file, err := os.OpenFile(filepath.Join(t.TempDir(), "rows"), os.O_CREATE|os.O_WRONLY|flag, 0o600)
+		require.NoError(t, err)
+		require.Equal(t, 1, cli.Run(t.Context(), []string{"scan", "--csv", "--endpoints", s.endpoints}, nil, fullFile{file, flag != 0}, io.Discard))
+		require.NoError(t, file.Close())
+		require.Contains(t, s.fails(1, "invalid", "import", "run", file.Name(), "--on-existing", "replace"), "NUL")
+	}
 }

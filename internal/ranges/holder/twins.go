@@ -85,17 +85,22 @@ func (o outcomes) ifAskers(shared *command.Outcome) (*command.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	// An outcome has no author if it is from before the cluster had TLS, or if a recovery has written it. Its content then tells.
-	own := bytes.Equal(shared.Digest, a.digest)
+	return a.ifOwn(shared, author)
+}
+
+// ifOwn returns an outcome unless it is another caller's. One has no author if it is from before the cluster had TLS, or if a
+// recovery has written it. Its content then tells.
+func (a *asker) ifOwn(outcome *command.Outcome, author []byte) (*command.Outcome, error) {
+	own := bytes.Equal(outcome.Digest, a.digest)
 	if len(author) > 0 {
 		own = bytes.Equal(author, a.name)
-	} else if len(shared.Digest) == 0 || len(a.digest) == 0 {
+	} else if len(outcome.Digest) == 0 || len(a.digest) == 0 {
 		return nil, errMayBeUsed
 	}
 	if !own {
 		return nil, nil
 	}
-	return shared, nil
+	return outcome, nil
 }
 
 // byAuthor searches all of an ID's anchors for an outcome that the asker has stored.
@@ -107,10 +112,22 @@ func (o outcomes) byAuthor(stem []byte) (*command.Outcome, error) {
 			return nil, err
 		}
 		for _, row := range page.Rows {
-			if author, err := o.authorAt(row.Key); err != nil {
+			if !bounds.Contains(row.Key) {
+				continue
+			}
+			author, err := o.authorAt(row.Key)
+			if err != nil {
 				return nil, err
-			} else if bytes.Equal(author, o.asker.name) && bounds.Contains(row.Key) {
-				return o.ofOwnID(&wire.TxnID{Anchor: row.Key})
+			}
+			if len(author) > 0 && !bytes.Equal(author, o.asker.name) {
+				continue
+			}
+			outcome, err := o.ofOwnID(&wire.TxnID{Anchor: row.Key})
+			if outcome != nil && err == nil {
+				outcome, err = o.asker.ifOwn(outcome, author)
+			}
+			if outcome != nil || err != nil {
+				return outcome, err
 			}
 		}
 		rest.Start = page.Resume
