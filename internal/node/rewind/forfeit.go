@@ -54,9 +54,11 @@ func (r *reverter) overruleJobs(ctx context.Context, code api.Code, did string) 
 		if o := outcomes[i]; o.Committed > r.record.To {
 			why := api.Errorf(code, "job %d had committed at %s, but a recovery %s all writes after %s",
 				o.Import, hlc.Format(o.Committed), did, hlc.Format(r.record.To))
-			err = r.Jobs.Overrule(ctx, job.Request{ID: o.Import, Kind: api.KindImport, Description: "an import or restore whose record was lost"}, why)
-			if err == nil && code == api.Code_ABORTED {
-				err = r.Imports.NoteUndone(ctx, o.Import)
+			if code == api.Code_ABORTED {
+				err = r.Imports.NoteUndone(ctx, o.Import) // First, so that whoever overrules the job later sees it.
+			}
+			if err == nil {
+				err = r.Jobs.Overrule(ctx, job.Request{ID: o.Import, Kind: api.KindImport, Description: "an import or restore whose record was lost"}, why)
 			}
 		}
 	}
