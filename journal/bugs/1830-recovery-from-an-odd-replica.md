@@ -15,3 +15,5 @@ The finding ends only after the store's change is durable, and a plan that follo
 **Cost.** One more choice in such a recovery. Dropping rules out `--whole`, like any range that starts empty, and is refused for the cluster's own keys.
 
 **Tests.** `TestOddRowsAreDroppedForARestore`, `TestOddRowsAreServedOnTheOperatorsWord`, `TestPlansWithoutOddRows`, `TestReplicaThatIsOddInAllItsKeysIsRemoved`.
+
+**Left.** The tester of this fix saw `status` still report the replica after `--odd-rows drop`. That has no test yet.
