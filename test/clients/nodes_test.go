@@ -93,20 +93,26 @@ func slowCommit(s *stage) {
 }
 
 // Bug 1769.
-func leaseMovesDuringASlowCommit(s *stage) {
+func leaseMovesDuringASlowCommit(s *stage) { s.moveLeaseDuring(true, s.commitSlowly) }
+
+// Bug 1820.
+func leaseMovesDuringASlowAnswer(s *stage) { s.moveLeaseDuring(false, s.slowRead()) }
+
+// moveLeaseDuring slows the requests or the answers, and moves the lease once a call has begun to cross the link.
+func (s *stage) moveLeaseDuring(requests bool, call func(passed *atomic.Int64)) {
 	move := func(node int) {
 		assert.Eventually(s, func() bool { return s.cluster.db.TransferLease(s.Context(), s.key("a"), node) == nil }, patient, 10*time.Millisecond)
 	}
 	move(1)
 	s.patience(slowPatience)
-	passed := s.net.throttle(true, slowRate)
+	passed := s.net.throttle(requests, slowRate)
 	var mover sync.WaitGroup
 	defer mover.Wait()
 	mover.Go(func() {
 		assert.Eventually(s, func() bool { return passed.Load() > 1<<20 }, patient, time.Millisecond)
 		move(2)
 	})
-	s.commitSlowly(passed)
+	call(passed)
 }
 
 func (s *stage) commitSlowly(passed *atomic.Int64) {
@@ -121,15 +127,22 @@ func (s *stage) commitSlowly(passed *atomic.Int64) {
 
 // Bug 1373.
 func slowAnswer(s *stage) {
+	read := s.slowRead()
+	s.patience(slowPatience)
+	read(s.net.throttle(false, slowRate))
+}
+
+// slowRead stores large rows, and returns the call that reads them.
+func (s *stage) slowRead() func(passed *atomic.Int64) {
 	wanted := []any{"-"}
 	for i := range slowRows {
 		s.store("a"+strconv.Itoa(i), bytes.Repeat([]byte{0xfe}, 1<<20))
 		wanted = append(wanted, s.key("a"+strconv.Itoa(i)))
 	}
-	s.patience(slowPatience)
-	passed := s.net.throttle(false, slowRate)
-	require.Len(s, s.ok("many", wanted...), slowRows)
-	s.requireOneCopy(passed)
+	return func(passed *atomic.Int64) {
+		require.Len(s, s.ok("many", wanted...), slowRows)
+		s.requireOneCopy(passed)
+	}
 }
 
 // Bug 1372: each waits far longer for its turn than a node may be silent. One that gave up its place would run again.

@@ -27,6 +27,7 @@ type session struct {
 	ripe     atomic.Bool   // the queue is to be sent
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
+	framed   atomic.Bool   // a whole batch has come since then
 	silent   atomic.Bool
 	ping     atomic.Bool
 	gap      atomic.Int64 // what the node last asked for
@@ -50,6 +51,8 @@ type session struct {
 	unused      int // ticks since the last call
 	quiet       int // ticks since a ping that is still unanswered
 	idle        int // ticks with nothing to wait for
+	// trickling counts the ticks in a row that have brought only a part of a batch. No request is overdue before the tick slowUntil.
+	trickling, slowUntil int
 	// lag is the round trip in whole ticks. A late ping raises it, and any quicker answer lowers it again.
 	lag int
 }
@@ -227,6 +230,7 @@ func (s *session) receive() error {
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
+		s.framed.Store(true)
 		s.heard.Store(true)
 		s.silent.Store(false)
 		s.polledAt.Store(int64(s.link.router.mono()))

@@ -110,6 +110,7 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	s.unused += passed
 	calls := s.sent.count() > 0 || len(s.watchers) > 0
 	s.ticks++
+	s.noteTrickle()
 	if s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}
