@@ -1,5 +1,3 @@
-//go:build !race
-
 // Package bubble runs tests on simulated time. Use it in place of synctest.Test, which can crash the race detector.
 package bubble
 
@@ -8,8 +6,15 @@ import (
 	"testing/synctest"
 )
 
-// Raced says whether the race detector is on, under which a test is many times slower.
-const Raced = false
-
-// Test is synctest.Test.
-func Test(t *testing.T, f func(*testing.T)) { synctest.Test(t, f) }
+// run is synctest.Test, but a test that has failed ends only when its goroutines are at rest.
+// Its clean-up wakes them, and one that reported an error after the end would panic, which loses the test's output.
+func run(t *testing.T, f func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() {
+			if t.Failed() {
+				synctest.Wait()
+			}
+		})
+		f(t)
+	})
+}

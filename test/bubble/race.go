@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"testing"
-	"testing/synctest"
 )
 
 var running struct {
@@ -35,5 +34,5 @@ func Test(t *testing.T, f func(*testing.T)) {
 			runtime.GOMAXPROCS(running.threads)
 		}
 	}()
-	synctest.Test(t, f)
+	run(t, f)
 }

@@ -48,8 +48,8 @@ func (b bug) writeOverlay(root, dir string) (string, error) {
 	return files.Write(dir)
 }
 
-// try runs the bug's test with the bug in place. It succeeds if a test fails, and returns what it printed.
-func (b bug) try() (output string, err error) {
+// try runs the bug's test with the bug in place. It succeeds if a test fails in each run, and returns what the last one printed.
+func (b bug) try(runs int) (output string, err error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
@@ -63,15 +63,24 @@ func (b bug) try() (output string, err error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "test", "-overlay", list, "-vet=off", "-count=1", "-failfast", "-run", b.test)
-	cmd.Args = append(cmd.Args, strings.Fields(b.pkg)...)
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
-	printed, err := cmd.CombinedOutput()
-	switch output = string(printed); {
-	case err == nil:
-		return output, errors.New("the test passed")
-	case !strings.Contains(output, "--- FAIL"):
-		return output, errors.New("no test failed, but the run did")
+	pkg, flags, _ := strings.Cut(b.pkg, " ")
+	program := filepath.Join(dir, "test")
+	build := exec.Command("go", "test", "-c", "-overlay", list, "-vet=off", "-o", program, pkg)
+	build.Dir = root
+	if printed, err := build.CombinedOutput(); err != nil {
+		return string(printed), errors.New("the tests do not compile")
+	}
+	for range runs {
+		cmd := exec.Command(program, append(strings.Fields(flags), "-test.timeout=10m", "-test.failfast", "-test.run", b.test)...)
+		cmd.Dir = filepath.Join(root, pkg)
+		cmd.Env = append(cmd.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
+		printed, err := cmd.CombinedOutput()
+		switch output = string(printed); {
+		case err == nil:
+			return output, errors.New("the test passed")
+		case !strings.Contains(output, "--- FAIL"):
+			return output, errors.New("no test failed, but the run did")
+		}
 	}
 	return output, nil
 }

@@ -4,7 +4,7 @@
 // and requires the named ones to fail. The tree is never changed, and the product has no switch for any
 // of the bugs.
 //
-//	go run ./test/planted [-only REGEXP] [-v]
+//	go run ./test/planted [-only REGEXP] [-runs N] [-v]
 package main
 
 import (
@@ -21,6 +21,7 @@ import (
 
 func main() {
 	only := flag.String("only", "", "plant only the bugs whose rule or name matches this expression")
+	runs := flag.Int("runs", 1, "require this many catches of each bug, to find a test that catches it only by luck")
 	verbose := flag.Bool("v", false, "show how each test failed")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
@@ -36,7 +37,7 @@ func main() {
 			continue
 		}
 		group.Go(func() error {
-			output, err := b.try()
+			output, err := b.try(max(*runs, 1))
 			if err != nil {
 				missed.Add(1)
 				fmt.Printf("MISSED  %s: %v\n%s", b, err, output)

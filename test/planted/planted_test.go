@@ -22,7 +22,7 @@ func TestFailuresThatBiteAtScaleAreCaught(t *testing.T) {
 	short.Skip(t)
 	for _, b := range []bug{successorWritesBeneathRead, restoreIgnoresStatuses, restoreIgnoresIntroductions, rowLostBesideTombstones} {
 		t.Run(b.name, func(t *testing.T) {
-			output, err := b.try()
+			output, err := b.try(1)
 			require.NoError(t, err, output)
 		})
 	}
