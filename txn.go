@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
@@ -76,11 +75,7 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
-	req := (*api.TxnRequest)(t)
-	if err := db.kv.UnlessRepeat(ctx, req.GetId(), feed.CheckGiven(ctx, db.kv, req.GetReadTimestamp(), nil)); err != nil {
-		return Result{}, err
-	}
-	resp, err := db.kv.Exec(ctx, req)
+	resp, err := db.kv.Exec(ctx, (*api.TxnRequest)(t))
 	if err != nil {
 		return Result{}, err
 	}

@@ -139,7 +139,9 @@ type IdleResponse struct {
 	// The run of the store that says whether it lacks a position.
 	Incarnation uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to running_at.
-	Was           Uptime_State `protobuf:"varint,10,opt,name=was,proto3,enum=waybill.wire.Uptime_State" json:"was,omitempty"`
+	Was Uptime_State `protobuf:"varint,10,opt,name=was,proto3,enum=waybill.wire.Uptime_State" json:"was,omitempty"`
+	// The period around running_at for all of which that is the answer.
+	During        *Uptime `protobuf:"bytes,11,opt,name=during,proto3" json:"during,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,66 @@ func (x *IdleResponse) GetWas() Uptime_State {
 	return Uptime_UP
 }
 
+func (x *IdleResponse) GetDuring() *Uptime {
+	if x != nil {
+		return x.During
+	}
+	return nil
+}
+
+// RecordedOutages is a row of the cluster's own tables: periods in which no store was running, as far as the disks know.
+type RecordedOutages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Periods       []*Uptime              `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedOutages) Reset() {
+	*x = RecordedOutages{}
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedOutages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedOutages) ProtoMessage() {}
+
+func (x *RecordedOutages) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedOutages.ProtoReflect.Descriptor instead.
+func (*RecordedOutages) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordedOutages) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordedOutages) GetPeriods() []*Uptime {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
 // RecordedLineage is a row of the cluster's own tables: a store's runs, up to the last that a range admitted.
 type RecordedLineage struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
@@ -242,7 +304,7 @@ type RecordedLineage struct {
 
 func (x *RecordedLineage) Reset() {
 	*x = RecordedLineage{}
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +316,7 @@ func (x *RecordedLineage) String() string {
 func (*RecordedLineage) ProtoMessage() {}
 
 func (x *RecordedLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[2]
+	mi := &file_api_wire_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +329,7 @@ func (x *RecordedLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedLineage.ProtoReflect.Descriptor instead.
 func (*RecordedLineage) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordedLineage) GetVersion() uint32 {
@@ -307,7 +369,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +381,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[3]
+	mi := &file_api_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +394,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reached) GetStore() uint32 {
@@ -397,7 +459,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +471,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[4]
+	mi := &file_api_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +484,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetCluster() uint64 {
@@ -518,7 +580,7 @@ type PositionRecordsRequest struct {
 
 func (x *PositionRecordsRequest) Reset() {
 	*x = PositionRecordsRequest{}
-	mi := &file_api_wire_feed_proto_msgTypes[5]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *PositionRecordsRequest) String() string {
 func (*PositionRecordsRequest) ProtoMessage() {}
 
 func (x *PositionRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[5]
+	mi := &file_api_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *PositionRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRecordsRequest.ProtoReflect.Descriptor instead.
 func (*PositionRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 // PositionRecordsResponse tells such a feed that its position needs no record.
@@ -556,7 +618,7 @@ type PositionRecordsResponse struct {
 
 func (x *PositionRecordsResponse) Reset() {
 	*x = PositionRecordsResponse{}
-	mi := &file_api_wire_feed_proto_msgTypes[6]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +630,7 @@ func (x *PositionRecordsResponse) String() string {
 func (*PositionRecordsResponse) ProtoMessage() {}
 
 func (x *PositionRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[6]
+	mi := &file_api_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +643,7 @@ func (x *PositionRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRecordsResponse.ProtoReflect.Descriptor instead.
 func (*PositionRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PositionRecordsResponse) GetExpired() bool {
@@ -602,7 +664,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[7]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +676,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[7]
+	mi := &file_api_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +719,7 @@ type RecordedLineage_Peer struct {
 
 func (x *RecordedLineage_Peer) Reset() {
 	*x = RecordedLineage_Peer{}
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +731,7 @@ func (x *RecordedLineage_Peer) String() string {
 func (*RecordedLineage_Peer) ProtoMessage() {}
 
 func (x *RecordedLineage_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +744,7 @@ func (x *RecordedLineage_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedLineage_Peer.ProtoReflect.Descriptor instead.
 func (*RecordedLineage_Peer) Descriptor() ([]byte, []int) {
-	return file_api_wire_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *RecordedLineage_Peer) GetStore() uint32 {
@@ -721,7 +783,7 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmed\x12\x1d\n" +
 	"\n" +
 	"running_at\x18\n" +
-	" \x01(\x06R\trunningAtJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x85\x03\n" +
+	" \x01(\x06R\trunningAtJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xb3\x03\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12\x14\n" +
 	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
@@ -733,10 +795,14 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x06healed\x18\b \x03(\rR\x06healed\x12 \n" +
 	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12,\n" +
 	"\x03was\x18\n" +
-	" \x01(\x0e2\x1a.waybill.wire.Uptime.StateR\x03was\x1a*\n" +
+	" \x01(\x0e2\x1a.waybill.wire.Uptime.StateR\x03was\x12,\n" +
+	"\x06during\x18\v \x01(\v2\x14.waybill.wire.UptimeR\x06during\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xed\x01\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"[\n" +
+	"\x0fRecordedOutages\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
+	"\aperiods\x18\x02 \x03(\v2\x14.waybill.wire.UptimeR\aperiods\"\xed\x01\n" +
 	"\x0fRecordedLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
 	"\x04runs\x18\x02 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x128\n" +
@@ -783,36 +849,40 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 	return file_api_wire_feed_proto_rawDescData
 }
 
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_feed_proto_goTypes = []any{
 	(*IdleRequest)(nil),             // 0: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),            // 1: waybill.wire.IdleResponse
-	(*RecordedLineage)(nil),         // 2: waybill.wire.RecordedLineage
-	(*Reached)(nil),                 // 3: waybill.wire.Reached
-	(*Cursor)(nil),                  // 4: waybill.wire.Cursor
-	(*PositionRecordsRequest)(nil),  // 5: waybill.wire.PositionRecordsRequest
-	(*PositionRecordsResponse)(nil), // 6: waybill.wire.PositionRecordsResponse
-	(*IdleResponse_Step)(nil),       // 7: waybill.wire.IdleResponse.Step
-	(*RecordedLineage_Peer)(nil),    // 8: waybill.wire.RecordedLineage.Peer
-	(Uptime_State)(0),               // 9: waybill.wire.Uptime.State
-	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
+	(*RecordedOutages)(nil),         // 2: waybill.wire.RecordedOutages
+	(*RecordedLineage)(nil),         // 3: waybill.wire.RecordedLineage
+	(*Reached)(nil),                 // 4: waybill.wire.Reached
+	(*Cursor)(nil),                  // 5: waybill.wire.Cursor
+	(*PositionRecordsRequest)(nil),  // 6: waybill.wire.PositionRecordsRequest
+	(*PositionRecordsResponse)(nil), // 7: waybill.wire.PositionRecordsResponse
+	(*IdleResponse_Step)(nil),       // 8: waybill.wire.IdleResponse.Step
+	(*RecordedLineage_Peer)(nil),    // 9: waybill.wire.RecordedLineage.Peer
+	(Uptime_State)(0),               // 10: waybill.wire.Uptime.State
+	(*Uptime)(nil),                  // 11: waybill.wire.Uptime
+	(*LogPosition)(nil),             // 12: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
-	3,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
-	5,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
-	3,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
-	7,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
-	6,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
-	9,  // 5: waybill.wire.IdleResponse.was:type_name -> waybill.wire.Uptime.State
-	10, // 6: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	8,  // 7: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
-	0,  // 8: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1,  // 9: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
+	6,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
+	4,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
+	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	7,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
+	10, // 5: waybill.wire.IdleResponse.was:type_name -> waybill.wire.Uptime.State
+	11, // 6: waybill.wire.IdleResponse.during:type_name -> waybill.wire.Uptime
+	11, // 7: waybill.wire.RecordedOutages.periods:type_name -> waybill.wire.Uptime
+	12, // 8: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	9,  // 9: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	0,  // 10: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	1,  // 11: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -827,7 +897,7 @@ func file_api_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -681,8 +681,10 @@ type Gossip struct {
 	// The store whose table it is.
 	From uint32 `protobuf:"varint,7,opt,name=from,proto3" json:"from,omitempty"`
 	// In order, the stores that recoveries have given up. So are their nodes' earlier lives.
-	GivenUp       []uint32     `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Jumps         []*ClockJump `protobuf:"bytes,9,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	GivenUp []uint32     `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Jumps   []*ClockJump `protobuf:"bytes,9,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	// For how many milliseconds some node has always been running, as far as the sender knows. It is never saved.
+	RunningMs     uint64 `protobuf:"varint,20,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *Gossip) GetJumps() []*ClockJump {
 		return x.Jumps
 	}
 	return nil
+}
+
+func (x *Gossip) GetRunningMs() uint64 {
+	if x != nil {
+		return x.RunningMs
+	}
+	return 0
 }
 
 // ClockJump is a period that most clocks passed over while the nodes ran.
@@ -1469,7 +1478,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\x9a\x02\n" +
+	"\bDRAINING\x10\x01\"\xb9\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
@@ -1478,7 +1487,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\x12\x12\n" +
 	"\x04from\x18\a \x01(\rR\x04from\x12\x19\n" +
 	"\bgiven_up\x18\b \x03(\rR\agivenUp\x12-\n" +
-	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumpsJ\x04\b\x03\x10\x04\"/\n" +
+	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12\x1d\n" +
+	"\n" +
+	"running_ms\x18\x14 \x01(\x04R\trunningMsJ\x04\b\x03\x10\x04\"/\n" +
 	"\tClockJump\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\"\xb9\x01\n" +

@@ -395,6 +395,8 @@ type Request struct {
 	FreshRange bool `protobuf:"varint,40,opt,name=fresh_range,json=freshRange,proto3" json:"fresh_range,omitempty"`
 	// The read follows an earlier one of the same transaction or scan, so it goes before new work.
 	Begun bool `protobuf:"varint,41,opt,name=begun,proto3" json:"begun,omitempty"`
+	// With a Get or Scan: its timestamp is that of a transaction's earlier reads. A node before protocol 6 ignores it.
+	InTxn bool `protobuf:"varint,46,opt,name=in_txn,json=inTxn,proto3" json:"in_txn,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -498,6 +500,13 @@ func (x *Request) GetFreshRange() bool {
 func (x *Request) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *Request) GetInTxn() bool {
+	if x != nil {
+		return x.InTxn
 	}
 	return false
 }
@@ -3842,7 +3851,8 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\xef\t\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x86\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -3852,7 +3862,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vfresh_range\x18( \x01(\bR\n" +
 	"freshRange\x12\x14\n" +
-	"\x05begun\x18) \x01(\bR\x05begun\x12#\n" +
+	"\x05begun\x18) \x01(\bR\x05begun\x12\x15\n" +
+	"\x06in_txn\x18. \x01(\bR\x05inTxn\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +

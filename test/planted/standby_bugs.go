@@ -140,12 +140,12 @@ var standbyBugs = []bug{
 	},
 	{
 		"X1", "a recovered range trusts a read from before its recovery",
-		[]edit{{"internal/ranges/holder/track.go", "from < to && state.Refuses(command.WriteOn, from, s.Span()) != command.Own", "false"}},
+		[]edit{{"internal/ranges/holder/evaluate.go", "return e.unfit", "return nil"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
 	},
 	{
 		"I12", "an import takes keys for unchanged whose writes were lost",
-		[]edit{{"internal/ranges/holder/unchanged.go", "imp.UnchangedSince, r.span); err != nil", "imp.UnchangedSince, r.span); false"}},
+		[]edit{{"internal/ranges/holder/eras.go", "return imp.UnchangedSince", "return 0"}},
 		"./internal/node/rescue", "TestRecoveredRangeTrustsNoEarlierRead",
 	},
 }

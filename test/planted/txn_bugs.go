@@ -5,7 +5,7 @@ var scanPassesBelowAPart = []edit{{"internal/ranges/holder/track.go", "c.Request
 var txnBugs = []bug{
 	{
 		"X1", "a commit does not validate its reads",
-		[]edit{{"internal/ranges/holder/evaluate.go", "t.ReadTimestamp < e.written ||", "t.ReadTimestamp == 0 ||"}},
+		[]edit{{"internal/ranges/holder/evaluate.go", "t.ReadTimestamp < e.written {", "t.ReadTimestamp == 0 {"}},
 		storeTests, "TestChangedReadsConflict",
 	},
 	{

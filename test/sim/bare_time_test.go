@@ -47,6 +47,22 @@ func TestBareTimeFromWhenOneNodeWasDownResumes(t *testing.T) {
 	})
 }
 
+func TestBareTimeFromLostHistoryIsRefusedOnceTheDisksThatWentBackAreGone(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		kept := unround(s.written("kept"))
+		putBack := s.copyRunning(1, 2, 3)
+		time.Sleep(5 * time.Second)
+		lost := unround(s.written("lost"))
+		time.Sleep(time.Second)
+		putBack()
+		s.replaceDisks(1, 2, 3)
+		_, err := s.resume(waybill.Span{}, lost)
+		require.ErrorIs(t, err, waybill.ErrNotCovered)
+		require.ErrorIs(t, s.importKey("lost", waybill.ImportOptions{UnchangedSince: lost}), waybill.ErrNotCovered)
+		s.requireResumed(kept)
+	})
+}
+
 func TestBareTimeFromMomentsAfterACopyOfRunningDisksIsRefused(t *testing.T) {
 	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
 		return

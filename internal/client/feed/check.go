@@ -47,13 +47,6 @@ func (v verdict) String() string {
 
 // check fails if the cluster has lost what the feed has given, before it last resumed too (F5). It asks only if that is due.
 func (f *reader) check(ctx context.Context) error {
-	// This comes after the first export, whose proof shows any later loss.
-	if !f.startChecked {
-		if err := f.checkBareStart(ctx); err != nil {
-			return err
-		}
-		f.startChecked = true
-	}
 	if !f.logs.due() {
 		return nil
 	}

@@ -134,9 +134,6 @@ type reader struct {
 	// light says that the last period that the feed read for itself took few requests, and had few versions.
 	light bool
 
-	// startChecked says that checkBareStart has passed.
-	startChecked bool
-
 	logs logs
 	idle *idleWatch
 	// round picks the node that askAny uses, and failures counts its calls since the last that succeeded.

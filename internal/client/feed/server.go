@@ -26,8 +26,8 @@ type Server struct {
 	Incarnation func() uint64
 	Admitted    func() bool
 	Lacks       func([]*wire.LogPosition) bool
-	// StateAt says whether the store was running at a time.
-	StateAt func(hlc.Timestamp) wire.Uptime_State
+	// StateAt says whether the store was running at a time, and for how long around it.
+	StateAt func(hlc.Timestamp) (wire.Uptime_State, *wire.Uptime)
 	// Recorded answers for other stores, from the cluster's own tables.
 	Recorded func(context.Context, []*wire.Reached) (lacked, healed []wire.StoreID, _ error)
 }
@@ -84,7 +84,7 @@ func (s *Server) answerCheck(ctx context.Context, req *wire.IdleRequest) (resp *
 	case len(req.Unconfirmed) > 0:
 		resp.Lacked, resp.Healed, err = s.Recorded(ctx, req.Unconfirmed)
 	case req.RunningAt != 0:
-		resp.Was = s.StateAt(req.RunningAt)
+		resp.Was, resp.During = s.StateAt(req.RunningAt)
 	case req.PositionRecords != nil:
 		resp.PositionRecords = &wire.PositionRecordsResponse{Expired: true}
 	}

@@ -3,7 +3,6 @@ package kv
 import (
 	"context"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
@@ -43,20 +42,4 @@ func (db *DB) outlinedRows(ctx context.Context, c *wire.Commit, named [][]byte) 
 		outline.Rows[place] = present[i]
 	}
 	return outline.Rows
-}
-
-// UnlessRepeat returns a refusal of a transaction's reads, unless its own ID has an outcome, which does not depend on them.
-func (db *DB) UnlessRepeat(ctx context.Context, id string, refusal error) error {
-	if id == "" || !api.HasCode(refusal, api.Code_NOT_COVERED) {
-		return refusal
-	}
-	switch status, err := db.Status(ctx, id); {
-	case err != nil:
-		return err
-	case status.State == api.TxnStatusResponse_NOT_COMMITTED:
-		return refusal
-	case status.State == api.TxnStatusResponse_UNKNOWN:
-		return api.Errorf(api.Code_TOO_OLD, "the transaction may have committed before, and cannot now: %v", refusal)
-	}
-	return nil
 }

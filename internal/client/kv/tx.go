@@ -184,7 +184,9 @@ func (tx *Tx) uncertainUntil(read *wire.Span, lock bool) hlc.Timestamp {
 }
 
 func (tx *Tx) getRequest(key []byte, at, uncertainUntil hlc.Timestamp, lock bool) *wire.Request {
-	return tx.own(getRequest(key, at, uncertainUntil), lock)
+	req := getRequest(key, at, uncertainUntil)
+	req.InTxn = at != 0
+	return tx.own(req, lock)
 }
 
 // begun reports whether this run or an earlier one has read, after which overload fails it no more (P10).

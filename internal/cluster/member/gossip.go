@@ -91,14 +91,14 @@ func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, e
 	if news.Cluster != t.cluster {
 		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
 	}
-	t.Merge(news)
+	t.hear(news)
 	g.cfg.Exchanged()
 	// A node whose disk has failed must still be heard, and keepSaved reports that.
 	_ = g.saveRevocations()
 	if news.Session != t.session {
-		return t.Since(0), nil
+		return t.tell(0), nil
 	}
-	return t.Since(news.Sequence), nil
+	return t.tell(news.Sequence), nil
 }
 
 // keepPartner talks to one member after another, live ones for choice.
@@ -199,7 +199,7 @@ type partner struct {
 func (p *partner) exchange(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	news := p.table.Since(p.given)
+	news := p.table.tell(p.given)
 	given := news.Sequence
 	news.Session, news.Sequence = p.session, p.received
 	reply, err := p.client.Exchange(ctx, news)
@@ -210,7 +210,7 @@ func (p *partner) exchange(ctx context.Context) error {
 		given = 0 // The partner restarted, and may have forgotten.
 	}
 	p.session, p.given, p.received = reply.Session, given, reply.Sequence
-	p.table.Merge(reply)
+	p.table.hear(reply)
 	return nil
 }
 

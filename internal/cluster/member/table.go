@@ -47,6 +47,7 @@ type Table struct {
 	rival      chan wire.StoreID
 	// putBacks counts the times that a record's WentBack has risen.
 	putBacks atomic.Uint64
+	running  running
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
@@ -80,6 +81,7 @@ func NewTable(cluster uint64, self *wire.Member) *Table {
 		nodes:      map[uint32]*entry{},
 		changed:    make(chan struct{}),
 	}
+	t.running.began = time.Now()
 	t.put(self, 0)
 	return t
 }

@@ -7,13 +7,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 )
 
-// checkReadIn refuses a time that may have been read in another cluster with the same rows, or in lost history (S11).
+// checkReadIn refuses a time that may have been read in another cluster with the same rows (S11).
 func (s *Service) checkReadIn(ctx context.Context, spec *api.ImportSpec) error {
-	if s.cfg.CheckGiven != nil {
-		if err := s.cfg.CheckGiven(ctx, spec.UnchangedSince); err != nil {
-			return err
-		}
-	}
 	if spec.ReadIn != "" {
 		return clusterid.Check(spec.ReadIn, s.cfg.Cluster)
 	}

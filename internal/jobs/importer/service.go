@@ -69,8 +69,6 @@ type Config struct {
 	// Cluster is the cluster's ID. OwnFrom, if it is set, returns where a promoted standby's own times begin, and otherwise zero.
 	Cluster uint64
 	OwnFrom func(context.Context) (uint64, error)
-	// CheckGiven, if it is set, fails with NOT_COVERED for a timestamp at which no node was running.
-	CheckGiven func(context.Context, uint64) error
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }

@@ -74,9 +74,6 @@ func TestOldPrimaryTakesNoWritesAfterAPromotion(t *testing.T) {
 }
 
 func TestOpenTransactionCommitsOnNoReadThatWasPutBack(t *testing.T) {
-	if known.Issue(t, "A transaction that stays open while all disks are put back can commit on lost reads", `the commit rests on a lost read`) {
-		return
-	}
 	c := seeded(t, 1)
 	saved := c.copyDisks(0)
 	c.write(state{"stock": "100"})

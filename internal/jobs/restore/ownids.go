@@ -77,7 +77,7 @@ func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
-	if r.CheckGiven(ctx, plan.AsOf|1) != nil { // A time that somebody chose counts too.
+	if down, _ := r.InOutage(ctx, plan.AsOf); down { // If the nodes cannot tell, the link's record does.
 		return true, ctx.Err()
 	}
 	if restarted, err := r.Protocol.StartedAfter(ctx, plan.AsOf); !restarted {

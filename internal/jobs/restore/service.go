@@ -46,14 +46,14 @@ type Limits struct {
 
 // Config is what a Service needs.
 type Config struct {
-	// CheckGiven fails with NOT_COVERED for a timestamp at which no node was running.
-	CheckGiven func(context.Context, uint64) error
-	DB         *kv.DB
-	Jobs       *job.Manager
-	Protocol   *ingest.Protocol
-	Blobs      blob.Opener
-	Limits     Limits
-	Spool      *spool.Spool
+	// InOutage reports whether no node was running at a time.
+	InOutage func(context.Context, uint64) (bool, error)
+	DB       *kv.DB
+	Jobs     *job.Manager
+	Protocol *ingest.Protocol
+	Blobs    blob.Opener
+	Limits   Limits
+	Spool    *spool.Spool
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
 	// ReadPolicy and EditPolicy reach the cluster's policy, which names its standby.

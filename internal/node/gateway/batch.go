@@ -39,8 +39,6 @@ type Local struct {
 	Sampler   Sampler
 	// HadPrimary reports whether the cluster is a standby, or a promoted one.
 	HadPrimary func() bool
-	// CheckGiven, if it is set, fails with NOT_COVERED for a timestamp at which no node was running.
-	CheckGiven func(context.Context, uint64) error
 }
 
 type batchService struct {

@@ -14,16 +14,13 @@ import (
 var errUnnamedCluster = api.Errorf(api.Code_REFUSED, "this cluster has been a standby, and cannot tell its own read timestamps from its primary's: "+
 	"with a read_timestamp, send the header or metadata %s that came with the reads", clusterid.Header)
 
-// checkReadsOwn refuses reads that may have been made in another cluster with the same rows, or in lost history (S11).
+// checkReadsOwn refuses reads that may have been made in another cluster with the same rows (S11).
 // The node has refused any call that names another cluster.
-func (s *service) checkReadsOwn(ctx context.Context, id string, readTimestamp uint64) error {
+func (s *service) checkReadsOwn(ctx context.Context, readTimestamp uint64) error {
 	if readTimestamp != 0 && s.hadPrimary != nil && s.hadPrimary() && strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") == "" {
 		return errUnnamedCluster
 	}
-	if s.checkGiven == nil {
-		return nil
-	}
-	return s.db.UnlessRepeat(ctx, id, s.checkGiven(ctx, readTimestamp))
+	return nil
 }
 
 // withCluster returns a request's context, with the cluster that it names where a gRPC call has that.

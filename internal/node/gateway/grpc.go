@@ -31,10 +31,9 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// sampler, hadPrimary and checkGiven may be nil.
+	// sampler and hadPrimary may be nil.
 	sampler    Sampler
 	hadPrimary func() bool
-	checkGiven func(context.Context, uint64) error
 
 	// These are for cutOff.
 	counting           rate.Sometimes
@@ -45,7 +44,7 @@ type service struct {
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, checkGiven: local.CheckGiven, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.
@@ -132,7 +131,7 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	if err := h.checkReadsOwn(ctx, req.Id, req.ReadTimestamp); err != nil {
+	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
 		return nil, err
 	}
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
@@ -145,7 +144,7 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	if err := h.checkReadsOwn(ctx, "", req.ReadTimestamp); err != nil {
+	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
 		return nil, err
 	}
 	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {

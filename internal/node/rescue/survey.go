@@ -115,7 +115,7 @@ func (r *Replica) Range() *wire.Descriptor { return r.Descriptors[len(r.Descript
 
 // canRead reports whether the replica has the state of some keys at a time.
 func (r *Replica) canRead(at hlc.Timestamp, of span.Span) bool {
-	return r.Oldest <= at && (&command.State{Standby: r.Eras}).Refuses(command.ReadAt, at, of) == command.Own
+	return r.Oldest <= at && r.Eras.Eras().Refusing(command.ReadAt, at, of).Cause == command.Own
 }
 
 // Take surveys the store in a stopped node's directory, and changes none of its data.

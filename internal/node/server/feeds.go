@@ -13,7 +13,7 @@ import (
 func (inc *incarnation) serveFeeds(storeDir string) {
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Incarnation: inc.liveness.Incarnation, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks,
-		Recorded: inc.lineages().Judge, StateAt: inc.stateAt,
+		Recorded: inc.lineages().Judge, StateAt: inc.liveness.StateAt,
 	})
 	inc.background(inc.lineages().Record, func(ctx context.Context) { inc.dropFeedRecords(ctx, storeDir) })
 }
@@ -32,27 +32,4 @@ func (inc *incarnation) dropFeedRecords(ctx context.Context, storeDir string) {
 	for _, table := range []string{"receipts", "receipts_swept", "outages"} {
 		inc.clearRows(ctx, keys.Table(table))
 	}
-}
-
-// stateAt says whether the store was running at a time. That does not matter for the times that a standby has from its primary.
-func (inc *incarnation) stateAt(at uint64) wire.Uptime_State {
-	if inc.mayBeStandby() || at <= inc.members.Policy().GetStandby().GetPromoted() {
-		return wire.Uptime_UP
-	}
-	return inc.liveness.StateAt(at)
-}
-
-// checkGiven is feed.CheckGiven, but asks no other node if this one was running at the time.
-func (inc *incarnation) checkGiven(ctx context.Context, at uint64) error {
-	if at == 0 || inc.stateAt(at) == wire.Uptime_UP {
-		return nil
-	}
-	// Those are the next lives of the nodes that a recovery has given up. Awaiting them would outlast a caller's try.
-	var unborn []wire.StoreID
-	for _, m := range inc.members.Members() {
-		if wire.LifeOf(m.Store) > 0 && len(m.Runs) == 0 && !inc.members.Live(m.Store) {
-			unborn = append(unborn, m.Store)
-		}
-	}
-	return feed.CheckGiven(ctx, inc.db, at, unborn)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/outage"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
@@ -48,6 +49,7 @@ type incarnation struct {
 	network   *transport.Transport
 	storage   storage
 	members   *member.Table
+	outages   *outage.Book
 	liveness  *liveness.Table
 	store     *store.Store
 	db        *kv.DB
@@ -173,12 +175,13 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
+	inc.outages = outage.NewBook(inc.members, inc.liveness)
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  inc.refusesWrites,
 		TakeRoom:  inc.takeRoom,
-		LostUntil: inc.members.LostUntil, Directory: router.Cached, Generation: router.CachedGeneration,
+		LostUntil: inc.members.LostUntil, Past: past{inc.outages, inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})

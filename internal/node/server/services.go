@@ -22,8 +22,9 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary, CheckGiven: inc.checkGiven}
+	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
+	inc.background(func(ctx context.Context) { inc.outages.Run(ctx, inc.db) })
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, local))
 
@@ -39,7 +40,7 @@ func (inc *incarnation) startServices(n *Node) {
 	}
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.mayBeStandby,
-		Cluster: inc.identity.Cluster, OwnFrom: inc.ownFrom, CheckGiven: inc.checkGiven,
+		Cluster: inc.identity.Cluster, OwnFrom: inc.ownFrom,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
@@ -60,8 +61,8 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
 	restores := restore.New(restore.Config{
-		CheckGiven: inc.checkGiven,
-		DB:         inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
+		InOutage: inc.inOutage,
+		DB:       inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion

@@ -3,7 +3,6 @@ package command
 import (
 	"slices"
 
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -11,13 +10,23 @@ import (
 
 // A timestamp does not say in which history it was read. This file alone decides what a range may make of one (S11).
 
-// Era says how a time relates to the history that a range has now.
-type Era int
+// Eras is a range's record of the times that it cannot take for those of its own history. They may overlap.
+type Eras []Era
 
-// The eras of a range.
+// Era is the times in [From, Until), for some keys.
+type Era struct {
+	Cause       Cause
+	From, Until hlc.Timestamp
+	Keys        span.Set
+}
+
+// Cause says how an era relates to the history that a range has now.
+type Cause int
+
+// The causes of eras.
 const (
 	// Own is the range's present history.
-	Own Era = iota
+	Own Cause = iota
 	// BeforeLoss lies before a recovery, or before disks were put back. A reader may have seen writes that are lost (F2).
 	BeforeLoss
 	// BeforeFoundLoss lies before a backup found that all disks had been put back. Only a cursor can say whether that matters (F5).
@@ -30,6 +39,10 @@ const (
 	Unmirrored
 	// BeforeWidening lies before a standby's backup last got more keys, for all that it got late. Those came without their past.
 	BeforeWidening
+	// BeforeRestart lies before the last moment at which no node was running. All disks may have been put back then.
+	BeforeRestart
+	// InOutage is a time at which no node was running, as far as the disks know. If the cluster gave it, they were put back.
+	InOutage
 )
 
 // Use is what a request does with a time.
@@ -39,6 +52,10 @@ type Use int
 const (
 	// ReadAt asks for the state at the time.
 	ReadAt Use = iota
+	// ScanOn asks for more of a scan that began at the present.
+	ScanOn
+	// ReadOn asks for a state that agrees with what a transaction has read.
+	ReadOn
 	// FollowTo ends a feed's period there, or is a standby's look at its own rows.
 	FollowTo
 	// CutAt cuts a feed's period in two there.
@@ -47,55 +64,70 @@ const (
 	FollowFrom
 	// FollowBare is FollowFrom for a time that came with no cursor.
 	FollowBare
-	// WriteOn bases a write on what a reader saw then.
+	// WriteOn bases a transaction on what it has read. It can run again, so a doubt is enough to refuse it.
 	WriteOn
+	// ImportOn bases an import on what a reader saw then.
+	ImportOn
 )
 
 // refused lists the eras in which a time is not good for each use.
-var refused = [...][]Era{
+var refused = [...][]Cause{
 	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ScanOn:     {InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ReadOn:     {BeforeLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	FollowTo:   {WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, BeforeWidening},
-	WriteOn:    {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored},
+	FollowBare: {BeforeLoss, BeforeFoundLoss, InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	WriteOn:    {BeforeLoss, BeforeFoundLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, Unmirrored},
+	ImportOn:   {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, InOutage},
 }
 
-// Refuses returns the era that makes a time unfit for a use with some keys, or Own if it is fit.
-func (s *State) Refuses(use Use, ts hlc.Timestamp, of span.Span) Era {
-	if s.Standby == nil && ts >= max(s.LostUntil, s.LossFound) {
-		return Own
-	}
-	for _, era := range refused[use] {
-		if s.isIn(era, ts, of) {
+// Minds reports whether the eras of a cause are unfit for the use.
+func (u Use) Minds(cause Cause) bool { return slices.Contains(refused[u], cause) }
+
+// Refusing returns the first era that makes a time unfit for a use with some keys. Its cause is Own if there is none.
+func (eras Eras) Refusing(use Use, ts hlc.Timestamp, of span.Span) Era {
+	for _, era := range eras {
+		if era.From <= ts && ts < era.Until && use.Minds(era.Cause) && slices.ContainsFunc(era.Keys, of.Overlaps) {
 			return era
 		}
 	}
-	return Own
+	return Era{}
 }
 
-func (s *State) isIn(era Era, ts hlc.Timestamp, of span.Span) bool {
-	switch standby := s.Standby; {
-	case era == BeforeLoss:
-		return ts < s.Recovered()
-	case era == BeforeFoundLoss:
-		return ts < s.LossFound && s.LossFound >= s.Deepest()
-	case standby == nil:
-		return false
-	case era == WhileEmpty:
-		early := standby.CompletedEarly
-		return len(early) > 0 && early[0] < ts && ts <= min(standby.EmptyUntil, standby.Complete) && !slices.Contains(early, ts)
-	case era == LeftWithPrimary:
-		return standby.Complete < ts && ts < standby.OwnFrom
-	case era == BeforeWidening:
-		return ts < standby.MirroredFrom && slices.ContainsFunc(standby.Widened, func(late *wire.Span) bool {
-			return late.Span().Overlaps(of) || late.Span().Contains(of.Start) // A read of one key has no end.
-		})
-	default:
-		users := of.Intersect(keys.Users)
-		return ts < standby.OwnFrom && len(standby.Mirrored) > 0 && !users.Empty() &&
-			(ts < standby.MirroredFrom || len(span.NewSet(setOf(standby.Mirrored)...).Gaps(users)) > 0)
+func (eras *Eras) add(cause Cause, from, until hlc.Timestamp, of ...span.Span) {
+	if from < until && len(of) > 0 {
+		*eras = append(*eras, Era{cause, from, until, of})
 	}
+}
+
+// Eras returns the range's record. It is stored in several fields of the state, which releases have added one by one.
+func (s *State) Eras() (eras Eras) {
+	eras.add(BeforeLoss, 0, s.Recovered(), keys.All)
+	if s.LossFound >= s.Deepest() {
+		eras.add(BeforeFoundLoss, 0, s.LossFound, keys.All)
+	}
+	return append(eras, s.Standby.Eras()...)
+}
+
+// Eras returns those that a range has for having been a standby's. The standby may be nil.
+func (s *Standby) Eras() (eras Eras) {
+	if s == nil {
+		return nil
+	}
+	emptyUntil := min(s.EmptyUntil, s.Complete) + 1
+	for _, shown := range slices.Backward(s.CompletedEarly) {
+		eras.add(WhileEmpty, shown+1, emptyUntil, keys.All)
+		emptyUntil = min(emptyUntil, shown)
+	}
+	eras.add(LeftWithPrimary, s.Complete+1, s.OwnFrom, keys.All)
+	eras.add(BeforeWidening, 0, s.MirroredFrom, setOf(s.Widened)...)
+	if len(s.Mirrored) > 0 {
+		eras.add(Unmirrored, 0, min(s.MirroredFrom, s.OwnFrom), keys.Users)
+		eras.add(Unmirrored, 0, s.OwnFrom, span.NewSet(setOf(s.Mirrored)...).Gaps(keys.Users)...)
+	}
+	return eras
 }
 
 // absorbEras makes a range that takes over its neighbour refuse all that the neighbour did. The two agree on their standby.

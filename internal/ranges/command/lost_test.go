@@ -25,5 +25,5 @@ func TestRestoreLeavesOutcomesUnknownButIsNoLoss(t *testing.T) {
 	merged := left.Absorb(right)
 	require.EqualValues(t, 50, merged.OutcomesFrom())
 	require.Zero(t, merged.Recovered())
-	require.Equal(t, Own, merged.Refuses(WriteOn, 40, merged.Range.Span()))
+	require.Equal(t, Own, merged.Eras().Refusing(WriteOn, 40, merged.Range.Span()).Cause)
 }

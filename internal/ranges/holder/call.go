@@ -39,6 +39,8 @@ type Call struct {
 	overtaker *txn.Intent
 	// arrival is the range's high-water mark when a current read first got this far.
 	arrival hlc.Timestamp
+	// unfit says why a time that the request names was refused at its last admission.
+	unfit error
 	// timestamp is the one that a current read has settled on.
 	timestamp hlc.Timestamp
 	// passes is the time up to which a read need not wait for written parts (X15).

@@ -39,6 +39,8 @@ type evaluation struct {
 	brief   bool
 	// noRoom is set if a replica's disk is nearly full.
 	noRoom error
+	// unfit is the call's.
+	unfit error
 	// commit is nil for a prepare.
 	commit *wire.Commit
 	// written is at or above every version in the range.
@@ -79,7 +81,7 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 		contested = in.Overwrites(plan)
 	}
 	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, noRoom: h.checkDisks(), contested: contested}
-	e.commit = c.Request.Commit
+	e.commit, e.unfit = c.Request.Commit, c.unfit
 	if contested != nil {
 		return e, verdict{}
 	}
@@ -174,7 +176,7 @@ func (h *committer) validate(e *evaluation) error {
 			return txn.Conflict(e.source.Anchor)
 		}
 	}
-	if t := e.plan.Txn; t.ReadTimestamp < e.written || e.state.Refuses(command.WriteOn, t.ReadTimestamp, e.state.Range.Span()) != command.Own {
+	if t := e.plan.Txn; t.ReadTimestamp < e.written {
 		for _, read := range t.Reads {
 			if err := h.unchanged(e.brief, e.state, read, t.ReadTimestamp, hlc.Max); err != nil {
 				e.contested = read.Start
@@ -182,7 +184,7 @@ func (h *committer) validate(e *evaluation) error {
 			}
 		}
 	}
-	return nil
+	return e.unfit
 }
 
 func (h *committer) writable(e *evaluation) error {

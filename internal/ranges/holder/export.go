@@ -32,12 +32,6 @@ func (h *reader) export(c *Call) Wait {
 		if export.Witnessed && !h.state.HasWitnessed(export.End, req.Span().Intersect(h.state.Range.Span())) {
 			return respond(&wire.Response{Diverged: true})
 		}
-		// A link's start is judged by the record of its parent instead.
-		if export.ChangesOnly {
-			if err := checkEra(h.state, useOfStart(export), export.Start, req.Span()); err != nil {
-				return refuse(err)
-			}
-		}
 		// B6: versions that the link needs may be gone.
 		if v = h.reach(c.Request, export.Start, now); v.stops() {
 			return v

@@ -33,6 +33,8 @@ type gate struct {
 	merged           uint64
 	// standby is the state's, until that has ended.
 	standby *command.Standby
+	// eras is the state's.
+	eras command.Eras
 	// start is the floor at which the lease began. Nothing is served until the clock has passed it.
 	start     hlc.Timestamp
 	cover     lease.Cover
@@ -57,7 +59,7 @@ type gate struct {
 func (g *gate) open(state *command.State, backers Backers) {
 	g.state, g.backers, g.cover = state, backers, lease.Cover{}
 	g.frozen, g.promised, g.merged = state.FrozenFor != 0, state.HasPromised(), state.Merged
-	g.standby, g.stores = state.AsStandby(), g.storesRoom[:0]
+	g.standby, g.eras, g.stores = state.AsStandby(), state.Eras(), g.storesRoom[:0]
 	for _, r := range state.Range.Replicas {
 		g.stores = append(g.stores, r.Store)
 	}

@@ -50,6 +50,8 @@ type Env struct {
 	Shuns func(wire.StoreID, *wire.Descriptor) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Past, if set, has the eras that all ranges share.
+	Past Past
 	// Has, if set, reports whether all nodes have a feature.
 	Has func(protocol.Feature) bool
 	// Reached, if set, returns how far the logs of a range's voters are known to have come.

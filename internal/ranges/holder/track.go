@@ -93,9 +93,6 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
-		if err := checkEra(h.state, useOfRead(c.Request), r.at, r.span); err != nil && !c.Request.Export.GetWithinPeriod() {
-			return r, refuse(err)
-		}
 		if v := h.reach(c.Request, r.at, now); v.stops() {
 			return r, v
 		}
@@ -150,14 +147,11 @@ func (h *core) awaits(c *Call, start, end []byte, ts hlc.Timestamp) bool {
 	return true
 }
 
-// unchanged returns a conflict if a span has a version in (from, to], or may have lost one that was read. That the history
+// unchanged returns a conflict if a span has a version in (from, to]. That the history
 // is gone is no conflict, since an earlier copy of the same commit may have passed, and clients take a conflict as final.
 func (h *core) unchanged(brief bool, state *command.State, s *wire.Span, from, to hlc.Timestamp) error {
 	if from < state.Oldest {
 		return notCovered(from, state.Oldest, h.env.Clock.Now())
-	}
-	if from < to && state.Refuses(command.WriteOn, from, s.Span()) != command.Own {
-		return txn.Conflict(s.Start)
 	}
 	changed, err := h.env.Engine.Reads(brief).Changed(s.Span(), from, to, state.Committed)
 	if err == nil && changed {

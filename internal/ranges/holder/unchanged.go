@@ -56,14 +56,10 @@ func (h *importer) checkStillUnchanged(r reading, imp *command.Import, contests 
 	return h.refuseWritten(r, imp, lastJudged(imp), written)
 }
 
-// refuseWritten fails if a search for writes since some time has found keys, or may have missed a deletion that was collected
-// or a write that was lost.
+// refuseWritten fails if a search for writes since some time has found keys, or may have missed a deletion that was collected.
 func (h *importer) refuseWritten(r reading, imp *command.Import, since hlc.Timestamp, written [][]byte) error {
 	if oldest := r.state.OldestIn(r.span); since < oldest {
 		return notCovered(imp.UnchangedSince, oldest, h.env.Clock.Now())
-	}
-	if err := checkEra(r.state, command.WriteOn, imp.UnchangedSince, r.span); err != nil {
-		return err
 	}
 	if len(written) == 0 {
 		return nil

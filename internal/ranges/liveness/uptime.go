@@ -57,9 +57,38 @@ func (u *uptimes) at(t hlc.Timestamp) wire.Uptime_State {
 	}
 }
 
-// StateAt says whether the store was running at a time, as far as its disk knows.
-func (t *Table) StateAt(at hlc.Timestamp) (state wire.Uptime_State) {
+// around returns a period that holds t, and for all of which at says the same.
+func (u *uptimes) around(t hlc.Timestamp) *wire.Uptime {
+	if t >= u.began {
+		return &wire.Uptime{From: u.began, Until: hlc.Max}
+	}
+	gap := &wire.Uptime{Until: u.began - 1}
+	for _, run := range u.earlier {
+		switch {
+		case run.Until < t:
+			gap.From = max(gap.From, run.Until+1)
+		case t < run.From:
+			gap.Until = min(gap.Until, run.From-1)
+		default:
+			return run.CloneVT()
+		}
+	}
+	return gap
+}
+
+// StateAt says whether the store was running at a time, as far as its disk knows, and for how long around it.
+func (t *Table) StateAt(at hlc.Timestamp) (wire.Uptime_State, *wire.Uptime) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.machine.uptimes.at(at)
+	return t.machine.uptimes.at(at), t.machine.uptimes.around(at)
+}
+
+// Restarts returns when each run but the first began.
+func (t *Table) Restarts() (began []hlc.Timestamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, run := range t.machine.uptimes.earlier {
+		began = append(began, run.From)
+	}
+	return append(began, t.machine.uptimes.began)[1:]
 }

@@ -1,0 +1,22 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/cluster/outage"
+)
+
+// past implements holder.Past.
+type past struct {
+	*outage.Book
+	members *member.Table
+}
+
+func (p past) RunningFor() time.Duration { return p.members.RunningFor() }
+
+func (inc *incarnation) inOutage(ctx context.Context, at hlc.Timestamp) (bool, error) {
+	return inc.outages.Ask(ctx, inc.db, at)
+}
