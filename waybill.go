@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -128,5 +129,14 @@ func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {
 
 // Now returns a timestamp at or above every commit acknowledged before the call.
 func (db *DB) Now(ctx context.Context) (Timestamp, error) { return stamped(db.router.Now(ctx)) }
+
+// Ago returns the cluster's time of so long ago, whatever this machine's clock says. Jumps of the cluster's clocks count for no time.
+func (db *DB) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
+	then, err := db.router.Ago(ctx, age)
+	if err != nil {
+		return 0, err
+	}
+	return Timestamp(apijson.Chosen(Timestamp(then).Time())), nil
+}
 
 func stamped(t uint64, err error) (Timestamp, error) { return Timestamp(t), err }

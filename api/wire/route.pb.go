@@ -421,7 +421,9 @@ type NodesResponse struct {
 	// For a limited caller, what the anchors of its own transaction IDs must end with.
 	IdSpace []byte `protobuf:"bytes,20,opt,name=id_space,json=idSpace,proto3" json:"id_space,omitempty"`
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
-	GivenUp       []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// These count for no age (T4). Nodes before protocol 6 give none.
+	Jumps         []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,13 @@ func (x *NodesResponse) GetIdSpace() []byte {
 func (x *NodesResponse) GetGivenUp() []uint32 {
 	if x != nil {
 		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *NodesResponse) GetJumps() []*ClockJump {
+	if x != nil {
+		return x.Jumps
 	}
 	return nil
 }
@@ -650,7 +659,7 @@ var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x01\n" +
+	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x15api/wire/member.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x01\n" +
 	"\fRequestBatch\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.waybill.wire.RequestR\brequests\x123\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x15.waybill.wire.RequestR\tforwarded\x12\x12\n" +
@@ -678,7 +687,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xb8\x02\n" +
+	"\fNodesRequest\"\xe7\x02\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -686,7 +695,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x12'\n" +
 	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x12\x19\n" +
 	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x19\n" +
-	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x1aJ\n" +
+	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x12-\n" +
+	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x1aJ\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -726,6 +736,7 @@ var file_api_wire_route_proto_goTypes = []any{
 	(*Request)(nil),            // 9: waybill.wire.Request
 	(*Response)(nil),           // 10: waybill.wire.Response
 	(*Move)(nil),               // 11: waybill.wire.Move
+	(*ClockJump)(nil),          // 12: waybill.wire.ClockJump
 }
 var file_api_wire_route_proto_depIdxs = []int32{
 	9,  // 0: waybill.wire.RequestBatch.requests:type_name -> waybill.wire.Request
@@ -733,17 +744,18 @@ var file_api_wire_route_proto_depIdxs = []int32{
 	10, // 2: waybill.wire.ResponseBatch.responses:type_name -> waybill.wire.Response
 	11, // 3: waybill.wire.ResponseBatch.moves:type_name -> waybill.wire.Move
 	8,  // 4: waybill.wire.NodesResponse.nodes:type_name -> waybill.wire.NodesResponse.Node
-	2,  // 5: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
-	4,  // 6: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
-	6,  // 7: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
-	3,  // 8: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
-	5,  // 9: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
-	7,  // 10: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 5: waybill.wire.NodesResponse.jumps:type_name -> waybill.wire.ClockJump
+	2,  // 6: waybill.wire.Routing.Follow:input_type -> waybill.wire.FollowRequest
+	4,  // 7: waybill.wire.Routing.Nodes:input_type -> waybill.wire.NodesRequest
+	6,  // 8: waybill.wire.Routing.Now:input_type -> waybill.wire.NowRequest
+	3,  // 9: waybill.wire.Routing.Follow:output_type -> waybill.wire.FollowResponse
+	5,  // 10: waybill.wire.Routing.Nodes:output_type -> waybill.wire.NodesResponse
+	7,  // 11: waybill.wire.Routing.Now:output_type -> waybill.wire.NowResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_route_proto_init() }
@@ -751,6 +763,7 @@ func file_api_wire_route_proto_init() {
 	if File_api_wire_route_proto != nil {
 		return
 	}
+	file_api_wire_member_proto_init()
 	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
 	type x struct{}

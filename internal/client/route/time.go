@@ -87,6 +87,25 @@ func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
 	return 0, err
 }
 
+// Ago returns the cluster's time of so long ago. Jumps of its clocks count for no time (T4).
+func (r *Router) Ago(ctx context.Context, age time.Duration) (hlc.Timestamp, error) {
+	now, err := r.Now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return whileUnavailable(ctx, r, func(tries int) (hlc.Timestamp, error) {
+		var jumps hlc.Jumps
+		err := r.askAny(ctx, tries, func(ctx context.Context, client wire.RoutingClient) error {
+			list, err := client.Nodes(ctx, &wire.NodesRequest{})
+			for _, j := range list.GetJumps() {
+				jumps.Add(hlc.Jump{From: j.From, To: j.To})
+			}
+			return err
+		})
+		return jumps.Before(now, age), err
+	})
+}
+
 // settledOrObserved asks every range, however many, only if the clocks cannot be waited out.
 func (r *Router) settledOrObserved(ctx context.Context) (hlc.Timestamp, error) {
 	brief, cancel := context.WithTimeout(ctx, longestSettling)

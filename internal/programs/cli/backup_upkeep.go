@@ -186,7 +186,7 @@ Without --yes, only show what would go.`,
 		Example: "  waybill backup expire s3://backups/ledger --before -720h --yes",
 		Args:    cobra.ExactArgs(1),
 	}
-	before := addTimeFlag(cmd, "before", "the oldest time to keep")
+	before := addTimeFlag(cmd, "before", "the oldest time to keep").asCutoff()
 	_ = cmd.MarkFlagRequired("before")
 	yes := cmd.Flags().Bool("yes", false, "delete, and do not only preview")
 	gone := cmd.Flags().Bool("cluster-gone", false, "expire the backup of another cluster, which is gone for good")

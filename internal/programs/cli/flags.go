@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +56,7 @@ type timeFlag struct {
 	text        string
 	given       bool
 	allowLatest bool
+	cutoff      bool
 }
 
 // addTimeFlag gives cmd a flag that takes a time.
@@ -72,9 +72,20 @@ func (f *timeFlag) orLatest() *timeFlag {
 	return f
 }
 
+// asCutoff is for a time before which things are deleted. A duration then counts only if it has passed by this machine's clock too,
+// since the cluster cannot see a jump of its own while no node runs.
+func (f *timeFlag) asCutoff() *timeFlag {
+	f.cutoff = true
+	return f
+}
+
 func (f *timeFlag) Set(text string) error {
-	f.given, f.text = true, text
-	return f.resolve(time.Now())
+	if f.given, f.text, f.at = true, strings.TrimSpace(text), 0; f.allowLatest && text == "latest" {
+		return nil
+	}
+	at, err := apijson.ParseTime(text, time.Now())
+	f.at = waybill.Timestamp(at)
+	return err
 }
 
 // byClusterClock has a duration count back from the cluster's time. It is for commands that delete or overwrite, since this machine's clock may be wrong.
@@ -88,19 +99,17 @@ func (f *timeFlag) byClusterClock(run clusterFunc) clusterFunc {
 }
 
 func (f *timeFlag) askCluster(ctx context.Context, db *waybill.DB) error {
-	if !strings.HasPrefix(strings.TrimSpace(f.text), "-") {
+	if !strings.HasPrefix(f.text, "-") {
 		return nil
 	}
-	now, err := db.Now(ctx)
-	return cmp.Or(err, f.resolve(now.Time()))
-}
-
-func (f *timeFlag) resolve(now time.Time) error {
-	if f.at = 0; f.allowLatest && f.text == "latest" {
-		return nil
+	d, err := apijson.ParseDuration(f.text)
+	if err != nil {
+		return err
 	}
-	at, err := apijson.ParseTime(f.text, now)
-	f.at = waybill.Timestamp(at)
+	then, err := db.Ago(ctx, -d)
+	if !f.cutoff || then < f.at {
+		f.at = then
+	}
 	return err
 }
 

@@ -21,7 +21,7 @@ The span can be read and written meanwhile, and a row that is written before the
 	}
 	cmd.AddCommand(purgeScheduleCommand(a))
 	var opts waybill.PurgeOptions
-	keys, before := addNamedSpanFlags(cmd), addTimeFlag(cmd, "before", "delete only rows last written before this time")
+	keys, before := addNamedSpanFlags(cmd), addTimeFlag(cmd, "before", "delete only rows last written before this time").asCutoff()
 	cmd.Flags().BoolVar(&opts.Hold, "hold", false, "find the rows but leave the purge undecided, for a day at most")
 	cmd.Flags().BoolVar(&opts.DryRun, "dry-run", false, "count the rows, and change nothing")
 	cmd.Flags().BoolVar(&opts.Detach, "detach", false, "print the job's ID and return")

@@ -1,0 +1,13 @@
+# 1971. After a jump of the nodes' clocks, `purge --before -3h` deleted new rows
+
+**Found by** the tester of the operator's tools. The fix of [1816](1816-purge-by-the-commands-clock.md) caused it.
+
+**How it showed.** The running nodes' clocks jumped four hours ahead. Fifteen seconds later that purge deleted a row of that age, and `backup expire --before -3h` a chain.
+
+**Cause.** The duration counted back from the cluster's plain time. Schedules leave jumps out, but no client knew of them.
+
+**Fix.** A node's list of members has the jumps, and `Ago` leaves them out, for all five commands that take a duration from the cluster. The two that delete also require it to have passed by the command's own clock. That covers a jump while no node ran, and nodes of the last release.
+
+**Test.** `TestJumpOfTheClustersClockCountsInNoDuration`, `TestClusterWhoseClockIsAheadPurgesNoNewRows`.
+
+**Cost.** One more request. A purge from a machine whose clock is behind deletes less.
