@@ -15,6 +15,13 @@ The same holds for an unused ID whose anchors an earlier release has split apart
 **Not chosen.** A part in another range for the second anchor, which would cost each commit a round. A scan of all anchors of the ID cannot use the tables' filters, so it is only for old Go clients, which do not send the shared anchor.
 That scan first passed over rows with no author, as a tester of the fix found.
 
-**Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
+**Beside old nodes.** A holder of protocol 5 looks at one anchor, and a tester saw 16 of 16 repeats apply twice during an upgrade. A call may pass through old programs alone, so only its certificate can stop it.
+`cert create` adds a second organisational unit where a name may have gained or lost its prefixes. An old node then finds no role, and a new one refuses own IDs until cluster version 6, since it might pass them to an old holder.
+So until then, a limited writer's certificate must be renewed in place.
+
+**Still open.** That leaves certificates without the unit: from the old command or another tool, or for a name that loses its prefixes in a new directory. An old node cannot tell the first two from those that it must serve.
+Marking every certificate in a new directory would shut out each new administrator and writer, for as long as any old node runs. `TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds` is expected to fail.
+
+**Tests.** `TestFirstPrefixesUseNoOwnIDUntilTheUpgradeEnds`, `TestWhichCertificatesTheLastReleaseRefuses`, `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
 
 **Cost.** Under TLS, one more point read for each commit under an own ID; not measured. Nothing stored has a new form. It takes upgraded nodes. An old Go client with prefixes does not wait for a copy that is being stored at the other anchor in that very moment.

@@ -13,7 +13,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -126,15 +128,85 @@ func TestOldClientThatGainsPrefixesFindsItsOutcome(t *testing.T) {
 	require.Equal(t, api.Code_TOO_OLD, status("with no author").Error.GetCode())
 }
 
-// Bug 1772.
-func TestRepeatOfAnothersCommitAfterAFirstPrefix(t *testing.T) {
-	if known.Issue(t, "A name that gains prefixes no longer shares the IDs that other names have used", "the repeat has applied") {
+func beforeItsUpgrade(cfg *server.Config) {
+	cfg.Protocol = protocol.Versions{Oldest: protocol.V5, Newest: protocol.V5}
+}
+
+func TestFirstPrefixesUseNoOwnIDUntilTheUpgradeEnds(t *testing.T) {
+	c, ctx := startCluster(t, 1, beforeItsUpgrade), t.Context()
+	limited := c.issue(team)
+	_, err := limited.db().Exec(ctx, countUnder("order"))
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	_, err = limited.db().TxnStatus(ctx, "order")
+	require.ErrorIs(t, err, waybill.ErrRefused)
+	for path, body := range map[string]string{
+		"/v1/txn":        `{"id":"order","then":[{"add":{"key":"own/order","delta":1}}]}`,
+		"/v1/txn/status": `{"id":"order"}`,
+	} {
+		_, answer := limited.post(path, body)
+		require.Contains(t, answer, "finish the upgrade first")
+	}
+	result, err := limited.db().Exec(ctx, waybill.NewTxn().Add([]byte("own/order"), 1))
+	require.NoError(t, err)
+	require.Equal(t, "1", string(result.Counters[0].Value))
+}
+
+// The certificate goes to a new directory, so nothing shows that its name has had prefixes.
+func TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds(t *testing.T) {
+	if known.Issue(t, "An old node applies a repeat again if a name's prefixes have changed unseen", "an old node would have applied it") {
 		return
 	}
-	c := startCluster(t, 1)
-	for _, who := range []*caller{c.admin, c.issue(wholeTeam), c.issue(team)} {
-		result, err := who.db().Exec(t.Context(), countUnder("order"))
+	c := startCluster(t, 1, beforeItsUpgrade)
+	c.issue(team)
+	_, err := c.issue(wholeTeam).db().Exec(t.Context(), countUnder("order"))
+	require.Error(t, err, "an old node would have applied it")
+}
+
+// Bug 1772.
+func TestRepeatOfAnothersCommitAfterAFirstPrefix(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	other, whole, limited := c.admin.db(), c.issue(wholeTeam).db(), c.issue(team).db()
+	t.Run("repeat", func(t *testing.T) {
+		for _, db := range []*waybill.DB{other, whole, limited, whole, other} {
+			result, err := db.Exec(ctx, countUnder(t.Name()))
+			require.NoError(t, err)
+			require.Equal(t, "1", string(result.Counters[0].Value), "the repeat has applied")
+		}
+	})
+	t.Run("status", func(t *testing.T) {
+		first, err := other.Exec(ctx, countUnder(t.Name()))
 		require.NoError(t, err)
-		require.Equal(t, "1", string(result.Counters[0].Value), "the repeat has applied")
-	}
+		for _, db := range []*waybill.DB{whole, limited, whole} {
+			status, err := db.TxnStatus(ctx, t.Name())
+			require.NoError(t, err)
+			require.Equal(t, first.Timestamp, status.Timestamp)
+		}
+	})
+	t.Run("failed condition", func(t *testing.T) {
+		key := []byte("own/" + t.Name())
+		c.must(other.Put(ctx, key, []byte("0")))
+		for _, db := range []*waybill.DB{other, whole, limited} {
+			_, err := db.Exec(ctx, countUnder(t.Name()).IfAbsent(key))
+			require.ErrorIs(t, err, waybill.ErrConditionFailed)
+			c.must(db.Delete(ctx, key))
+		}
+	})
+	t.Run("other content shares nothing", func(t *testing.T) {
+		c.must(other.Exec(ctx, countUnder(t.Name()).Delete([]byte("more"))))
+		_, err := whole.Exec(ctx, countUnder(t.Name()))
+		require.ErrorIs(t, err, waybill.ErrIDReused)
+		result, err := limited.Exec(ctx, countUnder(t.Name()))
+		require.NoError(t, err)
+		require.Equal(t, "2", string(result.Counters[0].Value))
+	})
+	t.Run("the share ends with the outcome", func(t *testing.T) {
+		c.must(other.Exec(ctx, countUnder(t.Name())))
+		c.must(whole.Exec(ctx, countUnder(t.Name())))
+		c.must(c.KV(0).Delete(ctx, keys.Txn(t.Name()))) // as its expiry does
+		for i, db := range []*waybill.DB{other, limited} {
+			result, err := db.Exec(ctx, countUnder(t.Name()))
+			require.NoError(t, err)
+			require.Equal(t, strconv.Itoa(2+i), string(result.Counters[0].Value))
+		}
+	})
 }

@@ -40,7 +40,7 @@ func roleIn(cert *x509.Certificate) Role {
 
 // roleAndRemitIn finds no role in a certificate that is only half limited, since releases would differ on it.
 func roleAndRemitIn(cert *x509.Certificate) (_ Role, limited bool) {
-	units := cert.Subject.OrganizationalUnit
+	units := slices.DeleteFunc(slices.Clone(cert.Subject.OrganizationalUnit), func(unit string) bool { return unit == movedUnit })
 	if len(units) != 1 {
 		return Nobody, false
 	}

@@ -17,7 +17,8 @@ func certCommands(a *app) []*cobra.Command {
 		Use:   "create --certs-dir D [--role R] [--prefix P] [--out D]",
 		Short: "Make certificates, and the authority that signs them if there is none",
 		Long: `Make certificates, signed by the authority in --certs-dir, which is made if there is none.
-Without --role it makes one for a node and one for an administrator. Those already there are replaced.`,
+Without --role it makes one for a node and one for an administrator. Those already there are replaced.
+Until an upgrade from protocol 5 has ended, a writer with prefixes works only if its certificate was renewed in the same --out.`,
 		Example: `  waybill cert create --certs-dir ./certs
   waybill cert create --certs-dir ./certs --role node --hosts db1.example,10.0.0.1 --out ./db1
   waybill cert create --certs-dir ./certs --role read --name auditor --out ./auditor

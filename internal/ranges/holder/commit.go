@@ -53,8 +53,11 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 		return waitFor(again)
 	}
 	if earlier != nil {
-		return h.leave(c, e, func(*Call, hlc.Timestamp) verdict {
+		return h.leave(c, e, func(_ *Call, now hlc.Timestamp) verdict {
 			h.dequeue(req.Id, false)
+			if v := h.refer(asker, now); v.stops() {
+				return v
+			}
 			if v := h.awaitOrder(c, req.Id, earlier.Timestamp); v.stops() {
 				return v
 			}
@@ -217,9 +220,13 @@ func (h *committer) findOrBar(c *Call) verdict {
 		outcome, err = stored.ofAttempt(req.Id, req.Attempt)
 	}
 	return h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
-		switch {
-		case h.version.Load() != r.version:
+		if h.version.Load() != r.version {
 			return waitFor(again)
+		}
+		if v := h.refer(asker, now); v.stops() {
+			return v
+		}
+		switch {
 		case err != nil:
 			return refuse(h.withKnown(err, req.Id, now))
 		case outcome == nil && !req.Bar && !orphan:

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -18,13 +17,15 @@ var errMayBeUsed = api.Errorf(api.Code_TOO_OLD, "this ID has been used, perhaps 
 
 // asker is a named caller that uses an own ID. The ID has two anchors for it: one in the space of its name, for when it has
 // prefixes, and one that all callers without prefixes share. Its certificate chooses where an outcome is stored, but one that
-// it has left at the other anchor counts too (W2).
+// it has left or been given at the other anchor counts too (W2).
 type asker struct {
 	name, digest []byte
 	// twin is the ID at the anchor that the request does not name, and limited says that this is the shared one.
 	// It is nil for a limited client from before protocol 6, which does not send that.
 	twin    *wire.TxnID
 	limited bool
+	// owed is a reference that must be stored at the twin before the asker gets the outcome that was found for it.
+	owed *command.Outcome
 }
 
 // askerOf returns nil if the ID has only one anchor to look at.
@@ -42,7 +43,7 @@ func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte) *asker {
 	if !bytes.Equal(keys.Stem(twin), stem) {
 		return nil
 	}
-	return &asker{name, digest, &wire.TxnID{Anchor: twin}, len(sharedAnchor) > 0}
+	return &asker{name: name, digest: digest, twin: &wire.TxnID{Anchor: twin}, limited: len(sharedAnchor) > 0}
 }
 
 // deciding returns the intent that is about to decide a transaction at either of its anchors, or nil.
@@ -66,26 +67,55 @@ func (o outcomes) ofEitherAnchor(id *wire.TxnID) (*command.Outcome, error) {
 	}
 	apart := !o.state.Range.Span().Contains(a.twin.Anchor) // Only a release before protocol 6 splits there.
 	switch {
-	case err != nil || named != nil && (a.limited || apart):
+	case err != nil || named != nil && (a.limited && !named.Refers || apart):
 		return named, err
 	case apart:
 		return nil, errMayBeUsed
 	}
 	other, err := o.ofOwnID(a.twin)
-	if err != nil || other == nil || !a.limited {
-		return cmp.Or(other, named), err
-	}
-	return o.ifAskers(other)
-}
-
-// ifAskers returns the outcome at the shared anchor unless it is another caller's.
-func (o outcomes) ifAskers(shared *command.Outcome) (*command.Outcome, error) {
-	a := o.asker
-	author, err := o.authorAt(a.twin.Anchor)
 	if err != nil {
 		return nil, err
 	}
-	return a.ifOwn(shared, author)
+	if a.limited {
+		return o.choose(named, other, a.twin.Anchor)
+	}
+	return o.choose(other, named, id.Anchor)
+}
+
+// choose returns the asker's outcome, given the rows at its two anchors.
+func (o outcomes) choose(private, shared *command.Outcome, sharedAnchor []byte) (*command.Outcome, error) {
+	a := o.asker
+	switch {
+	case private != nil && !private.Refers:
+		return private, nil
+	case shared == nil || private != nil && private.Timestamp == shared.Timestamp:
+		return shared, nil
+	}
+	author, err := o.authorAt(sharedAnchor)
+	if err != nil {
+		return nil, err
+	}
+	if a.limited {
+		return a.ifOwn(shared, author)
+	}
+	if len(author) > 0 && !bytes.Equal(author, a.name) && (len(a.digest) == 0 || bytes.Equal(a.digest, shared.Digest)) {
+		a.owed = &command.Outcome{Timestamp: shared.Timestamp, Refusal: errMayBeUsed, Refers: true}
+	}
+	return shared, nil
+}
+
+// refer stores the reference that the asker is owed, if any, and has its call begin again. Without that, another
+// name's outcome would stop counting for it once it had prefixes.
+func (h *committer) refer(a *asker, now hlc.Timestamp) verdict {
+	if a == nil || a.owed == nil || h.standby != nil {
+		return verdict{}
+	}
+	cmd := &command.Command{Timestamp: h.highWater.Next(now), Author: a.name, Writes: []*command.Version{{Key: a.twin.Anchor, Value: command.Encode(a.owed)}}}
+	in := &txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: a.twin}
+	gone := in.Gone()
+	h.txns.Intents.Add(in)
+	h.propose(&proposal{command: cmd, intent: in})
+	return await(gone)
 }
 
 // ifOwn returns an outcome unless it is another caller's. One has no author if it is from before the cluster had TLS, or if a
