@@ -23,8 +23,8 @@ const (
 
 // Run compares each of the ranges that this node answers for once in a period, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	var due span.Set
 	last := time.Now()
+	due := s.reviewAtStart(ctx)
 	for looks := 1; s.awaitLook(ctx); looks++ {
 		now, period := time.Now(), s.cfg.Period()
 		for _, r := range s.cfg.Store.Ranges() {
@@ -34,10 +34,21 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		last, due = now, span.NewSet(due...)
 		if looks%looksPerReview == 0 {
-			due = span.NewSet(append(due, s.ownMismatches(ctx)...)...)
+			own, _ := s.ownMismatches(ctx) // The next review will do.
+			due = span.NewSet(append(due, own...)...)
 		}
 		due = slices.DeleteFunc(s.checkSlowly(ctx, due), span.Span.Empty)
 	}
+}
+
+// reviewAtStart compares the known mismatches again, since a recovery may have ended them. It returns what is left to compare.
+func (s *Service) reviewAtStart(ctx context.Context) span.Set {
+	for range tryAgain.Attempts(ctx) {
+		if own, err := s.ownMismatches(ctx); err == nil {
+			return slices.DeleteFunc(s.checkSlowly(ctx, span.NewSet(own...)), span.Span.Empty)
+		}
+	}
+	return nil
 }
 
 // awaitLook notices a shorter period while it waits. It returns false once ctx has ended.
@@ -69,16 +80,16 @@ func (s *Service) checkSlowly(ctx context.Context, due span.Set) span.Set {
 	return due
 }
 
-func (s *Service) ownMismatches(ctx context.Context) (own []span.Span) {
+func (s *Service) ownMismatches(ctx context.Context) (own []span.Span, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()
-	all, _ := s.mismatches(ctx) // The next review will do.
+	all, err := s.mismatches(ctx)
 	for _, m := range all {
 		if r := s.cfg.Store.Lookup(m.Start, false); r != nil && s.answersFor(r.Range) {
 			own = append(own, keysOf(m))
 		}
 	}
-	return own
+	return own, err
 }
 
 // answersFor goes by the replicas and not by the lease, which may move past every node's look.

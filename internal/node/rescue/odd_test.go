@@ -3,6 +3,7 @@ package rescue_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,4 +84,24 @@ func TestOddRowsAreServedOnTheOperatorsWord(t *testing.T) {
 	plan.KeepOddRows()
 	c.startNode1With(plan)
 	require.Equal(t, "wrong", string(must(c.db.Get(c.ctx, key(5)))))
+}
+
+func TestStatusForgetsAnOddReplicaThatARecoveryHasDealtWith(t *testing.T) {
+	t.Parallel()
+	for _, choice := range []string{"drop", "keep"} {
+		t.Run(choice, func(t *testing.T) {
+			c, plan, _ := planFromAnOddReplica(t)
+			if choice == "drop" {
+				require.NoError(t, plan.DropOddRows())
+			} else {
+				plan.KeepOddRows()
+			}
+			c.startNode1With(plan)
+			must(c.db.BackupSchedules(c.ctx)) // The cluster's own tables can now be read.
+			require.Eventually(t, func() bool {
+				status, err := c.db.Status(c.ctx)
+				return err == nil && !strings.Contains(strings.Join(status.Problems, "\n"), "differs")
+			}, servertest.Patience, 50*time.Millisecond)
+		})
+	}
 }
