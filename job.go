@@ -143,7 +143,7 @@ func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, erro
 
 // CancelJob stops a job, and returns once its work is undone. For a job that has taken effect it
 // changes nothing and fails with [ErrRefused]. If the undoing is stuck, it fails with [ErrOutcomeUnknown] and
-// the reason, and the cluster goes on trying.
+// the reason, and the cluster goes on trying. So it does while a URL that the cluster backs up to cannot record the abort.
 func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	answered := func(j *api.Job) bool { return finished(j) || j.TookEffect && !j.Parked || stuckUndoing(j) }
 	j, err := db.decideJob(ctx, id, answered, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
@@ -164,7 +164,32 @@ func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	if !finished(j) {
 		return newJob(j), api.Errorf(api.Code_OUTCOME_UNKNOWN, "the cancel is recorded, but the work is not undone yet. %s", j.StallNote())
 	}
-	return newJob(j), nil
+	return newJob(j), db.confirmAbort(ctx, id)
+}
+
+// confirmAbort keeps an abort that only the cluster's disks have from passing for final.
+func (db *DB) confirmAbort(ctx context.Context, id JobID) error {
+	const patience = 3 * time.Second // Meanwhile other nodes try, which may be able to use the storage.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refused time.Time
+	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), ConfirmAbort: true})
+		if !api.HasCode(err, api.Code_REFUSED) {
+			return err
+		}
+		if refused.IsZero() {
+			refused = time.Now()
+		} else if time.Since(refused) > patience {
+			cancel()
+		}
+		return api.Errorf(api.Code_UNAVAILABLE, "%s", api.AsError(err).Message)
+	})
+	if api.HasCode(err, api.Code_UNAVAILABLE) {
+		return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d is undone, but a backup may lack that, so it could go on if all disks were put back: "+
+			"repeat this once the storage works, or run `waybill backup release` (%v)", id, err)
+	}
+	return err
 }
 
 func finished(j *api.Job) bool { return j.State.Finished() }

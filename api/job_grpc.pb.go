@@ -35,7 +35,7 @@ type JobsClient interface {
 	// GetJob returns one job.
 	GetJob(ctx context.Context, in *GetJobRequest, opts ...grpc.CallOption) (*Job, error)
 	// CancelJob asks a job to stop and undo its work, and returns at once. A job that has already
-	// taken effect succeeds all the same.
+	// taken effect succeeds all the same. Once the job has ended, call GetJob with confirm_abort.
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Job, error)
 }
 
@@ -97,7 +97,7 @@ type JobsServer interface {
 	// GetJob returns one job.
 	GetJob(context.Context, *GetJobRequest) (*Job, error)
 	// CancelJob asks a job to stop and undo its work, and returns at once. A job that has already
-	// taken effect succeeds all the same.
+	// taken effect succeeds all the same. Once the job has ended, call GetJob with confirm_abort.
 	CancelJob(context.Context, *CancelJobRequest) (*Job, error)
 	mustEmbedUnimplementedJobsServer()
 }

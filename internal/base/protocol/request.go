@@ -34,6 +34,9 @@ var requestFields = map[protoreflect.FullName]uint32{
 	// Only the node that takes the call checks it.
 	"waybill.v1.ImportSpec.read_in": 0,
 
+	// An earlier node records the abort in the background, and can say no more.
+	"waybill.v1.GetJobRequest.confirm_abort": 0,
+
 	// An earlier node founds the cluster at once, as the caller would have it do next.
 	"waybill.v1.InitRequest.dry_run": 0,
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -23,6 +24,9 @@ const testifyWithin = 10 * time.Second
 
 // markWithin is how long storage that is down may hold up an abort, which is how an operator frees a span.
 const markWithin = 3 * time.Second
+
+// confirmWithin is less than a caller's try, so that it hears which URL fails.
+const confirmWithin = 2500 * time.Millisecond
 
 // tellOfAbort starts markAborted, which goes on after the wait for it has ended.
 func (c Config) tellOfAbort(id uint64, at hlc.Timestamp) (await func(context.Context)) {
@@ -42,6 +46,20 @@ func (c Config) tellOfAbort(id uint64, at hlc.Timestamp) (await func(context.Con
 		case <-ctx.Done():
 		}
 	}
+}
+
+// confirmAbort succeeds unless a job was aborted, and some URL cannot be brought to have that (I9).
+func (c Config) confirmAbort(ctx context.Context, id uint64) error {
+	at, err := c.Protocol.AbortedAt(ctx, id)
+	if err != nil || at == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	if err := c.markAborted(ctx, id, at); err != nil {
+		return api.Errorf(api.Code_REFUSED, "%v", err)
+	}
+	return nil
 }
 
 func persist(ctx context.Context, try func() error) {
@@ -82,10 +100,13 @@ func (c Config) markAt(ctx context.Context, chains map[string]*wire.Protection, 
 		}
 		marking.Go(func() error {
 			store, err := c.Blobs(ctx, p.Url)
-			if err != nil {
-				return err
+			if err == nil {
+				err = archive.MarkAborted(ctx, store, id, at)
 			}
-			return archive.MarkAborted(ctx, store, id, at)
+			if err != nil {
+				return fmt.Errorf("%s: %w", p.Url, err)
+			}
+			return nil
 		})
 	}
 	return marking.Wait()

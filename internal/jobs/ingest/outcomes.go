@@ -55,6 +55,15 @@ func (p *Protocol) Aborts(ctx context.Context) (map[uint64]hlc.Timestamp, error)
 	return aborts, err
 }
 
+// AbortedAt returns a time at or above that of an import's abort, or zero if it has none.
+func (p *Protocol) AbortedAt(ctx context.Context, id uint64) (hlc.Timestamp, error) {
+	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
+	if entry, err := decodeEntry(row, err); entry.GetOutcome() != wire.ImportEntry_ABORTED {
+		return 0, err
+	}
+	return row.Timestamp, nil
+}
+
 // NoteUndone has the backups say that a recovery has reverted a committed import's rows.
 func (p *Protocol) NoteUndone(ctx context.Context, id uint64) error {
 	_, err := p.statuses.update(ctx, id, func(e *wire.ImportEntry) bool { return e.Outcome == wire.ImportEntry_COMMITTED }, func(e *wire.ImportEntry) { e.Undone = true })

@@ -54,6 +54,9 @@ type Config struct {
 type Manager struct {
 	api.UnimplementedJobsServer
 	wire.UnimplementedJobOwnersServer
+	// ConfirmAbort fails if a job was aborted, and a backup may lack that. Set it before Start.
+	ConfirmAbort func(ctx context.Context, id uint64) error
+
 	table    *table
 	node     uint32
 	log      *slog.Logger

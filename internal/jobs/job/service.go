@@ -71,6 +71,11 @@ func (m *Manager) Running(ctx context.Context) (ids []uint64, err error) {
 
 // GetJob implements api.JobsServer.
 func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job, error) {
+	if req.ConfirmAbort && m.ConfirmAbort != nil {
+		if err := m.ConfirmAbort(ctx, req.Id); err != nil {
+			return nil, err
+		}
+	}
 	m.waiters.Add(1)
 	defer m.waiters.Add(-1)
 	for start := time.Now(); req.Wait && time.Since(start) < longestWait; {

@@ -233,7 +233,8 @@ func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs(t *test
 	id := c.hold(numbered("m/", 20, 1, "imported"))
 	saved := c.copyDisks(0)
 	slow := c.gate(1, func(call blobtest.Call) bool { return call.Op == blobtest.OpPutIfAbsent })
-	require.NoError(t, c.db.AbortImport(c.patience(), id))
+	require.ErrorIs(t, c.db.AbortImport(c.patience(), id), waybill.ErrOutcomeUnknown)
+	c.awaitState(id, waybill.JobCancelled)
 	slow.await(t)
 	slow.open()
 	marker := c.awaitAbortMarker()
@@ -278,7 +279,8 @@ func TestAbortReachesABackupThatRefusedItAtFirst(t *testing.T) {
 			c.backUp()
 			id := c.hold(state{"m": "v"})
 			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
-			require.NoError(t, c.db.AbortImport(t.Context(), id))
+			require.ErrorIs(t, c.db.AbortImport(t.Context(), id), waybill.ErrOutcomeUnknown)
+			c.awaitState(id, waybill.JobCancelled)
 			if restarts {
 				c.coldCopy()
 			}
@@ -341,4 +343,23 @@ func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
 	require.NoError(t, err, "the cluster no longer knows of the URL that has the abort")
 	c.link(waybill.BackupOptions{})
 	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportCommitted}, c.states(id))
+}
+
+// All disks may be put back before the storage returns. So until then nobody is told that the abort has succeeded.
+func TestAbortSucceedsOnlyOnceTheBackupHasIt(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	id := c.hold(state{"m/1": "imported"})
+	saved := c.copyDisks(0)
+	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
+	err := c.db.AbortImport(c.patience(), id)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "backup release")
+	c.awaitState(id, waybill.JobCancelled)
+
+	c.blobs.SetFault(nil)
+	require.NoError(t, c.db.AbortImport(c.patience(), id))
+	c.putBack(saved)
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	require.Empty(t, c.scan("m/"))
 }
