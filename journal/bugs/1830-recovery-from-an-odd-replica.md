@@ -16,4 +16,4 @@ The finding ends only after the store's change is durable, and a plan that follo
 
 **Tests.** `TestOddRowsAreDroppedForARestore`, `TestOddRowsAreServedOnTheOperatorsWord`, `TestPlansWithoutOddRows`, `TestReplicaThatIsOddInAllItsKeysIsRemoved`.
 
-**Left.** The tester of this fix saw `status` still report the replica after `--odd-rows drop`. That has no test yet.
+The tester of this fix found [1951](1951-status-named-a-dropped-replica.md).

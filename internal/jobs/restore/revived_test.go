@@ -182,7 +182,12 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
 	adopted.await(t)
-	require.NoError(t, c.db.AbortImport(c.patience(), id))
+	// The storage hangs, so the abort takes effect but cannot be confirmed.
+	jobs := api.NewJobsClient(c.dial(1))
+	c.eventually("the cancel's record", func() bool {
+		return failureOf(jobs.CancelJob(t.Context(), &api.CancelJobRequest{Id: uint64(id)})) == nil
+	})
+	c.awaitState(id, waybill.JobCancelled)
 	c.blobs.SetFault(nil)
 	adopted.open()
 	c.remove(c.awaitAbortMarker()) // It may never be written, and the other guards must do without it.
