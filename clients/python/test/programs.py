@@ -1,14 +1,21 @@
 """Scenes of test/clients that need a process of their own. The arguments are a scene and a prefix for its keys."""
 
 import asyncio
+import contextlib
 import itertools
 import multiprocessing
 import signal
 import sys
 import threading
+from collections.abc import Callable
 from types import FrameType
+from unittest import mock
 
 from waybill import AsyncClient, AsyncTransaction, Client, Code, Put, Span, Transaction, Version, WaybillError
+from waybill._api import batch_pb2
+from waybill._errors import no_answer
+from waybill._stream import Stream
+from waybill._waiting import Deadline
 
 PREFIX = sys.argv[2]
 
@@ -150,6 +157,16 @@ def alarm() -> None:
         del unused
         raise InterruptedError
 
+    def expire_once(number: int, frame: FrameType | None) -> None:
+        del number, frame
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        raise InterruptedError
+
+    def walk_the_stack(_: int, frame: FrameType | None) -> None:
+        while frame:
+            frame = frame.f_back
+        raise InterruptedError
+
     def book(tx: Transaction) -> None:
         if tx.get(PREFIX + "a") is None:
             overtake(db)
@@ -161,12 +178,81 @@ def alarm() -> None:
                 except InterruptedError as error:
                     raise TimeoutError from error
 
-    signal.signal(signal.SIGALRM, expire)
     with Client() as db:
+        for each in expire, expire_once, walk_the_stack:
+            db.delete(PREFIX + "a")
+            signal.signal(signal.SIGALRM, each)
+            with contextlib.suppress(TimeoutError):
+                db.update(book)
+                print(each.__name__, "was lost")
+    print("done")
+
+
+def decorated() -> None:
+    """Bug 1920: all of a decorator's wrappers have the same code, and one of them is a signal's handler."""
+
+    def logged(function: Callable[..., None]) -> Callable[..., None]:
+        return lambda *arguments: function(*arguments)
+
+    @logged
+    def book(tx: Transaction) -> None:
+        if tx.get(PREFIX + "a") is None:
+            overtake(db)
+            tx.get(PREFIX + "b", for_update=True)
+
+    signal.signal(signal.SIGTERM, logged(print))
+    with Client() as db:
+        db.update(book)
+    print("done")
+
+
+def exits() -> None:
+    """Bug 1920: a task throws these two out of its event loop."""
+
+    async def attempt(db: AsyncClient, kind: type[BaseException]) -> None:
+        async def leave(_: AsyncTransaction) -> None:
+            raise kind
+
+        with contextlib.suppress(kind):
+            await db.update(leave)
+            print(kind, "was lost")
+
+    async def main() -> None:
+        async with AsyncClient() as db:
+            await attempt(db, SystemExit)
+            await attempt(db, KeyboardInterrupt)
+
+    asyncio.run(main())
+    print("done")
+
+
+def unsettled() -> None:
+    """Bug 1922: a commit's answer is lost, and the program is interrupted while the client asks for the outcome."""
+    call = Stream.call
+
+    async def lose_the_commits_answer(stream: Stream, request: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
+        if request.HasField("status"):
+            raise KeyboardInterrupt
+        answer = await call(stream, request, deadline)
+        if request.HasField("txn"):
+            raise KeyboardInterrupt
+        if request.step.commit:
+            deadline.failure = no_answer("the connection has ended")
+            raise deadline.failure
+        return answer
+
+    def noted_id(write: Callable[[], object]) -> str:
         try:
-            db.update(book)
-        except TimeoutError:
-            print("done")
+            with mock.patch.object(Stream, "call", lose_the_commits_answer):
+                write()
+        except KeyboardInterrupt as error:
+            return error.__notes__[0].split()[2]
+        return ""
+
+    with Client() as db:
+        for write in lambda: db.update(lambda tx: tx.put(PREFIX + "a", "")), lambda: db.txn([Put(PREFIX + "a", "")]):
+            assert db.txn_status(noted_id(write)).state == "committed"
+    print("done")
 
 
 def exhausted() -> None:

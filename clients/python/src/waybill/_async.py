@@ -131,7 +131,10 @@ class AsyncClient(BaseClient):
 
     async def _transact(self, function: Callable[[AsyncTransaction], Awaitable[T]], read_only: bool, timeout: float | None) -> Committed[T]:
         async def call(run: Run) -> T:
-            return await function(AsyncTransaction(run))
+            try:
+                return await function(AsyncTransaction(run))
+            except (SystemExit, KeyboardInterrupt) as error:
+                raise _Exiting(error) from None
 
         async def run_once(run: Run) -> T:
             # gather and TaskGroup drop a cancellation that comes with a child's error, so only the caller's count shows it. A group
@@ -139,8 +142,10 @@ class AsyncClient(BaseClient):
             before = _cancellations()
             try:
                 return await asyncio.create_task(call(run))
+            except _Exiting as exiting:
+                raise exiting.args[0] from None
             finally:
-                if _cancellations() > before and not isinstance(sys.exception(), asyncio.CancelledError):
+                if _cancellations() > before and not isinstance(sys.exception(), asyncio.CancelledError | SystemExit | KeyboardInterrupt):
                     raise asyncio.CancelledError
 
         return await transact(self._calls, run_once, read_only, timeout)
@@ -154,3 +159,7 @@ class AsyncClient(BaseClient):
 
 def _cancellations() -> int:
     return task.cancelling() if (task := asyncio.current_task()) else 0
+
+
+class _Exiting(Exception):
+    """Carries a function's SystemExit or KeyboardInterrupt out of its task, which would end the event loop with it."""

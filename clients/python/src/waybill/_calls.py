@@ -12,7 +12,7 @@ from typing import Any, cast
 from waybill import _data as data
 from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
-from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
+from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
 from waybill._nodes import Nodes
 from waybill._stream import Stream
 from waybill._waiting import Deadline, Waiter
@@ -154,10 +154,19 @@ class Calls:
             conditions=map(data.to_condition, conditions),
             gets=to_keys(gets),
         )
-        deadline, began, stream, doubt, id_space = self.deadline(timeout), time.time_ns(), None, False, ""
+        deadline = self.deadline(timeout)
+        try:
+            return await self._commit(request, txn_id is not None, deadline)
+        except BaseException as error:
+            if not isinstance(error, WaybillError):
+                note_doubt(request.id, error)
+            raise
+
+    async def _commit(self, request: kv_pb2.TxnRequest, own_id: bool, deadline: Deadline) -> data.Result:
+        began, stream, doubt, id_space = time.time_ns(), None, False, ""
         while True:
             try:
-                id_space = id_space if doubt else self.nodes.id_space(own=txn_id is not None)
+                id_space = id_space if doubt else self.nodes.id_space(own=own_id)
                 stream = self.nodes.pick(None, stream, id_space)
                 done = (await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(deadline.left()), txn=request), deadline)).txn
                 return data.Result(

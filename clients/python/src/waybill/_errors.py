@@ -59,6 +59,10 @@ def invalid(message: str) -> WaybillError:
     return WaybillError(Code.INVALID, message)
 
 
+def note_doubt(txn_id: str, cancellation: BaseException) -> None:
+    cancellation.add_note(f"Waybill's transaction {txn_id} may or may not have committed.")
+
+
 def unknown_outcome(txn_id: str, cause: WaybillError) -> WaybillError:
     return WaybillError(Code.OUTCOME_UNKNOWN, f"transaction {txn_id} may or may not have committed: {cause.message}", txn_id)
 

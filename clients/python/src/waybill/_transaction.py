@@ -13,7 +13,7 @@ from waybill import _data as data
 from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._calls import Calls, go_on, to_milliseconds
-from waybill._errors import Code, WaybillError, invalid, leaves_doubt, passes, unknown_outcome
+from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
 from waybill._stream import Stream
 from waybill._waiting import Deadline, from_handler
 
@@ -162,7 +162,7 @@ class Run:
         except BaseException as error:
             if not isinstance(error, WaybillError) or (sent and error is not session.deadline.failure and not isinstance(error, _Again)):
                 if sent:
-                    error.add_note(f"Waybill's transaction {self._txn_id} may or may not have committed.")
+                    note_doubt(self._txn_id, error)
                 raise
             if not (sent and leaves_doubt(error)):
                 self._fail(error)
@@ -178,6 +178,9 @@ class Run:
             outcome = await self._session.calls.status(self._txn_id, self._session.deadline)
         except WaybillError as error:
             raise unknown_outcome(self._txn_id, error) from error
+        except BaseException as error:
+            note_doubt(self._txn_id, error)
+            raise
         if outcome.state == "committed":
             return outcome.timestamp
         if outcome.state != "aborted":

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+import itertools
 import queue
 import random
 import signal
@@ -68,13 +69,22 @@ def from_handler(error: BaseException, handled: BaseException | None) -> bool:
 
 
 def _is_handler(frame: FrameType) -> bool:
-    """It is still installed, or still has the frame that it interrupted among its arguments."""
-    given = inspect.getargvalues(frame)
-    rest = given.locals.get(given.varargs or "")
-    arguments = [*map(given.locals.get, given.args), *(rest if isinstance(rest, tuple) else ())]
-    installed = (getattr(handler, "func", handler) for handler in map(signal.getsignal, signal.valid_signals()))
-    has_frame = frame.f_back is not None and any(argument is frame.f_back for argument in arguments)
-    return has_frame or any(getattr(handler, "__code__", None) is frame.f_code for handler in installed)
+    """Goes by what is left of a handler's two arguments: the signal's number, and the frame that it has interrupted."""
+    given, deleted = inspect.getargvalues(frame), object()
+    rest = given.locals.get(given.varargs, (deleted, deleted)) if given.varargs else ()
+    arguments = [*(given.locals.get(name, deleted) for name in given.args), *(rest if isinstance(rest, tuple) else ())]
+    if frame.f_back is not None and any(argument is frame.f_back for argument in arguments):
+        return True
+    for number, interrupted in itertools.pairwise(arguments):
+        is_signal = type(number) is int and number in signal.valid_signals()
+        if (interrupted is deleted and (is_signal or number is deleted)) or (is_signal and _handles(frame, number)):
+            return True
+    return False
+
+
+def _handles(frame: FrameType, number: int) -> bool:
+    handler = signal.getsignal(number)
+    return getattr(getattr(handler, "func", handler), "__code__", None) is frame.f_code
 
 
 class OnLoop:

@@ -1,7 +1,10 @@
 package io.github.tallowmere.waybill;
 
 import com.google.protobuf.ByteString;
+import java.io.InterruptedIOException;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Call;
@@ -35,8 +38,9 @@ final class Session {
         try {
           return tx.commit(function.apply(tx));
         } catch (RuntimeException thrown) {
-          if (wrapsInterrupt(thrown)) {
-            throw thrown; // The function has taken the interrupt, so no later call would notice it.
+          if (wrapsInterrupt(thrown, new HashSet<>())) {
+            Thread.currentThread().interrupt(); // The function has taken the interrupt, and what it throws may not show that.
+            throw thrown;
           }
           if (!tx.again) {
             session = session.moveOn(tx.failure, thrown);
@@ -50,14 +54,18 @@ final class Session {
     }
   }
 
-  private static boolean wrapsInterrupt(Throwable thrown) {
-    var seen = new HashSet<Throwable>();
-    for (Throwable cause = thrown; cause != null && seen.add(cause); cause = cause.getCause()) {
-      if (cause instanceof InterruptedException) {
-        return true;
-      }
+  private static boolean wrapsInterrupt(Throwable thrown, Set<Throwable> seen) {
+    return thrown != null && seen.add(thrown) && (isCallersInterrupt(thrown) || wrapsInterrupt(thrown.getCause(), seen)
+        || Arrays.stream(thrown.getSuppressed()).anyMatch(suppressed -> wrapsInterrupt(suppressed, seen)));
+  }
+
+  /** The subclasses of InterruptedIOException are timeouts. A worker of the function's has no frame of this class on its stack. */
+  private static boolean isCallersInterrupt(Throwable thrown) {
+    if (!(thrown instanceof InterruptedException) && thrown.getClass() != InterruptedIOException.class) {
+      return false;
     }
-    return false;
+    StackTraceElement[] stack = thrown.getStackTrace();
+    return stack.length == 0 || Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals(Session.class.getName()));
   }
 
   /** Begins anew at another node, unless that would be in vain. */
