@@ -73,28 +73,10 @@ func askAll(ctx context.Context, a *waybill.Archive, times []waybill.Timestamp) 
 	return answers
 }
 
-// P8. Three chains, with lost history before the last. Each file is lost or spoilt in turn, with and without a note of that.
+// P8.
 func TestEveryQueryOfADamagedBackupAnswersWhollyOrFails(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
-	var times []waybill.Timestamp
-	link := func(backUp func() waybill.Link) {
-		c.write(state{"k": fmt.Sprint("version ", len(times))})
-		_, err := c.db.CommitImport(t.Context(), c.hold(state{fmt.Sprint("imported/", len(times)): "v"}))
-		require.NoError(t, err)
-		times = append(times, c.now("").at)
-		backUp()
-	}
-	link(c.backUp)
-	link(c.backUp)
-	link(c.backUpInFull)
-	saved := c.coldCopy()
-	link(c.backUp)
-	c.putBack(saved)
-	link(c.backUp)
-	link(c.backUp)
-	times = append(times, waybill.Latest)
-	require.Len(t, c.catalog(), 3)
+	c, times := threeChains(t)
 	whole, windows := askAll(t.Context(), c.auditorsCopy(), times), fmt.Sprint(c.catalog().Windows(nil))
 
 	answered, refused := 0, 0
@@ -115,25 +97,7 @@ func TestEveryQueryOfADamagedBackupAnswersWhollyOrFails(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range c.objects("") {
-		for kind, harm := range map[string]func(string) func(){" lost": c.lose, " spoilt": c.spoil} {
-			putBack := harm(name)
-			check(name + kind)
-			if c.verify() != nil && len(c.objects(chain.FlawsPrefix)) > 0 {
-				check(name + kind + " and noted")
-			}
-			putBack()
-			require.NoError(t, c.verify())
-		}
-	}
-	// Only a head that was kept elsewhere shows the loss of all files of the very last link.
-	links := c.catalog().Links()
-	for _, l := range links[:len(links)-1] {
-		putManifestBack, putHeadBack := c.lose(l.Name()), c.lose(l.ID().HeadName())
-		check(fmt.Sprint("all of ", l.ID(), " lost"))
-		putManifestBack()
-		putHeadBack()
-	}
+	c.eachDamage(check)
 	require.Positive(t, min(answered, refused))
 }
 
