@@ -309,8 +309,8 @@ type SupportRequest struct {
 	Promise *Promise `protobuf:"bytes,21,opt,name=promise,proto3" json:"promise,omitempty"`
 	// The earliest run of each store, by its count of starts, from which runs that met each other lead to the requester's (R6).
 	Vigil map[uint32]uint64 `protobuf:"bytes,24,rep,name=vigil,proto3" json:"vigil,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// How often other stores have started, for those that the requester has met since the receiver last answered it.
-	Starts        map[uint32]uint64 `protobuf:"bytes,23,rep,name=starts,proto3" json:"starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The starts of other stores that the requester has learnt of since the receiver last answered it.
+	Starts        []*Start `protobuf:"bytes,25,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,7 +436,7 @@ func (x *SupportRequest) GetVigil() map[uint32]uint64 {
 	return nil
 }
 
-func (x *SupportRequest) GetStarts() map[uint32]uint64 {
+func (x *SupportRequest) GetStarts() []*Start {
 	if x != nil {
 		return x.Starts
 	}
@@ -771,6 +771,8 @@ type LivenessNote struct {
 	Promise *Promise `protobuf:"bytes,14,opt,name=promise,proto3" json:"promise,omitempty"`
 	// The replicas that the store had when it named the voucher, by range.
 	Replicas map[uint64]*StoppedReplica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The latest starts that are known of other stores.
+	Starts []*Start `protobuf:"bytes,16,rep,name=starts,proto3" json:"starts,omitempty"`
 	// When the earlier incarnations ran, and when this one began.
 	Uptimes       []*Uptime `protobuf:"bytes,30,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
 	Began         uint64    `protobuf:"fixed64,31,opt,name=began,proto3" json:"began,omitempty"`
@@ -895,6 +897,13 @@ func (x *LivenessNote) GetPromise() *Promise {
 func (x *LivenessNote) GetReplicas() map[uint64]*StoppedReplica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *LivenessNote) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -1092,7 +1101,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xa4\x05\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xda\x04\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -1107,16 +1116,13 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\amembers\x18\r \x01(\rR\amembers\x12,\n" +
 	"\x06vitals\x18\x14 \x01(\v2\x14.waybill.wire.VitalsR\x06vitals\x12/\n" +
 	"\apromise\x18\x15 \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12=\n" +
-	"\x05vigil\x18\x18 \x03(\v2'.waybill.wire.SupportRequest.VigilEntryR\x05vigil\x12@\n" +
-	"\x06starts\x18\x17 \x03(\v2(.waybill.wire.SupportRequest.StartsEntryR\x06starts\x1a8\n" +
+	"\x05vigil\x18\x18 \x03(\v2'.waybill.wire.SupportRequest.VigilEntryR\x05vigil\x12+\n" +
+	"\x06starts\x18\x19 \x03(\v2\x13.waybill.wire.StartR\x06starts\x1a8\n" +
 	"\n" +
 	"VigilEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
-	"\vStartsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\v\"\xdc\x01\n" +
+	"\x10\vJ\x04\b\x17\x10\x18\"\xdc\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
 	"\n" +
@@ -1140,7 +1146,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9b\x05\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc8\x05\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -1155,7 +1161,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x06absent\x18\f \x03(\rR\x06absent\x12*\n" +
 	"\x06duties\x18\r \x03(\v2\x12.waybill.wire.SealR\x06duties\x12/\n" +
 	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12D\n" +
-	"\breplicas\x18\x0f \x03(\v2(.waybill.wire.LivenessNote.ReplicasEntryR\breplicas\x12.\n" +
+	"\breplicas\x18\x0f \x03(\v2(.waybill.wire.LivenessNote.ReplicasEntryR\breplicas\x12+\n" +
+	"\x06starts\x18\x10 \x03(\v2\x13.waybill.wire.StartR\x06starts\x12.\n" +
 	"\auptimes\x18\x1e \x03(\v2\x14.waybill.wire.UptimeR\auptimes\x12\x14\n" +
 	"\x05began\x18\x1f \x01(\x06R\x05began\x1aY\n" +
 	"\rReplicasEntry\x12\x10\n" +
@@ -1191,7 +1198,7 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_wire_liveness_proto_goTypes = []any{
 	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
 	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
@@ -1207,9 +1214,9 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
 	(*StoppedReplica)(nil),   // 12: waybill.wire.StoppedReplica
 	nil,                      // 13: waybill.wire.SupportRequest.VigilEntry
-	nil,                      // 14: waybill.wire.SupportRequest.StartsEntry
-	nil,                      // 15: waybill.wire.LivenessNote.ReplicasEntry
-	(*Promise)(nil),          // 16: waybill.wire.Promise
+	nil,                      // 14: waybill.wire.LivenessNote.ReplicasEntry
+	(*Promise)(nil),          // 15: waybill.wire.Promise
+	(*Start)(nil),            // 16: waybill.wire.Start
 	(*Seal)(nil),             // 17: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
@@ -1218,24 +1225,25 @@ var file_api_wire_liveness_proto_depIdxs = []int32{
 	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
 	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
 	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	16, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	15, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
 	13, // 6: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
-	14, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.SupportRequest.StartsEntry
+	16, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.Start
 	8,  // 8: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
 	7,  // 9: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
 	11, // 10: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
 	17, // 11: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	16, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	15, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
-	10, // 14: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
-	12, // 15: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
-	1,  // 16: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	2,  // 17: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	14, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	16, // 14: waybill.wire.LivenessNote.starts:type_name -> waybill.wire.Start
+	10, // 15: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
+	12, // 16: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	1,  // 17: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	2,  // 18: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1250,7 +1258,7 @@ func file_api_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

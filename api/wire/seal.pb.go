@@ -37,7 +37,11 @@ type SealRequest struct {
 	Farewell   *Farewell `protobuf:"bytes,8,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	FarewellTo uint64    `protobuf:"fixed64,9,opt,name=farewell_to,json=farewellTo,proto3" json:"farewell_to,omitempty"`
 	// The sender has started again, with this incarnation, and asks for leave.
-	Returned      uint64 `protobuf:"fixed64,10,opt,name=returned,proto3" json:"returned,omitempty"`
+	Returned uint64 `protobuf:"fixed64,10,opt,name=returned,proto3" json:"returned,omitempty"`
+	// With forget or end: the incarnations of the sender's disk, oldest first, up to the present one.
+	Ancestry []uint64 `protobuf:"fixed64,11,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// For each ticket to confirm, the run of the other party that the sender counts on.
+	ConfirmFor    []*StoreRun `protobuf:"bytes,12,rep,name=confirm_for,json=confirmFor,proto3" json:"confirm_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,13 +146,33 @@ func (x *SealRequest) GetReturned() uint64 {
 	return 0
 }
 
-// SealAnswer says that all has been done.
+func (x *SealRequest) GetAncestry() []uint64 {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
+func (x *SealRequest) GetConfirmFor() []*StoreRun {
+	if x != nil {
+		return x.ConfirmFor
+	}
+	return nil
+}
+
+// SealAnswer says that all has been done, but for what it refuses.
 type SealAnswer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Issued      []*Ticket              `protobuf:"bytes,2,rep,name=issued,proto3" json:"issued,omitempty"`
 	// For each ticket to confirm, whether the keeper has it.
-	Confirmed     []bool `protobuf:"varint,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed []bool `protobuf:"varint,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// For each ticket to forget, whether the sender must not count it as forgotten.
+	ForgetRefused []bool `protobuf:"varint,4,rep,packed,name=forget_refused,json=forgetRefused,proto3" json:"forget_refused,omitempty"`
+	// The party has met a run of the sender's store that the sender does not descend from, and has ended no seal.
+	EndRefused bool `protobuf:"varint,5,opt,name=end_refused,json=endRefused,proto3" json:"end_refused,omitempty"`
+	// With leave: the latest starts that the answering store knows of others.
+	Starts        []*Start `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +228,89 @@ func (x *SealAnswer) GetConfirmed() []bool {
 	return nil
 }
 
+func (x *SealAnswer) GetForgetRefused() []bool {
+	if x != nil {
+		return x.ForgetRefused
+	}
+	return nil
+}
+
+func (x *SealAnswer) GetEndRefused() bool {
+	if x != nil {
+		return x.EndRefused
+	}
+	return false
+}
+
+func (x *SealAnswer) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// Start is an incarnation that some other store has met.
+type Start struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Store       uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The last few that its disk had before it.
+	Ancestors     []uint64 `protobuf:"fixed64,3,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_api_wire_seal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_seal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Start) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Start) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Start) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 // Seal says that two stores work with a third in no range. It never changes.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +328,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_wire_seal_proto_msgTypes[2]
+	mi := &file_api_wire_seal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +340,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[2]
+	mi := &file_api_wire_seal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +353,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Seal) GetMaker() *StoreRun {
@@ -302,7 +409,7 @@ type StoreRun struct {
 
 func (x *StoreRun) Reset() {
 	*x = StoreRun{}
-	mi := &file_api_wire_seal_proto_msgTypes[3]
+	mi := &file_api_wire_seal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +421,7 @@ func (x *StoreRun) String() string {
 func (*StoreRun) ProtoMessage() {}
 
 func (x *StoreRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[3]
+	mi := &file_api_wire_seal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +434,7 @@ func (x *StoreRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRun.ProtoReflect.Descriptor instead.
 func (*StoreRun) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreRun) GetStore() uint32 {
@@ -355,7 +462,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_api_wire_seal_proto_msgTypes[4]
+	mi := &file_api_wire_seal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +474,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[4]
+	mi := &file_api_wire_seal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +487,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ticket) GetKeeper() *StoreRun {
@@ -408,7 +515,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_api_wire_seal_proto_msgTypes[5]
+	mi := &file_api_wire_seal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +527,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[5]
+	mi := &file_api_wire_seal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +540,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Farewell) GetIncarnation() uint64 {
@@ -461,7 +568,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_api_wire_seal_proto_msgTypes[6]
+	mi := &file_api_wire_seal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +580,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[6]
+	mi := &file_api_wire_seal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +593,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Promise) GetPromised() []uint32 {
@@ -513,7 +620,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_api_wire_seal_proto_msgTypes[7]
+	mi := &file_api_wire_seal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +632,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[7]
+	mi := &file_api_wire_seal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +645,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leave) GetStores() []uint32 {
@@ -567,7 +674,7 @@ type SealNote struct {
 
 func (x *SealNote) Reset() {
 	*x = SealNote{}
-	mi := &file_api_wire_seal_proto_msgTypes[8]
+	mi := &file_api_wire_seal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +686,7 @@ func (x *SealNote) String() string {
 func (*SealNote) ProtoMessage() {}
 
 func (x *SealNote) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_seal_proto_msgTypes[8]
+	mi := &file_api_wire_seal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +699,7 @@ func (x *SealNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealNote.ProtoReflect.Descriptor instead.
 func (*SealNote) Descriptor() ([]byte, []int) {
-	return file_api_wire_seal_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_seal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealNote) GetTo() uint64 {
@@ -641,7 +748,7 @@ var File_api_wire_seal_proto protoreflect.FileDescriptor
 
 const file_api_wire_seal_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/wire/seal.proto\x12\fwaybill.wire\"\xd6\x02\n" +
+	"\x13api/wire/seal.proto\x12\fwaybill.wire\"\xab\x03\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -654,12 +761,23 @@ const file_api_wire_seal_proto_rawDesc = "" +
 	"\vfarewell_to\x18\t \x01(\x06R\n" +
 	"farewellTo\x12\x1a\n" +
 	"\breturned\x18\n" +
-	" \x01(\x06R\breturned\"z\n" +
+	" \x01(\x06R\breturned\x12\x1a\n" +
+	"\bancestry\x18\v \x03(\x06R\bancestry\x127\n" +
+	"\vconfirm_for\x18\f \x03(\v2\x16.waybill.wire.StoreRunR\n" +
+	"confirmFor\"\xef\x01\n" +
 	"\n" +
 	"SealAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12,\n" +
 	"\x06issued\x18\x02 \x03(\v2\x14.waybill.wire.TicketR\x06issued\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x03(\bR\tconfirmed\"\xf6\x01\n" +
+	"\tconfirmed\x18\x03 \x03(\bR\tconfirmed\x12%\n" +
+	"\x0eforget_refused\x18\x04 \x03(\bR\rforgetRefused\x12\x1f\n" +
+	"\vend_refused\x18\x05 \x01(\bR\n" +
+	"endRefused\x12+\n" +
+	"\x06starts\x18\x06 \x03(\v2\x13.waybill.wire.StartR\x06starts\"]\n" +
+	"\x05Start\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\tancestors\x18\x03 \x03(\x06R\tancestors\"\xf6\x01\n" +
 	"\x04Seal\x12,\n" +
 	"\x05maker\x18\x01 \x01(\v2\x16.waybill.wire.StoreRunR\x05maker\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -704,39 +822,42 @@ func file_api_wire_seal_proto_rawDescGZIP() []byte {
 	return file_api_wire_seal_proto_rawDescData
 }
 
-var file_api_wire_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_wire_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_seal_proto_goTypes = []any{
 	(*SealRequest)(nil), // 0: waybill.wire.SealRequest
 	(*SealAnswer)(nil),  // 1: waybill.wire.SealAnswer
-	(*Seal)(nil),        // 2: waybill.wire.Seal
-	(*StoreRun)(nil),    // 3: waybill.wire.StoreRun
-	(*Ticket)(nil),      // 4: waybill.wire.Ticket
-	(*Farewell)(nil),    // 5: waybill.wire.Farewell
-	(*Promise)(nil),     // 6: waybill.wire.Promise
-	(*Leave)(nil),       // 7: waybill.wire.Leave
-	(*SealNote)(nil),    // 8: waybill.wire.SealNote
+	(*Start)(nil),       // 2: waybill.wire.Start
+	(*Seal)(nil),        // 3: waybill.wire.Seal
+	(*StoreRun)(nil),    // 4: waybill.wire.StoreRun
+	(*Ticket)(nil),      // 5: waybill.wire.Ticket
+	(*Farewell)(nil),    // 6: waybill.wire.Farewell
+	(*Promise)(nil),     // 7: waybill.wire.Promise
+	(*Leave)(nil),       // 8: waybill.wire.Leave
+	(*SealNote)(nil),    // 9: waybill.wire.SealNote
 }
 var file_api_wire_seal_proto_depIdxs = []int32{
-	4,  // 0: waybill.wire.SealRequest.confirm:type_name -> waybill.wire.Ticket
-	4,  // 1: waybill.wire.SealRequest.forget:type_name -> waybill.wire.Ticket
-	2,  // 2: waybill.wire.SealRequest.end:type_name -> waybill.wire.Seal
-	5,  // 3: waybill.wire.SealRequest.farewell:type_name -> waybill.wire.Farewell
-	4,  // 4: waybill.wire.SealAnswer.issued:type_name -> waybill.wire.Ticket
-	3,  // 5: waybill.wire.Seal.maker:type_name -> waybill.wire.StoreRun
-	3,  // 6: waybill.wire.Seal.taker:type_name -> waybill.wire.StoreRun
-	5,  // 7: waybill.wire.Seal.farewell:type_name -> waybill.wire.Farewell
-	4,  // 8: waybill.wire.Seal.tickets:type_name -> waybill.wire.Ticket
-	3,  // 9: waybill.wire.Ticket.keeper:type_name -> waybill.wire.StoreRun
-	7,  // 10: waybill.wire.Promise.leaves:type_name -> waybill.wire.Leave
-	2,  // 11: waybill.wire.SealNote.relied:type_name -> waybill.wire.Seal
-	2,  // 12: waybill.wire.SealNote.offered:type_name -> waybill.wire.Seal
-	0,  // 13: waybill.wire.Seals.Ask:input_type -> waybill.wire.SealRequest
-	1,  // 14: waybill.wire.Seals.Ask:output_type -> waybill.wire.SealAnswer
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: waybill.wire.SealRequest.confirm:type_name -> waybill.wire.Ticket
+	5,  // 1: waybill.wire.SealRequest.forget:type_name -> waybill.wire.Ticket
+	3,  // 2: waybill.wire.SealRequest.end:type_name -> waybill.wire.Seal
+	6,  // 3: waybill.wire.SealRequest.farewell:type_name -> waybill.wire.Farewell
+	4,  // 4: waybill.wire.SealRequest.confirm_for:type_name -> waybill.wire.StoreRun
+	5,  // 5: waybill.wire.SealAnswer.issued:type_name -> waybill.wire.Ticket
+	2,  // 6: waybill.wire.SealAnswer.starts:type_name -> waybill.wire.Start
+	4,  // 7: waybill.wire.Seal.maker:type_name -> waybill.wire.StoreRun
+	4,  // 8: waybill.wire.Seal.taker:type_name -> waybill.wire.StoreRun
+	6,  // 9: waybill.wire.Seal.farewell:type_name -> waybill.wire.Farewell
+	5,  // 10: waybill.wire.Seal.tickets:type_name -> waybill.wire.Ticket
+	4,  // 11: waybill.wire.Ticket.keeper:type_name -> waybill.wire.StoreRun
+	8,  // 12: waybill.wire.Promise.leaves:type_name -> waybill.wire.Leave
+	3,  // 13: waybill.wire.SealNote.relied:type_name -> waybill.wire.Seal
+	3,  // 14: waybill.wire.SealNote.offered:type_name -> waybill.wire.Seal
+	0,  // 15: waybill.wire.Seals.Ask:input_type -> waybill.wire.SealRequest
+	1,  // 16: waybill.wire.Seals.Ask:output_type -> waybill.wire.SealAnswer
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_seal_proto_init() }
@@ -750,7 +871,7 @@ func file_api_wire_seal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_seal_proto_rawDesc), len(file_api_wire_seal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ The list is fixed at the stop. Two runs from one disk can come to have different
 
 **Cost.** While a voucher is awaited, the note that the store writes every 250 ms has about 12 bytes more for each replica. A disk that `c0f6c2cb` stopped has no list, and waits as before.
 
-**Still open.** A replica that the node did not have at its stop has no list, and waits for the voucher. It may be the very one that a copy of the stopped disk would split off, and trust.
-One that the present run has split off itself uses its parent's list.
+**New replicas.** One that the node did not have at its stop has no list, so at first it waited for the voucher. It may be the very one that a copy of the stopped disk would split off, and trust.
+Since [K1](K1-copy-beside-its-original.md), a holder vouches only once the range's other voters have stored that start, and they tell all later voters. So such a copy finds no partner, and a holder's word now does without the voucher's.
+That takes cluster version 6, since `c0f6c2cb` ignores the news. The replica still casts no vote in doubt.
 
-**Tests.** `TestRangeServesAfterAShutdownOnceItsOwnStoresAreBack`, `TestOnlyAllOfARangesPeersStandInForTheVoucher`, `TestVoucherAloneResumesNoReplica`. `TestStoreWhoseVoucherIsMissingTakesANewReplica` is expected to fail.
+**Tests.** `TestRangeServesAfterAShutdownOnceItsOwnStoresAreBack`, `TestOnlyAllOfARangesPeersStandInForTheVoucher`, `TestVoucherAloneResumesNoReplica`, `TestStoreWhoseVoucherIsMissingTakesANewReplica`.

@@ -79,7 +79,7 @@ The model has one range, no leases and no changes of replicas.
 A stop waits up to 2 s for its farewell to make seals. It costs no message while all nodes are there, and two atomic loads for each range message.
 
 The argument takes a store's earlier run to have ended once a later one is heard. If a copy of a party or keeper starts while the original runs on out of reach, each can answer a different side, and the range can fork.
-That was found by reading, and not staged. R6 has the same limit, since the original is then a machine that has resumed with its memory. Seals widen it to keepers, and to ranges whose third node is absent.
+[K1](../bugs/K1-copy-beside-its-original.md) has the rules that were added against that. The model lacks them.
 
 ## Changes of voters
 

@@ -61,7 +61,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"R6", "a leader vouches for its voters before it serves",
-		[]edit{{"internal/ranges/replica/vouch.go", "peer.Grant().Epoch, true", "peer.Grant().Epoch, false"}},
+		[]edit{{"internal/ranges/replica/vouch.go", "= epoch, true", "= epoch, false"}},
 		storeTests, "TestReplicasStayInDoubtUntilTheirLeaderServes",
 	},
 	{
@@ -82,7 +82,7 @@ var leaseBugs = []bug{
 	{
 		"R6", "search: a store goes on without its voucher",
 		[]edit{{"internal/ranges/liveness/stopped.go", "return t.Voucher() != 0 &&", "return false &&"}},
-		atDepthTwo, oldDiskSearch + "well/^cut/^stop/gradual",
+		atDepthTwo + " -search-untold", oldDiskSearch + "well/^cut/^stop/gradual",
 	},
 	{
 		"R6", "a replica that nobody vouches for acknowledges entries",

@@ -130,7 +130,7 @@ func (f findings) judgeAwaited(r report) {
 				"Start those nodes or, if they are lost for good or no members, start node %[1]d again without them in the list.", n.Id, strings.Join(n.AwaitedAddresses, ", "))
 		}
 		if n.Voucher != 0 && !runs(f.nodes, n.Voucher) {
-			r.problem("Node %d takes no new replicas, and no part in the ranges of node %d, until that has confirmed that its disk is up to date. Start node %[2]d again%s.",
+			r.problem("Node %d helps no stopped range of node %d to serve again, until that has confirmed that its disk is up to date. Start node %[2]d again%s.",
 				n.Id, n.Voucher, f.orAbandon(n.Voucher))
 		}
 	}

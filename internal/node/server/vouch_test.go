@@ -131,7 +131,7 @@ func TestStatusNamesAnAbsentVoucher(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		status, err := c.db.Status(c.ctx)
 		require.NoError(t, err)
-		require.Contains(t, strings.Join(status.Problems, "\n"), "Node 1 takes no new replicas, and no part in the ranges of node 3, until")
+		require.Contains(t, strings.Join(status.Problems, "\n"), "Node 1 helps no stopped range of node 3 to serve again, until")
 	})
 	require.NoError(t, c.db.Abandon(c.ctx, 3))
 	c.requireValue("v")

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -116,15 +117,19 @@ func (k *seenPosition) within(lineage []*wire.LogPosition) bool {
 // A delayed request from an earlier incarnation fails too. That does no harm, because the answer
 // names the incarnation that it is for.
 func (m *machine) meet(now instant, p *peer, h *wire.Heartbeat) bool {
-	if superseded := starts(h.Incarnation) < p.starts; superseded || !p.seen.note(h.Incarnation, h.Position) {
-		if !superseded && h.Request.Lineage == nil {
-			return false
-		}
-		if superseded || !p.seen.within(h.Request.Lineage.Ends) {
-			probeOldDisk.Hit()
-			m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
-			return false
-		}
+	same, lineage := p.seen.note(h.Incarnation, h.Position), h.Request.Lineage
+	if same {
+		lineage = cmp.Or(lineage, p.lineage)
+	}
+	if lineage == nil {
+		return false // It comes once the peer has met this incarnation.
+	}
+	if !same && !p.seen.within(lineage.Ends) || m.starts.refute(p.id, newAncestry(lineage, h.Incarnation)) {
+		probeOldDisk.Hit()
+		m.send(now, p, &wire.Heartbeat{Answer: &wire.SupportAnswer{Requester: h.Incarnation, Stale: true}})
+		return false
+	}
+	if p.lineage = lineage; !same {
 		p.seen = newSeenPosition(h.Incarnation, h.Position)
 	}
 	m.endEpoch(p)

@@ -35,6 +35,7 @@ type output struct {
 	touched  []*peer // to be published
 	messages []envelope
 	notes    []note // to be written; the driver calls synced after the last
+	starts   []byte // unless nil, startsNote, to be written ahead of those
 	changed  bool
 	staleBy  *peer
 }
@@ -56,10 +57,10 @@ type machine struct {
 	peers     []*peer // the others, in a fixed order
 	byID      map[wire.StoreID]*peer
 	lastEpoch uint64
-	lastMet   time.Duration // when a session last opened
 	time      *clustertime.Keeper
 	vouching  vouching
 	vigil     vigil
+	starts    knownStarts
 	vitals    vitals
 	uptimes   uptimes
 	// promised counts the stores, this one included, that have a promise.
@@ -87,14 +88,14 @@ type machine struct {
 type peer struct {
 	id      wire.StoreID
 	seen    *seenPosition // nil if never met
+	lineage *wire.Lineage // that of seen, or nil if this run has not met it
 	session session
 	support support
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
 	lost    bool
-	// metAt is when the session opened, and starts the most that other stores have said of the peer's.
-	metAt  time.Duration
-	starts uint64
+	// metAt is when the session opened.
+	metAt time.Duration
 	// promise is that of the incarnation last heard, or nil.
 	promise *wire.Promise
 	// These are as in Past.
@@ -116,12 +117,13 @@ type session struct {
 	stored   bool // and that is durable
 	answered bool // the peer has stored this store's incarnation
 
-	lineage    *wire.Lineage        // nil until a request has had it
 	request    *wire.SupportRequest // the latest
 	receivedAt time.Duration
 	// lastAnswered is when the latest request that the peer has answered was sent.
 	lastAnswered time.Duration
 	clock        clustertime.Sample
+	// awaits, unless zero, is how many starts must be stored before the request is answered.
+	awaits uint64
 	// owed is an answer that waits to share a packet with the next request.
 	owed *wire.SupportAnswer
 }
@@ -143,6 +145,9 @@ func (m *machine) peer(id wire.StoreID) *peer {
 // takeOutput returns what the inputs so far call for. It is valid until the next input.
 func (m *machine) takeOutput() output {
 	out := m.out
+	if k := &m.starts; k.noted < k.learnt {
+		k.noted, out.starts = k.learnt, encodeNote(&wire.LivenessNote{Starts: k.since(0)})
+	}
 	m.out = output{touched: out.touched[:0], messages: out.messages[:0]}
 	return out
 }

@@ -13,7 +13,9 @@ const (
 	identityNote = "liveness/identity"
 	// promisesNote holds the bound and the peers' positions, and is written every tick.
 	promisesNote = "liveness/promises"
-	noteVersion  = 1
+	// startsNote holds the known starts of other stores, and is written when they change.
+	startsNote  = "liveness/starts"
+	noteVersion = 1
 )
 
 type note struct {
@@ -27,6 +29,8 @@ type write struct {
 	tick  bool
 	// meets holds the new sessions that the note records.
 	meets map[*peer]*seenPosition
+	// learnt is as in knownStarts.
+	learnt uint64
 }
 
 func readNote(read func(name string) []byte, name string) (*wire.LivenessNote, error) {
@@ -44,10 +48,14 @@ func readNote(read func(name string) []byte, name string) (*wire.LivenessNote, e
 	return n, nil
 }
 
-func (m *machine) writeNote(name string, n *wire.LivenessNote) {
+func encodeNote(n *wire.LivenessNote) []byte {
 	n.Version = noteVersion
 	value, _ := n.MarshalVT() // cannot fail
-	m.out.notes = append(m.out.notes, note{name, value})
+	return value
+}
+
+func (m *machine) writeNote(name string, n *wire.LivenessNote) {
+	m.out.notes = append(m.out.notes, note{name, encodeNote(n)})
 }
 
 // newMachine begins the next incarnation of a disk that holds these notes and ends at position.
@@ -61,12 +69,17 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 	if err != nil {
 		return nil, err
 	}
+	known, err := readNote(read, startsNote)
+	if err != nil {
+		return nil, err
+	}
 	m := &machine{
 		incarnation: newIncarnation(identity.Incarnation, random),
 		lineage:     &wire.Lineage{},
 		checked:     promises.Checked,
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
+		starts:      newKnownStarts(known.Starts),
 		uptimes:     newUptimes(identity, promises),
 	}
 	m.time = clustertime.NewKeeper(self, timedStore{m}, clustertime.Kept{Bound: promises.Bound, Absent: promises.Absent})
@@ -102,7 +115,7 @@ func (m *machine) flush(now instant) {
 	if m.writing != nil || m.stale || (!m.tickDue && !m.dirty) {
 		return
 	}
-	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}}
+	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}, learnt: m.starts.learnt}
 	m.tickDue, m.dirty = false, false
 	m.time.BeginWrite(now.clocks())
 	m.uptimes.observe(now)
@@ -136,7 +149,7 @@ func (m *machine) synced(now instant) {
 	if m.stale {
 		return
 	}
-	m.started, m.written = true, w.began
+	m.started, m.written, m.starts.stored = true, w.began, w.learnt
 	m.time.Synced()
 	m.vitals.writeTime = now.mono - w.began
 	m.supportSelf(now, w.began)
@@ -144,8 +157,14 @@ func (m *machine) synced(now instant) {
 		if p.askDue || (w.tick && p.active(now)) {
 			m.request(now, p)
 		}
-		if p.session.open && w.meets[p] == p.seen {
-			p.session.stored = true
+		s := &p.session
+		met := s.open && w.meets[p] == p.seen
+		if met {
+			s.stored = true
+			m.touch(p, true)
+		}
+		if s.stored && (met || s.awaits != 0) && s.awaits <= w.learnt && !s.request.Probe {
+			s.awaits = 0
 			m.answer(now, p)
 		}
 	}

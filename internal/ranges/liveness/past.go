@@ -46,7 +46,7 @@ func (m *machine) mayLack(p *peer, at *wire.LogPosition) bool {
 		if !p.session.open {
 			return false
 		}
-		incarnation, lineage = p.seen.incarnation, p.session.lineage
+		incarnation, lineage = p.seen.incarnation, p.lineage
 	}
 	return at.Incarnation != incarnation && !newSeenPosition(at.Incarnation, at.Position).within(lineage.GetEnds())
 }

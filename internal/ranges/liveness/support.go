@@ -51,7 +51,7 @@ func (m *machine) request(now instant, p *peer) {
 	p.unanswered = cmp.Or(p.unanswered, now.mono)
 	p.probed = p.grant.Epoch != 0 && now.mono-p.unanswered > silenceTime
 	r.Probe = p.probed
-	r.Starts, r.Vigil = m.startsFor(p), m.vigil.newsFor(p)
+	r.Starts, r.Vigil = m.starts.since(p.session.lastAnswered), m.vigil.newsFor(p)
 	if !p.session.answered {
 		r.Lineage = m.lineage
 	}
@@ -72,15 +72,17 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt = r, now.mono
 		m.notePromise(p, r.Promise)
-		m.heedStarts(r.Starts)
+		m.heedStarts(now, r.Starts)
 		m.vigil.merge(now, r.Vigil)
-		if !known || s.lineage == nil && r.Lineage != nil {
-			s.lineage = r.Lineage
+		if s.awaits = 0; len(r.Starts) > 0 && m.starts.stored < m.starts.learnt {
+			s.awaits = m.starts.learnt
+		}
+		if !known {
 			m.weighPast(p)
 		}
 		if r.Probe {
 			m.send(now, p, &wire.Heartbeat{})
-		} else if s.stored {
+		} else if s.stored && s.awaits == 0 {
 			m.answer(now, p)
 		}
 		if r.Ceiling > m.time.Bound() {

@@ -163,6 +163,9 @@ func (t *Table) step(input func(instant)) {
 	for _, p := range out.touched {
 		t.handle(p.id).checked.Store(p.checked())
 	}
+	if out.starts != nil {
+		t.cfg.Disk.SetNote(startsNote, out.starts, nil)
+	}
 	for i, n := range out.notes {
 		var done func()
 		if i == len(out.notes)-1 {

@@ -96,20 +96,34 @@ func (r *Replica) follows(term uint64) bool { return r.sure() || term == r.trust
 // incarnations, of which one may run on. A leader that does not serve yet can only tell those who
 // elected it that nothing which they may have forgotten stands against its term.
 func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.Duration) *wire.RangeMessage {
-	peer := r.peer(to.Store)
-	if r.Holder() != nil && r.quorum().Cover().Allows(max(now, r.env.Liveness.Peer(to.Store).AnnouncedBy()), 0) {
-		claim.Epoch = peer.Grant().Epoch
+	epoch := r.peer(to.Store).Grant().Epoch // first, or it could be that of a later incarnation
+	announced := r.env.Liveness.Peer(to.Store).AnnouncedBy()
+	if slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return other.Store != to.Store && r.yetToHear(other.Store, announced) }) {
+		return claim
+	}
+	if r.Holder() != nil && r.quorum().Cover().Allows(max(now, announced), 0) {
+		claim.Epoch = epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
 	} else if r.electedBy(to.Store) {
-		claim.Epoch, claim.Doubtful = peer.Grant().Epoch, true
+		claim.Epoch, claim.Doubtful = epoch, true
 	}
 	return claim
+}
+
+// yetToHear reports whether a store that has elected this leader, or is in touch with it, may not know of a start that was announced.
+// It could still make a majority with an earlier incarnation, and so could a learner once it votes.
+func (r *Replica) yetToHear(store wire.StoreID, announced time.Duration) bool {
+	if store == r.env.Store || r.peer(store).Grant().Until > announced {
+		return false
+	}
+	return r.inTouch(store) || slices.ContainsFunc(r.ballot.votes, func(v vote) bool { return v.store == store })
 }
 
 // heedVoucher acts on what vouchIn put in a claim.
 func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 	switch {
-	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.awaitsVoucher() || r.sure():
+	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.sure():
+	case r.awaitsVoucher() && (claim.Doubtful || !r.holdersStandIn()):
 	case claim.Doubtful:
 		followedInDoubt.Hit()
 		r.trust.term = max(r.trust.term, claim.Term)

@@ -156,10 +156,13 @@ func (b *Book) Undertake(s *wire.Seal) bool {
 	return b.undertake(s)
 }
 
-func (b *Book) undertake(s *wire.Seal) bool {
+func (b *Book) namesPresentRuns(s *wire.Seal) bool {
 	partner := b.Partner(s)
-	named := (s.Maker.Is(b.self) || s.Taker.Is(b.self)) && partner.Incarnation == b.live.Peer(partner.Store).Incarnation()
-	if !named || !b.stands(s) || s.Farewell == nil && b.heard(s.Absent) {
+	return (s.Maker.Is(b.self) || s.Taker.Is(b.self)) && partner.Incarnation == b.live.Peer(partner.Store).Incarnation()
+}
+
+func (b *Book) undertake(s *wire.Seal) bool {
+	if !b.namesPresentRuns(s) || !b.stands(s) || s.Farewell == nil && b.heard(s.Absent) {
 		return false
 	}
 	b.bind(s)
@@ -224,8 +227,11 @@ func (b *Book) Answer(req *wire.SealRequest) *wire.SealAnswer {
 	defer b.mu.Unlock()
 	answer := &wire.SealAnswer{Incarnation: b.self.Incarnation}
 	b.tickets.answer(b.self, req, answer)
-	for _, s := range req.End {
-		b.end(s)
+	answer.EndRefused = len(req.End) > 0 && !speaksFor(req, b.live.Echo(req.From).GetIncarnation())
+	if !answer.EndRefused {
+		for _, s := range req.End {
+			b.end(s)
+		}
 	}
 	if req.Farewell != nil && req.FarewellTo == b.self.Incarnation {
 		b.hearFarewell(req.From, req.Farewell)
@@ -233,6 +239,9 @@ func (b *Book) Answer(req *wire.SealRequest) *wire.SealAnswer {
 	if req.Returned > b.returned[req.From] {
 		b.returned[req.From] = req.Returned
 		b.Stir()
+	}
+	if req.Returned != 0 {
+		answer.Starts = b.live.Starts()
 	}
 	return answer
 }

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ const liftedTime = 10 * time.Second
 // A duty keeps the store from working with a seal's absent store (R15).
 type duty struct {
 	seal   *wire.Seal
+	since  time.Duration
 	lifted bool
 	// due is when to ask for the lifting again or, after that, to forget the duty.
 	due time.Duration
@@ -34,7 +36,7 @@ func (b *Book) bind(s *wire.Seal) {
 	if s.Farewell != nil || b.duties[idOf(s)] != nil {
 		return
 	}
-	b.duties[idOf(s)] = &duty{seal: s.CloneVT(), forgotten: map[wire.StoreID]bool{}}
+	b.duties[idOf(s)] = &duty{seal: s.CloneVT(), since: b.live.Mono(), forgotten: map[wire.StoreID]bool{}}
 	b.publishShunned()
 	b.Stir()
 }
@@ -77,39 +79,67 @@ func (b *Book) lift(r round, now time.Duration) {
 		case d.lifted:
 			delete(b.duties, key)
 		case b.gone(s.Absent) || b.gone(b.Partner(s).GetStore()):
-			b.end(s)
 			b.release(d)
 		case b.heard(s.Absent):
 			b.end(s)
 			d.due = now + retryTime
-			b.askToLift(r, d)
+			b.askPartnerToLift(r, d)
+			b.askKeepersToLift(r, d)
+		case b.replaced(s, now):
+			// Its keepers may have restarted, and then only the other party can lift it.
+			d.due = now + retryTime
+			b.askPartnerToLift(r, d)
 		}
 	}
 }
 
-func (b *Book) askToLift(r round, d *duty) {
-	s := d.seal
-	req := r.ask(b.Partner(s).GetStore(), func(*wire.SealAnswer) {
-		if b.release(d) {
+// replaced reports whether the ranges have had time to go over to a later seal of the same stores, whose parties both still run.
+func (b *Book) replaced(s *wire.Seal, now time.Duration) bool {
+	for _, d := range b.duties {
+		later := d.seal
+		if d.lifted || now < d.since+upkeepTime || later.Maker.GetStore() != s.Maker.GetStore() || idOf(later).pair != idOf(s).pair {
+			continue
+		}
+		newer := cmp.Or(cmp.Compare(later.Maker.GetIncarnation(), s.Maker.GetIncarnation()), cmp.Compare(later.Number, s.Number)) > 0
+		if newer && b.namesPresentRuns(later) && b.live.InTouch(b.Partner(s).GetStore()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Book) askPartnerToLift(r round, d *duty) {
+	req := r.ask(b.Partner(d.seal).GetStore(), func(answer *wire.SealAnswer) {
+		if !answer.EndRefused && b.release(d) {
 			liftedByPartner.Hit()
 		}
 	})
-	req.End = append(req.End, s)
+	req.End, req.Ancestry = append(req.End, d.seal), b.live.Ancestry()
+}
+
+// askKeepersToLift counts only the runs that issued the tickets. A later one may be a copy, whose original still confirms its
+// ticket. Or it may have forgotten that it confirmed the ticket for a copy of this store.
+func (b *Book) askKeepersToLift(r round, d *duty) {
+	s := d.seal
 	for _, ticket := range s.Tickets {
-		keeper := ticket.Keeper.GetStore()
-		req := r.ask(keeper, func(*wire.SealAnswer) {
-			d.forgotten[keeper] = true
+		var i int
+		req := r.ask(ticket.Keeper.GetStore(), func(answer *wire.SealAnswer) {
+			if answer.Incarnation != ticket.Keeper.GetIncarnation() || i < len(answer.ForgetRefused) && answer.ForgetRefused[i] {
+				return
+			}
+			d.forgotten[ticket.Keeper.GetStore()] = true
 			if len(s.Tickets)-len(d.forgotten) < confirmations {
 				if news := b.release(d); news {
 					liftedByKeepers.Hit()
 				}
 			}
 		})
-		req.Forget = append(req.Forget, ticket)
+		i, req.Forget, req.Ancestry = len(req.Forget), append(req.Forget, ticket), b.live.Ancestry()
 	}
 }
 
 func (b *Book) release(d *duty) (news bool) {
+	b.end(d.seal)
 	news = !d.lifted
 	if news {
 		d.lifted, d.due = true, b.live.Mono()+liftedTime
@@ -128,7 +158,7 @@ func (b *Book) endorse(r round, now time.Duration) {
 		}
 		relied.due = now + retryTime
 		confirmed := 0
-		r.confirm(relied.seal, func() {
+		r.confirm(relied.seal, &wire.StoreRun{Store: b.Partner(relied.seal).Store, Incarnation: present}, func() {
 			confirmed++
 			if confirmed == confirmations && present > relied.endorsed {
 				keepersEndorsed.Hit()

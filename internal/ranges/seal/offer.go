@@ -86,7 +86,7 @@ func (b *Book) keepOffers(ctx context.Context, now time.Duration) {
 	for key := range due {
 		offers[key] = b.offers[key]
 		if b.current(offers[key].seal) {
-			looks.confirm(offers[key].seal, func() { due[key]++ })
+			looks.confirm(offers[key].seal, offers[key].seal.Taker, func() { due[key]++ })
 		}
 	}
 	b.calls.Go(func() {

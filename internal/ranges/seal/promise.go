@@ -184,7 +184,11 @@ func (b *Book) takeLeave(ctx context.Context, asked []wire.StoreID) {
 func (b *Book) announceReturn(ctx context.Context, to []wire.StoreID) (answered map[wire.StoreID]uint64) {
 	r, answered := round{}, map[wire.StoreID]uint64{}
 	for _, store := range to {
-		r.ask(store, func(answer *wire.SealAnswer) { answered[store] = answer.Incarnation }).Returned = b.self.Incarnation
+		r.ask(store, func(answer *wire.SealAnswer) {
+			// One may have endorsed a copy of another, whose original is the one that answers (R6).
+			b.live.HeedStarts(answer.Starts)
+			answered[store] = answer.Incarnation
+		}).Returned = b.self.Incarnation
 	}
 	b.finish(ctx, r)
 	return answered

@@ -78,8 +78,8 @@ func (r round) ask(store wire.StoreID, then func(*wire.SealAnswer)) *wire.SealRe
 	return c.request
 }
 
-// confirm calls then for each of a seal's keepers that still has its ticket.
-func (r round) confirm(s *wire.Seal, then func()) {
+// confirm calls then for each of a seal's keepers that still has its ticket. They are told which run of the other party that is for.
+func (r round) confirm(s *wire.Seal, party *wire.StoreRun, then func()) {
 	for _, ticket := range s.Tickets {
 		var i int
 		req := r.ask(ticket.Keeper.GetStore(), func(answer *wire.SealAnswer) {
@@ -87,7 +87,7 @@ func (r round) confirm(s *wire.Seal, then func()) {
 				then()
 			}
 		})
-		i, req.Confirm = len(req.Confirm), append(req.Confirm, ticket)
+		i, req.Confirm, req.ConfirmFor = len(req.Confirm), append(req.Confirm, ticket), append(req.ConfirmFor, party)
 	}
 }
 

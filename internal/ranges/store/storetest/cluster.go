@@ -34,11 +34,13 @@ const OutcomeTime = 3 * time.Minute
 
 // Cluster is stores numbered from one.
 type Cluster struct {
-	T             *testing.T
-	nodes, copies []*node
-	rangeID       atomic.Uint64
-	filter        atomic.Pointer[Filter]
-	sealFilter    atomic.Pointer[SealFilter]
+	T               *testing.T
+	nodes, copies   []*node
+	rangeID         atomic.Uint64
+	filter          atomic.Pointer[Filter]
+	sealFilter      atomic.Pointer[SealFilter]
+	heartbeatFilter atomic.Pointer[HeartbeatFilter]
+	callsCopies     atomic.Bool
 	// severed has the pairs of stores, the lower first, that cannot reach each other.
 	severed sync.Map
 	// muted has the pairs of a sender and a receiver whose messages are lost.

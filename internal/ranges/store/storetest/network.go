@@ -24,6 +24,12 @@ func (c *Cluster) passes(from, to wire.StoreID, m *wire.RangeMessage) bool {
 	return f == nil || *f == nil || (*f)(from, to, m)
 }
 
+// HeartbeatFilter sees each heartbeat, and returns false to drop it.
+type HeartbeatFilter func(from, to wire.StoreID, h *wire.Heartbeat) bool
+
+// SetHeartbeatFilter replaces the filter of heartbeats.
+func (c *Cluster) SetHeartbeatFilter(f HeartbeatFilter) { c.heartbeatFilter.Store(&f) }
+
 // Delay makes every message that is sent from now on take this long.
 func (c *Cluster) Delay(d time.Duration) { c.delay.Store(int64(d)) }
 
@@ -77,6 +83,9 @@ func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool
 
 func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
 	h = h.CloneVT()
+	if f := n.cluster.heartbeatFilter.Load(); f != nil && !(*f)(n.node.id, to, h) {
+		return
+	}
 	n.deliver(to, func(p *process, _ bool) { p.live.Receive(n.node.id, h) })
 }
 

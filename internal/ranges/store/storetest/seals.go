@@ -14,6 +14,9 @@ type SealFilter func(*wire.SealRequest) bool
 // SetSealFilter replaces the filter. A nil one passes everything.
 func (c *Cluster) SetSealFilter(f SealFilter) { c.sealFilter.Store(&f) }
 
+// CallCopies has the store beside a copy ask that about seals, in place of its original.
+func (c *Cluster) CallCopies() { c.callsCopies.Store(true) }
+
 func (n network) Fate(id wire.StoreID) liveness.Fate {
 	if n.cluster.node(id).abandoned.Load() {
 		return liveness.Lost
@@ -35,6 +38,9 @@ func (n network) AskSeals(ctx context.Context, req *wire.SealRequest) (*wire.Sea
 	f := n.cluster.sealFilter.Load()
 	passes := f == nil || *f == nil || (*f)(req)
 	to := n.cluster.node(req.To).running.Load()
+	if beside := n.node.beside.Load(); beside != nil && beside.id == req.To && n.cluster.callsCopies.Load() {
+		to = beside.running.Load()
+	}
 	if !passes || to == nil || n.cluster.parted(n.node.id, req.To) || n.ended() {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "store %d cannot be reached", req.To)
 	}
