@@ -55,6 +55,8 @@ type Group struct {
 	absent uint32
 	// probing says that a follower's position may be in doubt, so that the next poll drops nothing.
 	probing bool
+	// readying says that the node is giving out what is ready, and so reads only entries that are to apply.
+	readying bool
 	// owed says that followers have not been told the latest commit index.
 	owed bool
 }

@@ -24,7 +24,7 @@ var (
 func (g *Group) startNode(state raftlog.HardState) (err error) {
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID:                          uint64(g.id.Serial),
-		Storage:                     storage{g.log, g.machine, &g.applied, state},
+		Storage:                     storage{g.log, g.machine, &g.applied, state, g.maySendEntries},
 		Applied:                     g.handed,
 		HeartbeatTick:               1,
 		ElectionTick:                math.MaxInt32,
@@ -40,6 +40,15 @@ func (g *Group) startNode(state raftlog.HardState) (err error) {
 		Logger:                      quiet{},
 	})
 	return err
+}
+
+// maySendEntries reports whether the entries that the node now reads may go into a message.
+func (g *Group) maySendEntries() bool { return !g.readying && g.Status().Leads }
+
+func (g *Group) ready() raft.Ready {
+	g.readying = true
+	defer func() { g.readying = false }()
+	return g.node.Ready()
 }
 
 // raft returns the group's node, which it starts if need be.
@@ -79,7 +88,7 @@ func (g *Group) unsettle(keepsLead bool) {
 func (g *Group) replayElection() {
 	term := g.steady.state.Term
 	g.step(fromWire(&wire.RangeMessage{Type: int32(raftpb.MsgTimeoutNow), To: g.id.Serial, Term: term - 1}))
-	for _, m := range g.node.Ready().Messages {
+	for _, m := range g.ready().Messages {
 		if m.GetType() == raftpb.MsgStorageApply {
 			g.committed = raftlog.EntriesOf(m.Entries...)
 		}

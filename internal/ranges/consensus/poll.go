@@ -17,7 +17,7 @@ type Output struct {
 	Messages    []*wire.RangeMessage
 	// Held, unless it is empty, goes to Stored once all that the log has been given is durable.
 	Held Held
-	// Committed entries are to be applied in order, and then passed to Applied.
+	// Committed entries are to be applied in order, and then passed to Applied. Those that are Unread must first be read from the log.
 	Committed []raftlog.Entry
 	// Stranded followers are too far behind for the log, and need a copy of the range.
 	Stranded []uint32
@@ -84,7 +84,7 @@ func (g *Group) Poll(out *Output, prompt bool) {
 }
 
 func (g *Group) pollNode(out *Output, prompt bool) {
-	ready := g.node.Ready()
+	ready := g.ready()
 	out.RoleChanged = out.RoleChanged || ready.SoftState != nil
 	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {

@@ -18,6 +18,8 @@ type storage struct {
 	// applied is what Raft has been told, which the machine may be ahead of.
 	applied *uint64
 	initial raftlog.HardState
+	// sending reports whether Raft needs the entries' data. Otherwise it looks only at their types.
+	sending func() bool
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -31,7 +33,11 @@ func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil 
 // Entries has Raft send a snapshot in place of applied entries that are damaged, where it would panic. It has no way
 // around those that are still to apply, so that error becomes a panic, at which the store stops.
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.Group.Entries(lo, hi, maxBytes)
+	read := s.Outline
+	if s.sending() {
+		read = s.Group.Entries
+	}
+	entries, err := read(lo, hi, maxBytes)
 	if !api.HasCode(err, api.Code_DAMAGED) {
 		return entries, err
 	}

@@ -90,14 +90,6 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 	}
 }
 
-// UnappliedBytes is the size of the committed entries that the replica holds in memory.
-func (r *Replica) UnappliedBytes() (bytes int) {
-	for _, e := range r.committed {
-		bytes += len(e.Data)
-	}
-	return bytes
-}
-
 // Save adds the applied index to a batch unless the engine has it, with the records that were kept back, and
 // returns the index that the engine will then have. The batch must be committed before the next call.
 func (r *Replica) Save(batch *mvcc.Batch) uint64 {
@@ -157,6 +149,7 @@ func (r *Replica) Applied() bool {
 		r.noteWork(r.committed[:n])
 		r.group.Applied(r.committed[:n:n])
 		r.committed = slab.DropFirst(r.committed, n, r.room.committed[:])
+		r.leaveSeat()
 		for _, staged := range r.staged {
 			r.announce(staged)
 		}

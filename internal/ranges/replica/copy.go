@@ -193,7 +193,8 @@ func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.
 func (r *Replica) suspend() {
 	r.resign()
 	r.dropHolder(false)
-	r.group, r.committed = nil, nil
+	r.group, r.committed, r.unread = nil, nil, 0
+	r.leaveSeat()
 }
 
 func (r *Replica) reopen(m command.Machine) (err error) {

@@ -55,6 +55,7 @@ func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 			r.reports = nil
 		}
 	}
+	r.tendBacklog()
 	outgoing.Mail = append(outgoing.Mail, r.mail...)
 	clear(r.room.mail[:])
 	r.mail = r.room.mail[:0]
@@ -74,7 +75,7 @@ func (r *Replica) pollGroup(outgoing *Outgoing, now time.Duration) {
 			r.send(m)
 		}
 		r.awaitSync(outgoing, &out.Held)
-		r.committed = append(r.committed, out.Committed...)
+		r.noteCommitted(out.Committed)
 		for _, serial := range out.Stranded {
 			r.strand(serial)
 		}

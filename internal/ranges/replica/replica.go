@@ -50,6 +50,7 @@ type Env struct {
 	Recalls        Turns
 	Repeats        Turns
 	Syncs          Syncs
+	Seats          Seats
 	// Stalls counts the leases that were given up because nothing committed.
 	Stalls atomic.Uint64
 	// Published counts the routes that replicas have replaced.
@@ -113,9 +114,11 @@ type Replica struct {
 	unnoticed Deferral
 	// lastSync is the number of the sync that covers its latest write.
 	lastSync uint64
-	// committed holds the entries that are still to apply, and staged those in the loop's batch.
+	// committed holds the next entries to apply, and staged those in the loop's batch. After them, unread more are only in the log.
 	committed []raftlog.Entry
 	staged    []stagedEntry
+	unread    int
+	seat      seat
 	// saved is the applied index that the engine holds.
 	saved    uint64
 	workload workload

@@ -13,14 +13,10 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // The engine takes none of the tables, so all that the store reads from its log stays in memory.
 func TestRestartedStoreHoldsLittleOfAnImportsBacklogInMemory(t *testing.T) {
-	if known.Issue(t, "A node that restarts in an import holds its whole backlog in memory", "bytes that wait in memory") {
-		return
-	}
 	const ranges, rowBytes = 48, 1 << 20
 	Run(t, 3, func(c *Cluster) {
 		step := func(i int, step wire.ImportStep_Step, block []byte) {

@@ -9,6 +9,12 @@ type Entry struct {
 	Data        []byte
 }
 
+// unread stands for data that was left on the disk. It is known by its address, and is no valid encoding of a message.
+var unread = []byte{0}
+
+// Unread reports whether the entry came from Outline without its data.
+func (e Entry) Unread() bool { return len(e.Data) == 1 && &e.Data[0] == &unread[0] }
+
 // EntriesOf converts Raft's entries, and shares their data.
 func EntriesOf(entries ...*raftpb.Entry) []Entry {
 	plain := make([]Entry, len(entries))

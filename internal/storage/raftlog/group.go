@@ -128,7 +128,26 @@ func (f *fetch) load() (err error) {
 // first. Their data must not be modified. It fails with raft.ErrCompacted or raft.ErrUnavailable,
 // or with code DAMAGED.
 func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
-	fetches, err := g.locate(lo, hi, maxBytes)
+	return g.entries(lo, hi, maxBytes, true)
+}
+
+// Outline is Entries, except that it reads no side file. An entry that would need that is Unread.
+func (g *Group) Outline(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return g.entries(lo, hi, maxBytes, false)
+}
+
+// Size returns a little more than the size of an entry's data, without reading the disk. It is zero if there is no such entry.
+func (g *Group) Size(index uint64) int {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	if index <= g.base.Index || index > g.last() {
+		return 0
+	}
+	return int(g.log.sizeOf(g.refs[index-g.first]))
+}
+
+func (g *Group) entries(lo, hi, maxBytes uint64, sideFiles bool) ([]*raftpb.Entry, error) {
+	fetches, err := g.locate(lo, hi, maxBytes, sideFiles)
 	failed := lo + uint64(len(fetches))
 	entries := make([]*raftpb.Entry, len(fetches))
 	for i := range fetches {
@@ -184,7 +203,7 @@ func (l *Log) Damage() error {
 	return nil
 }
 
-func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
+func (g *Group) locate(lo, hi, maxBytes uint64, sideFiles bool) ([]fetch, error) {
 	l := g.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -203,7 +222,9 @@ func (g *Group) locate(lo, hi, maxBytes uint64) ([]fetch, error) {
 	for i, r := range refs {
 		f := &fetches[i]
 		if f.ref, f.sideFile = r, l.contents.sideFiles[r.address]; f.sideFile != nil {
-			if f.entry.Data = f.sideFile.data; f.entry.Data == nil {
+			if f.entry.Data = f.sideFile.data; f.entry.Data == nil && !sideFiles {
+				f.entry.Data = unread
+			} else if f.entry.Data == nil {
 				probeSideFileRead.Hit()
 				var err error
 				if f.file, err = l.disk.openSideFile(f.sideFile); err != nil {
