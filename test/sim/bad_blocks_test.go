@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
@@ -18,9 +17,6 @@ func TestABadSideFileCostsNoStoreAtTheFirstCrashAfterItsImport(t *testing.T) {
 }
 
 func TestABadSideFileCostsNoStoreAtACrashAsItsImportEnds(t *testing.T) {
-	if known.Issue(t, "A crash beside a bad block in an import's latest tables costs the node's store", "the node's life") {
-		return
-	}
 	requireStoreOutlivesBadSideFiles(t, 0)
 }
 

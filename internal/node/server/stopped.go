@@ -56,7 +56,7 @@ func (n *Node) openStopped(identity *wire.Identity) (share.Store, error) {
 	if err != nil {
 		return share.Store{}, err
 	}
-	if err := store.CheckFormat(s.engine); err != nil {
+	if err := errors.Join(store.CheckFormat(s.engine), s.raft.CheckSpoiledAreApplied()); err != nil {
 		return share.Store{}, errors.Join(err, s.close())
 	}
 	return share.Store{Paths: n.dir.Store(), Disk: n.cfg.FS, Identity: identity, Engine: s.engine, Log: s.raft}, nil

@@ -55,7 +55,7 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 		return storage{}, err
 	}
 	raft, err := raftlog.Open(raftlog.Options{
-		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, SideFileBytes: command.TableBytes,
+		FS: n.cfg.FS, Dir: paths.Log, Logger: log, Fatal: n.cfg.Fatal, SideFileBytes: command.TableBytes, CopyTime: mendTime,
 		SegmentBytes: limits.SegmentBytes, KeepBytes: limits.LogKeepBytes, ShelfBytes: limits.ShelfBytes, CacheBytes: limits.LogCacheBytes,
 		Applied: func(group raftlog.GroupID) uint64 {
 			m, err := replica.Load(engine.Local, group.Range)

@@ -30,8 +30,8 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 func (s storage) FirstIndex() (uint64, error) { return s.Base().Index + 1, nil }
 func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil }
 
-// Entries has Raft send a snapshot in place of applied entries that are damaged, where it would panic. It has no way
-// around those that are still to apply, so that error becomes a panic, at which the store stops.
+// Entries has Raft send a snapshot in place of damaged side files and applied entries, where it would panic. It has no way
+// around other entries that are still to apply, so that error becomes a panic, at which the store stops.
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	read := s.Outline
 	if s.sending() {
@@ -41,7 +41,7 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if !api.HasCode(err, api.Code_DAMAGED) {
 		return entries, err
 	}
-	if lo > *s.applied {
+	if lo > *s.applied && !raftlog.InSideFile(err) {
 		panic(err)
 	}
 	return nil, raft.ErrCompacted

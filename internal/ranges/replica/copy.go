@@ -206,6 +206,8 @@ func (r *Replica) reopen(m command.Machine) (err error) {
 	r.env.OddKeys.Clear(r.desc().Span())
 	r.trust.differs.Store(false)
 	r.trust.asked.Store(false)
+	r.lacksEntry.Store(false)
+	r.readPaused = false
 	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)
 	if err = cmp.Or(err, r.loadRecords()); err != nil {
 		r.env.Host.Fatal(err)

@@ -21,7 +21,7 @@ const handOverTime = 2 * time.Second
 
 // Unsound reports whether the replica needs a copy, however far it has come. It may be called on any goroutine.
 func (r *Replica) Unsound() bool {
-	return r.trust.differs.Load() || r.env.Engine.Unreadable(r.Route().Range.Span())
+	return r.trust.differs.Load() || r.lacksEntry.Load() || r.env.Engine.Unreadable(r.Route().Range.Span())
 }
 
 // Distrust makes the replica Unsound until its next copy. It may be called on any goroutine.

@@ -140,6 +140,11 @@ type Replica struct {
 	shape   shape
 	room    room
 
+	// lacksEntry says that an entry which is still to apply has a bad side file. It may be used on any goroutine.
+	lacksEntry atomic.Bool
+	// readPaused says that it has only just failed to read that entry.
+	readPaused bool
+
 	// strangers holds the stores of replicas that the descriptor here does not list yet.
 	strangers map[uint32]wire.StoreID
 
@@ -182,6 +187,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	r.backing = lease.NewBacking(r.peer)
 	r.opened, r.audited, r.unpublished, r.unusual = env.Mono(), env.Mono(), true, true
 	r.saved = m.Progress.Index
+	r.lacksEntry.Store(env.Log.Group(r.id).SpoiledAfter(m.Progress.Index))
 	r.noteHeavy()
 	r.publish()
 	var err error

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
@@ -136,16 +138,33 @@ func (r *Replica) tendBacklog() {
 
 func (r *Replica) readBacklog() {
 	log, next := r.env.Log.Group(r.id), r.machine.Progress.Index+1
-	if !r.mayHold(log.Size(next)) {
+	if r.readPaused || !r.mayHold(log.Size(next)) {
 		return
 	}
 	entries, err := log.Entries(next, next+uint64(r.unread), atHandBytes)
-	if err != nil {
+	switch {
+	case raftlog.InSideFile(err):
+		r.skipByCopy()
+		return
+	case err != nil:
 		r.env.Host.Fatal(err)
 		return
+	case r.lacksEntry.Load():
+		r.lacksEntry.Store(log.SpoiledAfter(entries[len(entries)-1].GetIndex()))
 	}
 	r.committed = append(r.committed, raftlog.EntriesOf(entries...)...)
 	r.unread -= len(entries)
+}
+
+// skipByCopy is for a next entry that cannot be read. The replica tries again until a copy comes, since the disk may recover first.
+func (r *Replica) skipByCopy() {
+	r.lacksEntry.Store(true)
+	r.readPaused = true
+	r.env.Host.Go(func(ctx context.Context) {
+		r.env.Host.Post(r, r.askForCopy)
+		pace.Sleep(ctx, damagePause)
+		r.env.Host.Post(r, func() { r.readPaused = false })
+	})
 }
 
 // UnappliedBytes is the size of the committed entries that the replica holds in memory.

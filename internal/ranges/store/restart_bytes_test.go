@@ -50,5 +50,11 @@ func TestRestartedStoreHoldsLittleOfAnImportsBacklogInMemory(t *testing.T) {
 		c.Cut(3, false)
 		time.Sleep(10 * time.Second)
 		require.Less(c.T, c.Log(3).BytesRead()-before, uint64(ranges*rowBytes/2), "bytes that wait in memory")
+
+		c.StallEngine(3, false)
+		for i := range ranges {
+			c.Transfer(laggingKey(i), 3) // It serves only once it has applied all that waited.
+			c.Must(Put(laggingKey(i)+"z", "v"))
+		}
 	})
 }

@@ -93,13 +93,14 @@ func (l *Log) Cut(flushed map[GroupID]uint64) error {
 			spent = min(spent, above)
 		}
 		if err := l.carry(g, segments[n].address, spent); err != nil {
-			if d, damaged := errors.AsType[*Damage](err); damaged && d.index > flushed[g.id] {
+			if d, damaged := errors.AsType[*Damage](err); damaged && d.index > flushed[g.id] && !l.awaitCopy(d) {
 				l.damage.Store(d)
 			}
 			return err
 		}
 	}
 	l.damage.Store(nil)
+	l.copyAwaited = time.Time{}
 	select {
 	case <-l.unlist(n):
 	case <-l.stopped:

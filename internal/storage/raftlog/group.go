@@ -161,7 +161,7 @@ func (g *Group) entries(lo, hi, maxBytes uint64, sideFiles bool) ([]*raftpb.Entr
 		}
 	}
 	if api.HasCode(err, api.Code_DAMAGED) || statefile.Unreadable(err) {
-		err = &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err), failed}
+		err = &Damage{api.Errorf(api.Code_DAMAGED, "the log is damaged: %v", err), statefile.Unreadable(err), failed, g.hasSideFile(failed)}
 		g.spoil(failed, err)
 	}
 	if err != nil {
@@ -177,8 +177,9 @@ func (l *Log) BytesRead() uint64 { return l.read.Load() }
 type Damage struct {
 	error
 	// unread says that the disk failed the read, so the bytes may be sound.
-	unread bool
-	index  uint64
+	unread     bool
+	index      uint64
+	inSideFile bool
 }
 
 // Missing is the error of one who needs entries that the log has dropped.

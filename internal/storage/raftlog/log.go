@@ -40,7 +40,10 @@ type Options struct {
 	SideFileBytes func(data []byte) int
 	// Applied, if set, tells Open how far a group's entries are durably applied. It can do without those, if they are damaged.
 	Applied func(GroupID) uint64
-	Logger  *slog.Logger
+	// CopyTime, if set, lets the log open with a bad side file that is still to apply. It is how long that group's replica then has
+	// to get past the entry, by a copy of its range, before this counts as Damage.
+	CopyTime time.Duration
+	Logger   *slog.Logger
 	// Fatal is called once if the disk fails for any reason but being full. Nothing becomes durable
 	// afterwards, so the node must stop. The default panics.
 	Fatal func(error)
@@ -115,6 +118,8 @@ type Log struct {
 	mayEndSegment bool
 	lastSideFile  time.Time // when the newest was begun
 	settled       time.Time // what that was when SideFilesSettled last said so
+	// copyAwaited is since when cuts have failed for a bad side file that is still to apply, or zero. Only a cut uses it.
+	copyAwaited time.Time
 	// spoiled has what is wrong with frames and side files, by an address that a cut must pass.
 	spoiled map[uint64]error
 	// nextCheckpoint is the address from which one is due.

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -169,7 +168,11 @@ func (a *sideFile) read(file vfs.File) ([]byte, error) {
 
 // checkSideFiles reads every side file that the frames name, and removes the others, which a crash left behind.
 func (l *Log) checkSideFiles() error {
-	if err := cmp.Or(l.FindSpoiled(), l.checkSpoiledAreApplied()); err != nil {
+	err := l.FindSpoiled()
+	if err == nil && l.opts.CopyTime == 0 {
+		err = l.CheckSpoiledAreApplied()
+	}
+	if err != nil {
 		return err
 	}
 	named := map[string]bool{}

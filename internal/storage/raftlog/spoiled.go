@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -90,8 +91,39 @@ func (l *Log) lastSpoiled(id GroupID) (uint64, error) {
 	return 0, nil
 }
 
-// checkSpoiledAreApplied keeps a store from starting with an entry that it could not apply.
-func (l *Log) checkSpoiledAreApplied() error {
+// SpoiledAfter reports whether an entry above an index is spoiled.
+func (g *Group) SpoiledAfter(index uint64) bool {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	last, _ := g.log.lastSpoiled(g.id)
+	return last > index
+}
+
+func (g *Group) hasSideFile(index uint64) bool {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
+	return index > g.base.Index && index <= g.last() && g.log.contents.sideFiles[g.refs[index-g.first].address] != nil
+}
+
+// InSideFile reports whether a read failed for a bad side file. The entry's position and type are then still known, so its replica
+// can go on voting, and needs only a copy of the rows.
+func InSideFile(err error) bool {
+	d, damaged := errors.AsType[*Damage](err)
+	return damaged && d.inSideFile
+}
+
+// awaitCopy is told what has failed a cut, and reports whether a copy of the range may yet end that.
+func (l *Log) awaitCopy(d *Damage) bool {
+	if l.copyAwaited.IsZero() {
+		l.copyAwaited = time.Now()
+	}
+	return d.inSideFile && time.Since(l.copyAwaited) < l.opts.CopyTime
+}
+
+// CheckSpoiledAreApplied fails if a store that can get no copies would meet an entry that it cannot apply.
+func (l *Log) CheckSpoiledAreApplied() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for id := range l.contents.groups {
 		if index, err := l.lastSpoiled(id); err != nil && (l.opts.Applied == nil || index > l.opts.Applied(id)) {
 			return err
