@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -30,15 +29,27 @@ func MarkedAborted(ctx context.Context, store blob.Store, id uint64) (hlc.Timest
 	return outcome.GetAborted(), err
 }
 
-// abortsListedBy returns the names of the markers that go with some chains.
-func abortsListedBy(catalog chain.Catalog, numbers []uint32) map[string]bool {
-	names := map[string]bool{}
+// markListedAborts gives a marker to each abort that only links have, so that it outlasts them. No marker is ever deleted,
+// since disks of any age may be put back (I9).
+func markListedAborts(ctx context.Context, store blob.Store, catalog chain.Catalog) error {
+	unmarked := map[string]*chainpb.Outcome{}
 	for _, l := range catalog.Links() {
 		for _, o := range l.Ledger {
-			if o.GetAborted() != 0 && slices.Contains(numbers, l.Chain) {
-				names[abortName(o.Import)] = true
+			if o.GetAborted() != 0 {
+				unmarked[abortName(o.Import)] = o
 			}
 		}
 	}
-	return names
+	for object, err := range store.List(ctx, chain.AbortsPrefix) {
+		if err != nil {
+			return err
+		}
+		delete(unmarked, object.Name)
+	}
+	for _, o := range unmarked {
+		if err := MarkAborted(ctx, store, o.Import, o.GetAborted()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

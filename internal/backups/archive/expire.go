@@ -140,6 +140,11 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		return nil, s.strays[0]
 	}
 	s.catalog = s.catalog.Expect(x.Known...)
+	if x.Apply {
+		if err := markListedAborts(ctx, store, s.catalog); err != nil {
+			return nil, err
+		}
+	}
 	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, inUse)
 	if err != nil {
 		return nil, err
@@ -287,15 +292,14 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 			err = x.mark(ctx, store, *c)
 		}
 	}
-	aborts := abortsListedBy(catalog, gone)
-	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.FlawsPrefix, chain.AbortsPrefix, chain.PinsPrefix} {
+	for _, prefix := range []string{chain.HeadsPrefix, chain.LinksPrefix, chain.MergedPrefix, chain.JoinedPrefix, chain.BasesPrefix, chain.FlawsPrefix, chain.PinsPrefix} {
 		if err != nil {
 			return err
 		}
 		err = result.remove(ctx, store, []string{prefix}, x.Apply, func(name string) (bool, error) {
 			f, ok := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
 			if !ok {
-				return lapsed[name] || aborts[name], nil
+				return lapsed[name], nil
 			}
 			c := rebased.Find(f.Chain)
 			return slices.Contains(gone, f.Chain) || c != nil && c.Replaces(name), nil

@@ -237,20 +237,45 @@ func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs(t *test
 	c.awaitState(id, waybill.JobCancelled)
 	slow.await(t)
 	slow.open()
-	marker := c.awaitAbortMarker()
+	c.awaitAbortMarker()
 
 	c.putBack(saved)
 	_, err := c.db.CommitImport(c.patience(), id)
 	require.ErrorIs(t, err, waybill.ErrRefused)
 	require.Empty(t, c.scan("m/"))
+}
 
-	c.backUp()
-	full, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true})
-	require.NoError(t, err)
-	_, err = c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: full.End, Apply: true})
-	require.NoError(t, err)
-	_, err = c.store(chainURL).Get(t.Context(), marker)
-	require.ErrorIs(t, err, waybill.ErrNotFound, "it goes with the chain that lists the abort")
+func TestAbortOutlastsTheLinksThatListIt(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []string{"disks first", "disks first, unmarked", "expiry first", "expiry first, unmarked, rebased"} {
+		t.Run(scene, func(t *testing.T) {
+			c := seeded(t, 1)
+			c.backUp()
+			id := c.hold(numbered("m/", 20, 1, "imported"))
+			saved := c.copyDisks(0)
+			require.NoError(t, c.db.AbortImport(t.Context(), id))
+			if strings.Contains(scene, "unmarked") {
+				c.remove(c.awaitAbortMarker())
+			}
+			lists := c.backUp()
+			if strings.Contains(scene, "disks first") {
+				c.putBack(saved)
+			}
+			next := c.backUpInFull
+			if strings.Contains(scene, "rebased") {
+				next = c.backUp
+			}
+			next()
+			c.expire(next().End, true)
+			_, err := c.store(chainURL).Get(t.Context(), chain.ID{Chain: 1, Link: uint32(lists.Link)}.ManifestName())
+			require.ErrorIs(t, err, waybill.ErrNotFound)
+			if strings.Contains(scene, "expiry first") {
+				c.putBack(saved)
+			}
+			require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+			require.Empty(t, c.scan("m/"))
+		})
+	}
 }
 
 func TestAbortIsWithTheBackupOnceItIsAcknowledged(t *testing.T) {
