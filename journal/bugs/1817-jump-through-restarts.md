@@ -8,6 +8,8 @@
 
 **Fix.** A node notes each jump of the time that a majority confirms, whatever its own clock shows.
 
-**Test.** `TestJumpOfMostClocksThroughRestartsMakesNothingOld`. The tester's script takes 70 minutes, and was not run again.
+A later tester restarted the three nodes only 5 s apart. The one that saw the jump had started with its clock ahead, and compared only with a time that its own clock had shared. It now also keeps the first time that a majority confirms.
+
+**Tests.** `TestNodeThatStartedAheadNotesTheJumpOfTheOthers`, `TestJumpOfMostClocksThroughRestartsMakesNothingOld`. The tester's script takes 70 minutes, and was not run again.
 
 **Cost.** None.

@@ -75,7 +75,7 @@ func (c *Clock) noteJump(confirmed, wall Timestamp, now time.Duration) {
 	if jumped {
 		c.Jumps.Add(Jump{Add(confirmed, -by), confirmed})
 	}
-	if jumped || Add(wall, -farOff) <= confirmed && confirmed <= Add(wall, farOff) {
+	if jumped || p.shared == 0 && confirmed != 0 || Add(wall, -farOff) <= confirmed && confirmed <= Add(wall, farOff) {
 		p.shared = offset
 	}
 }

@@ -41,3 +41,14 @@ func TestOnlyAJumpThatMostClocksShareIsKept(t *testing.T) {
 		require.Equal(t, []Jump{{Add(to, -time.Hour), to}}, c.Jumps.All())
 	})
 }
+
+func TestNodeThatStartedAheadNotesTheJumpOfTheOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := NewClock(func() time.Time { return time.Now().Add(time.Hour) })
+		from := Timestamp(time.Now().UnixNano())
+		for _, confirmed := range []Timestamp{0, from, Add(from, time.Hour)} {
+			c.Agree(Agreement{Time: confirmed, Confirmed: confirmed, Limit: Max})
+		}
+		require.Equal(t, []Jump{{from, Add(from, time.Hour)}}, c.Jumps.All())
+	})
+}

@@ -41,7 +41,7 @@ type past struct {
 	wall int64
 	// confirmed is the offset of the confirmed time.
 	confirmed int64
-	// shared is that offset when the wall clock last agreed with it, or after its last jump, or zero.
+	// shared is that offset when the wall clock last agreed with it, or after its last jump, or else the first, or zero.
 	shared int64
 	peak   Timestamp
 	// lows rise in offset and in time. Each is the lowest since the end of the one before.

@@ -267,7 +267,7 @@ func TestAbortOutlastsTheLinksThatListIt(t *testing.T) {
 			}
 			next()
 			c.expire(next().End, true)
-			_, err := c.store(chainURL).Get(t.Context(), chain.ID{Chain: 1, Link: uint32(lists.Link)}.ManifestName())
+			_, err := c.store(chainURL).Get(t.Context(), chain.ID{Chain: 1, Link: lists.Link}.ManifestName())
 			require.ErrorIs(t, err, waybill.ErrNotFound)
 			if strings.Contains(scene, "expiry first") {
 				c.putBack(saved)
