@@ -75,6 +75,9 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
+	if !db.named && (*api.TxnRequest)(t).GetReadTimestamp() != 0 {
+		ctx = kv.WithUnnamedReads(ctx)
+	}
 	resp, err := db.kv.Exec(ctx, (*api.TxnRequest)(t))
 	if err != nil {
 		return Result{}, err

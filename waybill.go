@@ -44,6 +44,8 @@ type DB struct {
 	kv        *kv.DB
 	router    *route.Router
 	followers feed.Pool
+	// named says that the caller has named the cluster.
+	named bool
 }
 
 // Option changes how [Open] connects.
@@ -99,7 +101,7 @@ func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{kv: kv.New(router), router: router}
+	db := &DB{kv: kv.New(router), router: router, named: o.rpc.Cluster != ""}
 	db.kv.PageTimeout = o.pageTimeout
 	return db, nil
 }

@@ -1656,9 +1656,11 @@ func (*Observe) Descriptor() ([]byte, []int) {
 // Refresh fails with CONFLICT if the span, or the one key if end is empty, changed in (from, to].
 // Otherwise it counts as a read at to.
 type Refresh struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	// As in Txn, for from.
+	Unnamed       bool `protobuf:"varint,3,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1707,13 @@ func (x *Refresh) GetTo() uint64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Refresh) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
 }
 
 // Unlock gives up the lock that a Get took on key, and those that Scans took in its range.
@@ -1891,9 +1900,11 @@ func (x *TxnID) GetNonce() uint64 {
 type Txn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The reads must not have changed since read_timestamp.
-	ReadTimestamp uint64       `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	Reads         []*Span      `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	Conditions    []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	ReadTimestamp uint64  `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	Reads         []*Span `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The caller has not said which cluster gave read_timestamp. A node before protocol 6 ignores it.
+	Unnamed    bool         `protobuf:"varint,35,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Conditions []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Keys whose values just before the commit are returned.
 	Gets [][]byte `protobuf:"bytes,4,rep,name=gets,proto3" json:"gets,omitempty"`
 	// At most one for each key.
@@ -1951,6 +1962,13 @@ func (x *Txn) GetReads() []*Span {
 		return x.Reads
 	}
 	return nil
+}
+
+func (x *Txn) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
 }
 
 func (x *Txn) GetConditions() []*Condition {
@@ -2888,6 +2906,10 @@ type Export struct {
 	WithinPeriod bool `protobuf:"varint,22,opt,name=within_period,json=withinPeriod,proto3" json:"within_period,omitempty"`
 	// Start came with no cursor, and so with no proof of the history that it is from.
 	BareStart bool `protobuf:"varint,23,opt,name=bare_start,json=bareStart,proto3" json:"bare_start,omitempty"`
+	// As in Txn, for start.
+	Unnamed bool `protobuf:"varint,34,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// A caller has chosen end, and no holder.
+	ChosenEnd bool `protobuf:"varint,35,opt,name=chosen_end,json=chosenEnd,proto3" json:"chosen_end,omitempty"`
 	// The page is for a link that the range must have witnessed.
 	Witnessed bool `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The versions come with their authors. A reader of protocol 4 could not parse those.
@@ -2985,6 +3007,20 @@ func (x *Export) GetWithinPeriod() bool {
 func (x *Export) GetBareStart() bool {
 	if x != nil {
 		return x.BareStart
+	}
+	return false
+}
+
+func (x *Export) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
+}
+
+func (x *Export) GetChosenEnd() bool {
+	if x != nil {
+		return x.ChosenEnd
 	}
 	return false
 }
@@ -3117,6 +3153,10 @@ type ImportStep struct {
 	// For BEGIN. Unless it is zero or the rule is PURGE, the step that finds one of the import's keys written after
 	// this time fails with CONFLICT.
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// As in Txn, for unchanged_since.
+	Unnamed bool `protobuf:"varint,50,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// For BEGIN: the rows are those that another cluster had at this time, under the same keys.
+	SharedFrom uint64 `protobuf:"fixed64,51,opt,name=shared_from,json=sharedFrom,proto3" json:"shared_from,omitempty"`
 	// For DELETE: the sender serves no clients, so a range that is not being written may take many deletions at once.
 	Calm bool `protobuf:"varint,21,opt,name=calm,proto3" json:"calm,omitempty"`
 	// The sender serves clients, and no request waits for the step. So the holder takes breaks in a long search.
@@ -3207,6 +3247,20 @@ func (x *ImportStep) GetOnExisting() ImportStep_OnExisting {
 func (x *ImportStep) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
+	}
+	return 0
+}
+
+func (x *ImportStep) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
+}
+
+func (x *ImportStep) GetSharedFrom() uint64 {
+	if x != nil {
+		return x.SharedFrom
 	}
 	return 0
 }
@@ -3984,10 +4038,11 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\x12\x1d\n" +
 	"\n" +
 	"of_present\x18\x16 \x01(\bR\tofPresent\"\t\n" +
-	"\aObserve\"-\n" +
+	"\aObserve\"G\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x06R\x02to\"f\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x18\n" +
+	"\aunnamed\x18\x03 \x01(\bR\aunnamed\"f\n" +
 	"\x06Unlock\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x01 \x01(\x06R\tlockOwner\x12)\n" +
@@ -3999,10 +4054,11 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05TxnID\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc6\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe0\x02\n" +
 	"\x03Txn\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12(\n" +
-	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x127\n" +
+	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x12\x18\n" +
+	"\aunnamed\x18# \x01(\bR\aunnamed\x127\n" +
 	"\n" +
 	"conditions\x18\x03 \x03(\v2\x17.waybill.wire.ConditionR\n" +
 	"conditions\x12\x12\n" +
@@ -4086,7 +4142,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06author\x18\x1f \x01(\fR\x06author\"L\n" +
 	"\aOutline\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.waybill.wire.RowR\x04rows\x12\x1a\n" +
-	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\xc1\x02\n" +
+	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\xfa\x02\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -4098,7 +4154,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\fchanges_only\x18\x14 \x01(\bR\vchangesOnly\x12#\n" +
 	"\rwithin_period\x18\x16 \x01(\bR\fwithinPeriod\x12\x1d\n" +
 	"\n" +
-	"bare_start\x18\x17 \x01(\bR\tbareStart\x12\x1c\n" +
+	"bare_start\x18\x17 \x01(\bR\tbareStart\x12\x18\n" +
+	"\aunnamed\x18\" \x01(\bR\aunnamed\x12\x1d\n" +
+	"\n" +
+	"chosen_end\x18# \x01(\bR\tchosenEnd\x12\x1c\n" +
 	"\twitnessed\x18\x0f \x01(\bR\twitnessed\x12\x18\n" +
 	"\aauthors\x18\x15 \x01(\bR\aauthors\"\xc6\x01\n" +
 	"\aWitness\x12\x10\n" +
@@ -4109,7 +4168,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xd1\a\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\x8c\b\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4117,7 +4176,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05block\x18\x03 \x01(\fR\x05block\x12D\n" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12'\n" +
-	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x12\n" +
+	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x18\n" +
+	"\aunnamed\x182 \x01(\bR\aunnamed\x12\x1f\n" +
+	"\vshared_from\x183 \x01(\x06R\n" +
+	"sharedFrom\x12\x12\n" +
 	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x14\n" +
 	"\x05paced\x18\x16 \x01(\bR\x05paced\x12\x16\n" +
 	"\x06author\x18\x19 \x01(\fR\x06author\x12\x1c\n" +

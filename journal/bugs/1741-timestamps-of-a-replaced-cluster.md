@@ -1,4 +1,4 @@
-# 1741. A cluster that replaces another can take that one's timestamps for its own (open)
+# 1741. A cluster that replaces another took that one's timestamps for its own
 
 **Found by** the tester of the fixes to standbys, feeds and restores, as leads.
 
@@ -11,8 +11,17 @@ A revert to such a time is not affected: it gives the state that this cluster ha
 
 **Cause.** A timestamp does not name its cluster, and the same number is a good time of the new one.
 
-**Why it stays.** Only the caller knows where a time came from. [1360](1360-promoted-trusts-foreign-reads.md) and [1610](1610-unchanged-since-of-the-old-primary.md) have it say so for writes to a promoted standby.
-The same rule here would refuse, for good, every released consumer that resumes by time after a promotion, and every plain HTTP transaction in a cluster that once restored another's backup. It was not built.
-Cursors, and the four clients' transactions, do name their cluster.
+**Fix.** A promotion, and the commit of a restore of another cluster's rows under their own keys, each begin an era for those keys. In it a range takes no time whose caller has not said which cluster gave it (S11).
+That covers one-shots, locks, imports and feeds. The three checks of [1360](1360-promoted-trusts-foreign-reads.md) and [1610](1610-unchanged-since-of-the-old-primary.md), in the gateway, the importer and the command, are gone.
+Only an operator can know that the old cluster has stopped, so the setting `alone_since` ends the era. A released program thus needs one command, and no change.
 
-**Tests.** `TestFeedTakesNoLaterTimeOfTheOldPrimary` and `TestRestoredClusterTakesNoReadOfTheOldOne` are expected to fail.
+**Cost.** Until then, such a cluster refuses bare starts of feeds, and unnamed read timestamps, that it gave itself. A consumer that is left with such a time rounds it down to a millisecond.
+A range's state has one more span. A Go feed that was built with an earlier library does not say that its start is bare, and is not checked. Nor are restores from before protocol 6, which left no record.
+
+**Not chosen.**
+
+- To refuse only keys that the new cluster has written. The caller may as well have seen a write of the old one, of which the new one knows nothing.
+- To put the cluster into a timestamp's last digits. Commits take the nanosecond after the last read, and released clusters give any digits.
+- To take a feed's `--cluster` for the source of its start. A consumer names the cluster that it talks to now, and stored its time long before.
+
+**Tests.** `TestFeedTakesNoLaterTimeOfTheOldPrimary`, `TestRestoredClusterTakesNoReadOfTheOldOne`, `TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed`.

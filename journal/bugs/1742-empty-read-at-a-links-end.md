@@ -1,4 +1,4 @@
-# 1742. An empty cluster's read as of exactly a link's end changes when it becomes a standby (open)
+# 1742. An empty cluster's read as of exactly a link's end changed when it became a standby
 
 **Found by** the tester of the fixes to standbys, feeds and restores, as a lead.
 
@@ -6,7 +6,11 @@
 
 **Cause.** [1342](1342-first-load-beneath-reads.md) refuses the times at which the cluster may have been read empty, but for those that it has shown as applied.
 
-**Why it stays.** A range keeps one high-water mark, so it cannot tell that read from none. To refuse the time, a standby would have to show nothing until a link ends after its start, and one whose primary is gone could never be promoted.
-A list of all times that were read, durable before each answer, would tell. It was not tried.
+**Fix.** While a store has no rows, its holders make each time that a caller chooses durable before they answer. A standby refuses such a time, though it shows it as its present.
+After 32 times a range notes no more, and counts all as read.
 
-**Test.** `TestEmptyClustersReadAtALinksEndKeepsItsAnswer` is expected to fail.
+**Cost.** Up to 32 log entries for each range, and none once its store has a row. If an empty cluster was read as of that many times, the ends of the links from before `standby start` cannot be named.
+
+**What failed.** The range's own time of its last write was to say that it is empty. But a founding and a split raise that too, so the test still failed. The store is asked instead.
+
+**Test.** `TestEmptyClustersReadAtALinksEndKeepsItsAnswer`.

@@ -182,7 +182,7 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp, withinPeriod bool) (*wire.Response, error) {
 	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{
 		Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes,
-		WithinPeriod: withinPeriod, BareStart: since == f.Since,
+		WithinPeriod: withinPeriod, BareStart: since == f.Since, Unnamed: since == f.Since, ChosenEnd: f.Until != 0 && !f.present,
 	}})
 }
 

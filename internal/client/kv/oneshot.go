@@ -33,11 +33,12 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 	}
 	owner := req.LockOwner
 	for tries := 1; ; tries++ {
-		txn.Room, txn.LockOwner, txn.Claim, txn.Author = 0, 0, nil, nil // They are no part of the content that an ID names.
+		txn.Room, txn.LockOwner, txn.Claim, txn.Author, txn.Unnamed = 0, 0, nil, nil, false // They are no part of the content that an ID names.
 		c, err := db.identify(ctx, req.Id, txn)
 		if err != nil {
 			return nil, err
 		}
+		txn.Unnamed = len(txn.Reads) > 0 && hasUnnamedReads(ctx)
 		if len(txn.Gets) > 0 {
 			txn.Room = room
 		}

@@ -29,6 +29,15 @@ type snapshot struct {
 	uncovered bool
 }
 
+type unnamedKey struct{}
+
+// WithUnnamedReads marks a call that brings a read timestamp, and does not say which cluster gave it (S11).
+func WithUnnamedReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unnamedKey{}, true)
+}
+
+func hasUnnamedReads(ctx context.Context) bool { return ctx.Value(unnamedKey{}) != nil }
+
 func (s *snapshot) isFresh(read *wire.Span) bool {
 	return len(s.fresh) > 0 && len(s.fresh.Gaps(read.Span())) == 0
 }
@@ -109,7 +118,7 @@ func (tx *Tx) uncovered(wanted *wire.Span, err error) error {
 func (tx *Tx) moveUp(to hlc.Timestamp) error {
 	s := &tx.snapshot
 	if len(s.reads) > 0 && to > s.at {
-		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to}
+		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to, Unnamed: hasUnnamedReads(tx.ctx)}
 		err := inParallel(tx.ctx, len(reads), fanOut, func(ctx context.Context, i int) error {
 			return tx.db.refresh(ctx, reads[i], refresh)
 		})

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 // Values holds every setting. Each is explained in [Values.settings].
@@ -22,6 +24,7 @@ type Values struct {
 	MergeAfter, DeadAfter  time.Duration
 	DeadAfterSize          uint64
 	CheckEvery             time.Duration
+	AloneSince             hlc.Timestamp
 }
 
 // Defaults returns the settings of a new cluster.
@@ -52,6 +55,7 @@ func (v *Values) settings() []setting {
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},
 		{"check_every", "How often each node reads all its blocks, and each range's replicas are compared", duration{&v.CheckEvery, 10 * time.Second}},
+		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
 	}
 }
 
@@ -116,6 +120,37 @@ func (d duration) set(text string) error {
 	}
 	*d.to = value
 	return nil
+}
+
+// moment is a time, or none.
+type moment struct{ to *hlc.Timestamp }
+
+func (m moment) String() string {
+	if *m.to == 0 {
+		return "never"
+	}
+	return hlc.Format(*m.to)
+}
+
+func (m moment) set(text string) error {
+	if text == "never" {
+		*m.to = 0
+		return nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil || at.Year() < 1971 || at.Year() > 2200 {
+		return errors.New("give now, never, or a time such as 2027-01-05T09:30:00Z")
+	}
+	*m.to = hlc.Timestamp(at.UnixNano())
+	return nil
+}
+
+// Resolve returns the text that Set is to get for what an operator has typed at a time.
+func Resolve(name, text string, now hlc.Timestamp) string {
+	if name == "alone_since" && text == "now" {
+		return hlc.Format(now)
+	}
+	return text
 }
 
 type size struct {

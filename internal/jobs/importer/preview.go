@@ -27,7 +27,7 @@ func (p *partition) preview(ctx context.Context, result *api.ImportResult) error
 		if err != nil {
 			return err
 		}
-		written = keysOf(p.cfg.Protocol.Versions(ctx, s, since, max(now, since)), func(e rows.Entry) []byte { return e.Key })
+		written = keysOf(p.cfg.Protocol.Versions(ctx, s, sinceOf(p.Rules), max(now, since)), func(e rows.Entry) []byte { return e.Key })
 		defer written.stop()
 	}
 	// reach moves both streams on to a key. A replacement answers for the keys on the way too.

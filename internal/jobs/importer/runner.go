@@ -275,5 +275,5 @@ func (t *task) begin(ctx context.Context, have *inventory) error {
 	if t.spec.ReplaceSpan != nil {
 		rule = wire.ImportStep_REPLACE_SPAN
 	}
-	return t.cfg.Protocol.BeginSince(ctx, t.job.ID(), have.span, rule, t.spec.UnchangedSince)
+	return t.cfg.Protocol.BeginGuarded(ctx, t.job.ID(), have.span, rule, sinceOf(t.spec))
 }

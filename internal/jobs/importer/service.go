@@ -66,9 +66,8 @@ type Config struct {
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// Standby, if it is set, reports whether the cluster is a standby, which runs no schedule.
 	Standby func() bool
-	// Cluster is the cluster's ID. OwnFrom, if it is set, returns where a promoted standby's own times begin, and otherwise zero.
+	// Cluster is the cluster's ID.
 	Cluster uint64
-	OwnFrom func(context.Context) (uint64, error)
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }

@@ -8,8 +8,10 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
 
 // CheckImport implements api.ImportsServer.
@@ -20,10 +22,15 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
-	if err := s.checkReadIn(ctx, spec); err != nil {
+	if err := clusterid.Check(spec.ReadIn, s.cfg.Cluster); err != nil {
 		return nil, err
 	}
 	return &api.CheckImportResponse{}, s.checkPast(ctx, max(spec.UnchangedSince, spec.Purge.GetBefore()))
+}
+
+// sinceOf returns the time since which an import's keys must be unchanged. CheckImport has refused one that names another cluster (S11).
+func sinceOf(spec *api.ImportSpec) ingest.Since {
+	return ingest.Since{At: spec.UnchangedSince, Unnamed: spec.ReadIn == ""}
 }
 
 // checkPast refuses a time that no node's clock can have reached.

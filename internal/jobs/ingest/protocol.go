@@ -107,17 +107,29 @@ func (p *Protocol) Begin(ctx context.Context, id uint64, s span.Span, rule wire.
 // BeginSince is Begin for an import that goes by whether its keys are written after a time. Under the rule PURGE it
 // leaves such keys alone. Under any other it fails with CONFLICT, unless the time is zero.
 func (p *Protocol) BeginSince(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, since hlc.Timestamp) error {
+	return p.begin(ctx, id, s, terms{listed: rule, rule: rule, since: Since{At: since}})
+}
+
+// Since is a caller's time. It is unnamed if the caller has not said which cluster gave it (S11).
+type Since struct {
+	At      hlc.Timestamp
+	Unnamed bool
+}
+
+// BeginGuarded is BeginSince for a caller's time.
+func (p *Protocol) BeginGuarded(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting, since Since) error {
 	return p.begin(ctx, id, s, terms{listed: rule, rule: rule, since: since})
 }
 
 // Reserve is Begin for a restore, which takes the outcomes under own IDs, if it has those, back to a time (X6).
-func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf hlc.Timestamp) error {
-	return p.begin(ctx, id, s, terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_RESERVE, ownIDsAsOf: asOf})
+// sharedFrom is that of wire.ImportStep.
+func (p *Protocol) Reserve(ctx context.Context, id uint64, s span.Span, asOf, sharedFrom hlc.Timestamp) error {
+	return p.begin(ctx, id, s, terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_RESERVE, ownIDsAsOf: asOf, sharedFrom: sharedFrom})
 }
 
 // ReserveLive is Begin for a restore that replaces some of the users' keys. Foreign rows are those of another cluster.
-func (p *Protocol) ReserveLive(ctx context.Context, id uint64, s span.Span, foreign bool) error {
-	t := terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_REPLACE_SPAN}
+func (p *Protocol) ReserveLive(ctx context.Context, id uint64, s span.Span, foreign bool, sharedFrom hlc.Timestamp) error {
+	t := terms{listed: wire.ImportStep_RESERVE, rule: wire.ImportStep_REPLACE_SPAN, sharedFrom: sharedFrom}
 	if foreign {
 		t.rowsAsOf = 1
 	}
@@ -129,7 +141,8 @@ type terms struct {
 	// The ranges get rule. The status table gets listed, by which backups tell a restore from an import.
 	rule, listed wire.ImportStep_OnExisting
 	// These are the times of wire.ImportStep.
-	since, rowsAsOf, ownIDsAsOf hlc.Timestamp
+	since                            Since
+	rowsAsOf, ownIDsAsOf, sharedFrom hlc.Timestamp
 }
 
 func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) error {
@@ -141,7 +154,8 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) e
 		}
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
 			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
-				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf, UnchangedSince: t.since,
+				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
+				UnchangedSince: t.since.At, Unnamed: t.since.Unnamed, SharedFrom: t.sharedFrom,
 			})
 			return err
 		}

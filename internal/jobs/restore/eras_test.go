@@ -14,13 +14,6 @@ import (
 // usesOf makes every kind of request that builds on what a reader saw, who has a time and a cursor.
 func (c *cluster) usesOf(at waybill.Timestamp, cursor waybill.Cursor) map[string]error {
 	ctx := c.patience()
-	commit := func(keys ...string) error {
-		txn := &api.TxnRequest{ReadTimestamp: uint64(at)}
-		for _, key := range keys {
-			txn.ReadKeys, txn.Writes = append(txn.ReadKeys, []byte(key)), append(txn.Writes, &api.TxnRequest_Write{Key: []byte(key)})
-		}
-		return failureOf(c.db.Exec(ctx, (*waybill.Txn)(txn)))
-	}
 	load := func(key string, o waybill.ImportOptions) error {
 		o.OnExisting, o.UnchangedSince, o.ReadIn = waybill.ReplaceExisting, at, c.db.Cluster()
 		return failureOf(c.db.ImportRows(ctx, func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte(key)}, nil) }, o))
@@ -37,8 +30,8 @@ func (c *cluster) usesOf(at waybill.Timestamp, cursor waybill.Cursor) map[string
 		"changes from the cursor":  failureOf(c.resume(cursor)),
 		"follow from the time":     follow(startAt(at)),
 		"follow from the cursor":   follow(startAt(cursor)),
-		"commit":                   commit("a"),
-		"commit across ranges":     commit("b", "y"),
+		"commit":                   c.commitOn(c.db, at, "a"),
+		"commit across ranges":     c.commitOn(c.db, at, "b", "y"),
 		"import":                   load("c", waybill.ImportOptions{}),
 		"dry run of an import":     load("d", waybill.ImportOptions{DryRun: true}),
 		"replacement of some keys": load("e", waybill.ImportOptions{ReplaceSpan: new(waybill.Prefix("e"))}),
@@ -86,6 +79,7 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			c := start(t, 1, primary.blobs)
 			read(primary)
 			c.takeOver(t.Context())
+			c.declareAlone()
 			return c
 		},
 	} {

@@ -2,15 +2,14 @@ package restore_test
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
-	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -21,46 +20,95 @@ func (c *cluster) takeOver(ctx context.Context) {
 	require.NoError(c.t, failureOf(c.db.PromoteStandby(ctx, waybill.PromoteOptions{})))
 }
 
-func TestFeedTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
-	if known.Issue(t, "A cluster that replaces another can take that one's timestamps for its own", `the feed has passed over a write`) {
-		return
+func (c *cluster) declareAlone() {
+	require.NoError(c.t, failureOf(c.db.SetSetting(c.t.Context(), "alone_since", "now")))
+}
+
+func (c *cluster) commitOn(db *waybill.DB, read waybill.Timestamp, keys ...string) error {
+	txn := &api.TxnRequest{ReadTimestamp: uint64(read)}
+	for _, key := range keys {
+		txn.ReadKeys, txn.Writes = append(txn.ReadKeys, []byte(key)), append(txn.Writes, &api.TxnRequest_Write{Key: []byte(key)})
 	}
+	return failureOf(db.Exec(c.patience(), (*waybill.Txn)(txn)))
+}
+
+func TestFeedTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
 	primary := seeded(t, 1)
 	primary.backUp()
 	c := start(t, 1, primary.blobs)
 	c.takeOver(t.Context())
 	c.write(state{"missed": "v"})
-	_, err := c.resume(primary.now("").at)
-	require.Error(t, err, "the feed has passed over a write")
+	theirs := primary.now("").at | 1
+	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered, "the feed has passed over a write")
+	require.NoError(t, failureOf(c.resume(c.scanned())))
+
+	c.declareAlone()
+	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered)
+	require.NoError(t, failureOf(c.resume(c.now("").at|1)))
 }
 
 func TestRestoredClusterTakesNoReadOfTheOldOne(t *testing.T) {
-	if known.Issue(t, "A cluster that replaces another can take that one's timestamps for its own", `the commit has overwritten a write`) {
-		return
-	}
 	old := seeded(t, 1)
 	old.backUp()
 	c := start(t, 1, old.blobs)
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
 	c.write(state{"sum": "500"})
-	body := fmt.Sprintf(`{"read_timestamp":"%s","reads":[{"key":"sum"}],"then":[{"put":{"key":"sum","value":"1"}}]}`, old.now("").at)
-	txn, err := apijson.ReadTxn(strings.NewReader(body))
+	c.split("t")
+	theirs := old.now("").at | 1
+	require.ErrorIs(t, c.commitOn(c.db, theirs, "sum"), waybill.ErrRefused, "the commit has overwritten a write")
+	require.ErrorIs(t, c.commitOn(c.db, theirs, "sum", "total"), waybill.ErrRefused)
+	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered)
+	for _, dry := range []bool{false, true} {
+		_, err := c.db.ImportRows(t.Context(), func(yield func(waybill.Row, error) bool) { yield(waybill.Row{Key: []byte("sum")}, nil) },
+			waybill.ImportOptions{OnExisting: waybill.ReplaceExisting, UnchangedSince: theirs, DryRun: dry})
+		require.ErrorContains(t, err, "alone_since")
+	}
+	require.Equal(t, "500", c.scan("")["sum"])
+
+	named, err := waybill.Open(t.Context(), c.Endpoints(), waybill.WithCluster(c.db.Cluster()))
 	require.NoError(t, err)
-	require.Error(t, failureOf(c.db.Exec(t.Context(), (*waybill.Txn)(txn))), "the commit has overwritten a write")
+	defer named.Close()
+	require.NoError(t, c.commitOn(named, c.now("").at, "sum"))
+	c.declareAlone()
+	require.NoError(t, c.commitOn(c.db, c.now("").at, "sum"))
+}
+
+func TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed(t *testing.T) {
+	old := seeded(t, 1)
+	old.backUp()
+	c := start(t, 1, old.blobs)
+	require.NoError(t, failureOf(c.db.SetSetting(t.Context(), "alone_since", "2020-01-01T00:00:00Z")))
+	some := new(waybill.Prefix("k/"))
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some})
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("copy/")})
+	require.ErrorIs(t, c.commitOn(c.db, c.now("").at, "k/000"), waybill.ErrRefused, "the setting is from before the restore")
+	require.NoError(t, c.commitOn(c.db, c.now("").at, "copy/k/000", "other"))
+
+	old.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
+	require.NoError(t, old.commitOn(old.db, old.now("").at, "k/000"), "the backup is the cluster's own")
 }
 
 func TestEmptyClustersReadAtALinksEndKeepsItsAnswer(t *testing.T) {
 	t.Parallel()
-	if known.Issue(t, "An empty cluster's read as of exactly a link's end changes when it becomes a standby", `the past has changed`) {
-		return
+	for name, before := range map[string]int{"as its only one": 0, "after many": command.MostReadEmpty} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
+			primary := start(t, 1, c.blobs)
+			primary.write(state{"k": "v"})
+			end := primary.backUp().End
+			get := func(at waybill.Timestamp) error { return failureOf(c.db.AsOf(at).Get(t.Context(), []byte("k"))) }
+			for at := end - waybill.Timestamp(before); at <= end; at++ {
+				require.ErrorIs(t, get(at), waybill.ErrNotFound)
+			}
+			c.putBack(c.copyDisks(0)) // a crash
+			c.takeOver(t.Context())
+			require.ErrorIs(t, get(end), waybill.ErrNotCovered, "the past has changed")
+			require.ErrorIs(t, failureOf(c.resume(end)), waybill.ErrNotCovered)
+			require.ErrorIs(t, c.commitOn(c.db, end, "k"), waybill.ErrConflict)
+			require.Equal(t, primary.record, c.scan(""))
+		})
 	}
-	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open))
-	primary := start(t, 1, c.blobs)
-	primary.write(state{"k": "v"})
-	then := c.db.AsOf(primary.backUp().End)
-	require.ErrorIs(t, failureOf(then.Get(t.Context(), []byte("k"))), waybill.ErrNotFound)
-	c.takeOver(t.Context())
-	require.Error(t, failureOf(then.Get(t.Context(), []byte("k"))), "the past has changed")
 }
 
 func TestOldPrimaryTakesNoWritesAfterAPromotion(t *testing.T) {

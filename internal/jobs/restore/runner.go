@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -194,7 +195,15 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan) error {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		asOf = 1 // Nothing of this cluster's own history comes back.
 	}
-	return r.Protocol.Reserve(ctx, r.handle.ID(), into, asOf)
+	return r.Protocol.Reserve(ctx, r.handle.ID(), into, asOf, r.sharedFrom(plan))
+}
+
+// sharedFrom returns the plan's time if another cluster has the restored keys too, and otherwise zero (S11).
+func (r *run) sharedFrom(plan *chainpb.Plan) hlc.Timestamp {
+	if len(r.req.IntoPrefix) > 0 || plan.Cluster == r.DB.Router().Node().Cluster {
+		return 0
+	}
+	return plan.AsOf
 }
 
 func (r *run) presplit(ctx context.Context, units []archive.Unit, toCome uint64) error {

@@ -37,8 +37,6 @@ type Local struct {
 	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	CountGets func(n int, took time.Duration)
 	Sampler   Sampler
-	// HadPrimary reports whether the cluster is a standby, or a promoted one.
-	HadPrimary func() bool
 }
 
 type batchService struct {

@@ -7,20 +7,16 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
-var errUnnamedCluster = api.Errorf(api.Code_REFUSED, "this cluster has been a standby, and cannot tell its own read timestamps from its primary's: "+
-	"with a read_timestamp, send the header or metadata %s that came with the reads", clusterid.Header)
-
-// checkReadsOwn refuses reads that may have been made in another cluster with the same rows (S11).
-// The node has refused any call that names another cluster.
-func (s *service) checkReadsOwn(ctx context.Context, readTimestamp uint64) error {
-	if readTimestamp != 0 && s.hadPrimary != nil && s.hadPrimary() && strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") == "" {
-		return errUnnamedCluster
+// markUnnamed marks a call whose reads may have been made in another cluster (S11). The node has refused any call that names another.
+func markUnnamed(ctx context.Context, readTimestamp uint64) context.Context {
+	if readTimestamp != 0 && strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") == "" {
+		return kv.WithUnnamedReads(ctx)
 	}
-	return nil
+	return ctx
 }
 
 // withCluster returns a request's context, with the cluster that it names where a gRPC call has that.

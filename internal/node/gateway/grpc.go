@@ -31,9 +31,8 @@ type service struct {
 	db     *kv.DB
 	budget *admission.Controller
 	feeds  atomic.Int64
-	// sampler and hadPrimary may be nil.
-	sampler    Sampler
-	hadPrimary func() bool
+	// sampler may be nil.
+	sampler Sampler
 
 	// These are for cutOff.
 	counting           rate.Sometimes
@@ -44,7 +43,7 @@ type service struct {
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: local.Sampler, hadPrimary: local.HadPrimary, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, sampler: local.Sampler, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.
@@ -131,9 +130,7 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
-		return nil, err
-	}
+	ctx = markUnnamed(ctx, req.ReadTimestamp)
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
 		return h.db.ExecWithin(ctx, req, room)
 	})
@@ -144,9 +141,7 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	if err := h.checkReadsOwn(ctx, req.ReadTimestamp); err != nil {
-		return nil, err
-	}
+	ctx = markUnnamed(ctx, req.ReadTimestamp)
 	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {
 		pages := holding{service: h.service}
 		defer pages.release()

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/outage"
+	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
 
 // past implements holder.Past.
@@ -16,6 +17,8 @@ type past struct {
 }
 
 func (p past) RunningFor() time.Duration { return p.members.RunningFor() }
+
+func (p past) AloneSince() hlc.Timestamp { return policy.Values{}.With(p.members.Policy()).AloneSince }
 
 func (inc *incarnation) inOutage(ctx context.Context, at hlc.Timestamp) (bool, error) {
 	return inc.outages.Ask(ctx, inc.db, at)

@@ -22,7 +22,7 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter, HadPrimary: inc.hadPrimary}
+	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
 	inc.background(func(ctx context.Context) { inc.outages.Run(ctx, inc.db) })
 	inc.serveFeeds(n.dir.Store().Root)
@@ -40,8 +40,8 @@ func (inc *incarnation) startServices(n *Node) {
 	}
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.mayBeStandby,
-		Cluster: inc.identity.Cluster, OwnFrom: inc.ownFrom,
-		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
+		Cluster: inc.identity.Cluster,
+		FS:      inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
 	inc.network.ServeRows(protocol.OfferBlocks(), forJobs.source(imports.SendSorted))

@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
-	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
 )
 
@@ -21,17 +20,6 @@ func (inc *incarnation) editPolicy(ctx context.Context, edit func(*wire.Policy) 
 
 // mayBeStandby goes by gossip, so it may be a moment out of date.
 func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.members.Policy()) }
-
-// hadPrimary is true from the standby's start on, so gossip has told of it long before any write is taken.
-func (inc *incarnation) hadPrimary() bool {
-	p := inc.members.Policy()
-	return restore.Following(p) || p.GetStandby().GetPromoted() != 0
-}
-
-// ownFrom returns where a promoted standby's own times begin. Gossip's word will do, as for hadPrimary.
-func (inc *incarnation) ownFrom(ctx context.Context) (uint64, error) {
-	return backup.OwnFrom(ctx, inc.db, func(context.Context) (*wire.Policy, error) { return inc.members.Policy(), nil })
-}
 
 // standby returns nil if the cluster is none.
 func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error) {

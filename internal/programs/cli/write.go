@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -103,32 +102,12 @@ func (a *app) writeOne(cmd *cobra.Command, txn *waybill.Txn) error {
 // exec commits a transaction whose input has been read in full, and shows its result.
 func (a *app) exec(cmd *cobra.Command, txn *waybill.Txn, show func(waybill.Result) error) error {
 	return a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
-		if err := a.checkReadsOwn(ctx, db, (*api.TxnRequest)(txn).ReadTimestamp); err != nil {
-			return err
-		}
 		result, err := db.Exec(ctx, txn)
 		if err != nil {
 			return err
 		}
 		return show(result)
 	})(cmd, nil)
-}
-
-// checkReadsOwn refuses reads that an earlier command may have made in this cluster's primary (S11). A caller that may not
-// ask whether there was one must always name its cluster.
-func (a *app) checkReadsOwn(ctx context.Context, db *waybill.DB, readAt uint64) error {
-	if readAt == 0 || a.cluster != "" {
-		return nil
-	}
-	_, err := db.Standby(ctx)
-	if errors.Is(err, waybill.ErrNotFound) {
-		return nil
-	}
-	if err != nil && !errors.Is(err, waybill.ErrPermissionDenied) {
-		return err
-	}
-	return api.Errorf(api.Code_REFUSED, "this cluster may have taken over from another, whose timestamps look like its own: "+
-		"with a read_timestamp, name the cluster that was read with --cluster")
 }
 
 func txnCommand(a *app) *cobra.Command {

@@ -76,7 +76,7 @@ func (x Standby_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standby_Phase.Descriptor instead.
 func (Standby_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Import_Phase int32
@@ -134,7 +134,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -174,7 +174,11 @@ type State struct {
 	// The backups' links whose history the range has, newest first.
 	Witnessed []*Witnessed `protobuf:"bytes,20,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// Set once a job has made the range a standby's, or has tried to.
-	Standby       *Standby `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby *Standby `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Set once a restore has brought another cluster's rows under their own keys.
+	Shared *Shared `protobuf:"bytes,55,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The times that callers chose to read while the holder's store had no rows. MostReadEmpty of them stand for all.
+	ReadEmpty     []uint64 `protobuf:"fixed64,56,rep,packed,name=read_empty,json=readEmpty,proto3" json:"read_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +332,83 @@ func (x *State) GetStandby() *Standby {
 	return nil
 }
 
+func (x *State) GetShared() *Shared {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *State) GetReadEmpty() []uint64 {
+	if x != nil {
+		return x.ReadEmpty
+	}
+	return nil
+}
+
+// Shared says which keys another cluster has too. It may still run, and give timestamps for them.
+type Shared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *wire.Span             `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The two histories part here.
+	From uint64 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	// When the last such restore committed.
+	Taken         uint64 `protobuf:"fixed64,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shared) Reset() {
+	*x = Shared{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shared) ProtoMessage() {}
+
+func (x *Shared) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shared.ProtoReflect.Descriptor instead.
+func (*Shared) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Shared) GetSpan() *wire.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Shared) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Shared) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 // Standby is what a range knows of the job that follows another cluster's chain.
 type Standby struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +435,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +447,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +460,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -473,7 +554,7 @@ type Witnessed struct {
 
 func (x *Witnessed) Reset() {
 	*x = Witnessed{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +566,7 @@ func (x *Witnessed) String() string {
 func (*Witnessed) ProtoMessage() {}
 
 func (x *Witnessed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +579,7 @@ func (x *Witnessed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnessed.ProtoReflect.Descriptor instead.
 func (*Witnessed) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witnessed) GetEnd() uint64 {
@@ -540,7 +621,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +633,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +646,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Depth) GetSpan() *wire.Span {
@@ -593,7 +674,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +686,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +699,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -661,6 +742,7 @@ type Import struct {
 	AsOf uint64 `protobuf:"fixed64,12,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// As in the step that began it.
 	UnchangedSince uint64 `protobuf:"fixed64,13,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	SharedFrom     uint64 `protobuf:"fixed64,30,opt,name=shared_from,json=sharedFrom,proto3" json:"shared_from,omitempty"`
 	// The timestamp of the last phase that went ahead of undecided parts, and of the last at which one of those then committed.
 	Ahead         uint64 `protobuf:"fixed64,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	Shared        uint64 `protobuf:"fixed64,21,opt,name=shared,proto3" json:"shared,omitempty"`
@@ -670,7 +752,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +764,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +777,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Import) GetId() uint64 {
@@ -789,6 +871,13 @@ func (x *Import) GetUnchangedSince() uint64 {
 	return 0
 }
 
+func (x *Import) GetSharedFrom() uint64 {
+	if x != nil {
+		return x.SharedFrom
+	}
+	return 0
+}
+
 func (x *Import) GetAhead() uint64 {
 	if x != nil {
 		return x.Ahead
@@ -828,7 +917,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +929,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +942,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -963,7 +1052,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1064,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1077,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1143,7 +1232,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1244,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1257,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Version) GetKey() []byte {
@@ -1205,7 +1294,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1306,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1319,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -1276,7 +1365,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1377,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1390,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -1348,7 +1437,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1449,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1462,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -1421,7 +1510,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1522,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1535,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Locks) GetHeld() []*HeldLocks {
@@ -1472,7 +1561,7 @@ type HeldLocks struct {
 
 func (x *HeldLocks) Reset() {
 	*x = HeldLocks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1573,7 @@ func (x *HeldLocks) String() string {
 func (*HeldLocks) ProtoMessage() {}
 
 func (x *HeldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1586,7 @@ func (x *HeldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLocks.ProtoReflect.Descriptor instead.
 func (*HeldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldLocks) GetOwner() uint64 {
@@ -1548,7 +1637,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1649,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1662,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1613,7 +1702,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1714,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1727,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1715,7 +1804,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1816,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1829,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1824,7 +1913,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x96\x05\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe6\x05\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1846,7 +1935,14 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\bforfeits\x18# \x03(\v2\x15.waybill.wire.ForfeitR\bforfeits\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\"\xc5\x03\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\x12/\n" +
+	"\x06shared\x187 \x01(\v2\x17.waybill.command.SharedR\x06shared\x12\x1d\n" +
+	"\n" +
+	"read_empty\x188 \x03(\x06R\treadEmpty\"Z\n" +
+	"\x06Shared\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x06R\x05taken\"\xc5\x03\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
@@ -1876,7 +1972,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xb9\x04\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xda\x04\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -1892,7 +1988,9 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	" \x01(\x06R\x06learnt\x12\x18\n" +
 	"\adecided\x18\v \x01(\x06R\adecided\x12\x13\n" +
 	"\x05as_of\x18\f \x01(\x06R\x04asOf\x12'\n" +
-	"\x0funchanged_since\x18\r \x01(\x06R\x0eunchangedSince\x12\x14\n" +
+	"\x0funchanged_since\x18\r \x01(\x06R\x0eunchangedSince\x12\x1f\n" +
+	"\vshared_from\x18\x1e \x01(\x06R\n" +
+	"sharedFrom\x12\x14\n" +
 	"\x05ahead\x18\x14 \x01(\x06R\x05ahead\x12\x16\n" +
 	"\x06shared\x18\x15 \x01(\x06R\x06shared\"F\n" +
 	"\x05Phase\x12\b\n" +
@@ -2003,80 +2101,83 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_ranges_command_command_proto_goTypes = []any{
 	(Standby_Phase)(0),              // 0: waybill.command.Standby.Phase
 	(Import_Phase)(0),               // 1: waybill.command.Import.Phase
 	(*State)(nil),                   // 2: waybill.command.State
-	(*Standby)(nil),                 // 3: waybill.command.Standby
-	(*Witnessed)(nil),               // 4: waybill.command.Witnessed
-	(*Depth)(nil),                   // 5: waybill.command.Depth
-	(*Merge)(nil),                   // 6: waybill.command.Merge
-	(*Import)(nil),                  // 7: waybill.command.Import
-	(*Progress)(nil),                // 8: waybill.command.Progress
-	(*Command)(nil),                 // 9: waybill.command.Command
-	(*Version)(nil),                 // 10: waybill.command.Version
-	(*Record)(nil),                  // 11: waybill.command.Record
-	(*Ingest)(nil),                  // 12: waybill.command.Ingest
-	(*Clear)(nil),                   // 13: waybill.command.Clear
-	(*Locks)(nil),                   // 14: waybill.command.Locks
-	(*HeldLocks)(nil),               // 15: waybill.command.HeldLocks
-	(*Acquire)(nil),                 // 16: waybill.command.Acquire
-	(*Outcome)(nil),                 // 17: waybill.command.Outcome
-	(*Part)(nil),                    // 18: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 19: waybill.wire.Descriptor
-	(*wire.Forfeit)(nil),            // 20: waybill.wire.Forfeit
-	(*wire.Span)(nil),               // 21: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 22: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 23: waybill.v1.Error
-	(*wire.Row)(nil),                // 24: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 25: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 26: waybill.wire.Attempt
+	(*Shared)(nil),                  // 3: waybill.command.Shared
+	(*Standby)(nil),                 // 4: waybill.command.Standby
+	(*Witnessed)(nil),               // 5: waybill.command.Witnessed
+	(*Depth)(nil),                   // 6: waybill.command.Depth
+	(*Merge)(nil),                   // 7: waybill.command.Merge
+	(*Import)(nil),                  // 8: waybill.command.Import
+	(*Progress)(nil),                // 9: waybill.command.Progress
+	(*Command)(nil),                 // 10: waybill.command.Command
+	(*Version)(nil),                 // 11: waybill.command.Version
+	(*Record)(nil),                  // 12: waybill.command.Record
+	(*Ingest)(nil),                  // 13: waybill.command.Ingest
+	(*Clear)(nil),                   // 14: waybill.command.Clear
+	(*Locks)(nil),                   // 15: waybill.command.Locks
+	(*HeldLocks)(nil),               // 16: waybill.command.HeldLocks
+	(*Acquire)(nil),                 // 17: waybill.command.Acquire
+	(*Outcome)(nil),                 // 18: waybill.command.Outcome
+	(*Part)(nil),                    // 19: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 20: waybill.wire.Descriptor
+	(*wire.Forfeit)(nil),            // 21: waybill.wire.Forfeit
+	(*wire.Span)(nil),               // 22: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 23: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 24: waybill.v1.Error
+	(*wire.Row)(nil),                // 25: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 26: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 27: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	19, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	7,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	6,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	5,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	20, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
-	4,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	3,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
-	0,  // 7: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	21, // 8: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	21, // 9: waybill.command.Standby.widened:type_name -> waybill.wire.Span
-	21, // 10: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	21, // 11: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	19, // 12: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 13: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	21, // 14: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	21, // 15: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	22, // 16: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	10, // 17: waybill.command.Command.writes:type_name -> waybill.command.Version
-	11, // 18: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 19: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 20: waybill.command.Command.right:type_name -> waybill.command.State
-	12, // 21: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	13, // 22: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	16, // 23: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	14, // 24: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	21, // 25: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	21, // 26: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	21, // 27: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	15, // 28: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	21, // 29: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	23, // 30: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	24, // 31: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	25, // 32: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	26, // 33: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	21, // 34: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	10, // 35: waybill.command.Part.writes:type_name -> waybill.command.Version
-	24, // 36: waybill.command.Part.results:type_name -> waybill.wire.Row
-	10, // 37: waybill.command.Part.adds:type_name -> waybill.command.Version
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	8,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	7,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	6,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
+	21, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
+	5,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	4,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
+	3,  // 7: waybill.command.State.shared:type_name -> waybill.command.Shared
+	22, // 8: waybill.command.Shared.span:type_name -> waybill.wire.Span
+	0,  // 9: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	22, // 10: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	22, // 11: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	22, // 12: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	22, // 13: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	20, // 14: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 15: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	22, // 16: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	22, // 17: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	23, // 18: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	11, // 19: waybill.command.Command.writes:type_name -> waybill.command.Version
+	12, // 20: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 21: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 22: waybill.command.Command.right:type_name -> waybill.command.State
+	13, // 23: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	14, // 24: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	17, // 25: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	15, // 26: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	22, // 27: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	22, // 28: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	22, // 29: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	16, // 30: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	22, // 31: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	24, // 32: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	25, // 33: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	26, // 34: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	27, // 35: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	22, // 36: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	11, // 37: waybill.command.Part.writes:type_name -> waybill.command.Version
+	25, // 38: waybill.command.Part.results:type_name -> waybill.wire.Row
+	11, // 39: waybill.command.Part.adds:type_name -> waybill.command.Version
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -2090,7 +2191,7 @@ func file_internal_ranges_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,10 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 
+	wire "github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -43,7 +45,14 @@ const (
 	BeforeRestart
 	// InOutage is a time at which no node was running, as far as the disks know. If the cluster gave it, they were put back.
 	InOutage
+	// ReadEmpty is a time that a standby has applied, and that a caller had chosen to read while the cluster was empty.
+	ReadEmpty
+	// BesideAnother lies after a promotion, or a restore of another cluster's rows. That one may run on, and give the same times.
+	BesideAnother
 )
+
+// MostReadEmpty bounds State.ReadEmpty.
+const MostReadEmpty = 32
 
 // Use is what a request does with a time.
 type Use int
@@ -68,19 +77,22 @@ const (
 	WriteOn
 	// ImportOn bases an import on what a reader saw then.
 	ImportOn
+	// Unnamed comes on top of another use, if the caller has not said which cluster gave the time.
+	Unnamed
 )
 
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Cause{
-	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, ReadEmpty},
 	ScanOn:     {InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	ReadOn:     {BeforeLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	FollowTo:   {WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
-	FollowFrom: {BeforeLoss, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, BeforeFoundLoss, InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
-	WriteOn:    {BeforeLoss, BeforeFoundLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, Unmirrored},
-	ImportOn:   {BeforeLoss, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, InOutage},
+	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary},
+	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, Unmirrored},
+	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, InOutage},
+	Unnamed:    {BesideAnother},
 }
 
 // Minds reports whether the eras of a cause are unfit for the use.
@@ -108,7 +120,34 @@ func (s *State) Eras() (eras Eras) {
 	if s.LossFound >= s.Deepest() {
 		eras.add(BeforeFoundLoss, 0, s.LossFound, keys.All)
 	}
+	for _, shown := range s.Standby.GetCompletedEarly() {
+		if s.WasReadEmpty(shown) {
+			eras.add(ReadEmpty, shown, shown+1, keys.All)
+		}
+	}
+	if s.Shared != nil {
+		eras.add(BesideAnother, s.Shared.From+1, hlc.Max, s.Shared.Span.Span())
+	}
 	return append(eras, s.Standby.Eras()...)
+}
+
+// WasReadEmpty reports whether the range counts as having been read at a time while the cluster was empty.
+func (s *State) WasReadEmpty(ts hlc.Timestamp) bool {
+	return len(s.ReadEmpty) >= MostReadEmpty || slices.Contains(s.ReadEmpty, ts)
+}
+
+// TookOver returns when the range last got an era BesideAnother.
+func (s *State) TookOver() hlc.Timestamp { return max(s.Shared.GetTaken(), s.Standby.GetOwnFrom()) }
+
+// Share adds to the keys that another cluster has too. The keys between those count as well, so the state stays small.
+func (s *State) Share(more *Shared) {
+	if old := s.Shared; old != nil && more != nil {
+		both := span.NewSet(old.Span.Span(), more.Span.Span())
+		more = &Shared{
+			Span: &wire.Span{Start: both[0].Start, End: both[len(both)-1].End}, From: min(old.From, more.From), Taken: max(old.Taken, more.Taken),
+		}
+	}
+	s.Shared = cmp.Or(more, s.Shared)
 }
 
 // Eras returns those that a range has for having been a standby's. The standby may be nil.
@@ -127,6 +166,9 @@ func (s *Standby) Eras() (eras Eras) {
 		eras.add(Unmirrored, 0, min(s.MirroredFrom, s.OwnFrom), keys.Users)
 		eras.add(Unmirrored, 0, s.OwnFrom, span.NewSet(setOf(s.Mirrored)...).Gaps(keys.Users)...)
 	}
+	if s.OwnFrom != 0 {
+		eras.add(BesideAnother, s.OwnFrom, hlc.Max, keys.Users)
+	}
 	return eras
 }
 
@@ -134,6 +176,12 @@ func (s *Standby) Eras() (eras Eras) {
 func (s *State) absorbEras(right *State) {
 	s.LostUntil, s.RestoredUntil = max(s.LostUntil, right.LostUntil), max(s.RestoredUntil, right.RestoredUntil)
 	s.LossFound = max(s.LossFound, right.LossFound)
+	s.Share(right.Shared)
+	for _, ts := range right.ReadEmpty {
+		if !s.WasReadEmpty(ts) {
+			s.ReadEmpty = append(s.ReadEmpty, ts)
+		}
+	}
 	if ours, theirs := s.Standby, right.Standby; ours != nil && theirs != nil {
 		if theirs.EmptyUntil > ours.EmptyUntil {
 			ours.EmptyUntil, ours.CompletedEarly = theirs.EmptyUntil, theirs.CompletedEarly

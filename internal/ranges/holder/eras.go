@@ -23,9 +23,19 @@ type Past interface {
 	RunningFor() time.Duration
 	// InOutage reports whether none was running at a time, once the nodes have been asked. It fails if too few of them answer.
 	InOutage(hlc.Timestamp) (down, asked bool, _ error)
+	// AloneSince returns the setting of that name, or zero.
+	AloneSince() hlc.Timestamp
 }
 
-var errAsking = errors.New("the nodes are being asked about a time")
+const besideAnother = "this cluster has taken these keys over from another, whose timestamps look like its own: %s. " +
+	"Once that one has stopped for good, set alone_since to now, which ends this for later times"
+
+var (
+	errAsking  = errors.New("the nodes are being asked about a time")
+	errUnnamed = api.Errorf(api.Code_REFUSED, besideAnother,
+		"name the cluster that gave the time, with --cluster, the header or metadata waybill-cluster, WithCluster, or an import's ReadIn")
+	errUnnamedStart = api.Errorf(api.Code_NOT_COVERED, besideAnother, "start from a cursor or, if this cluster gave the time, round it down to a millisecond")
+)
 
 func (h *core) recordsEras() bool { return h.env.Has == nil || h.env.Has(protocol.Eras) }
 
@@ -37,27 +47,47 @@ func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {
 	}
 	switch t := cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()); {
 	case t != nil:
-		for _, read := range t.Reads {
-			if err := h.checkTime(command.WriteOn, t.ReadTimestamp, read, now); err != nil || len(h.eras) == 0 {
-				return err
-			}
-		}
-		return nil
+		return h.checkReads(t, now)
 	case req.Refresh != nil && req.Refresh.From < req.Refresh.To:
-		return cmp.Or(check(command.ReadOn, req.Refresh.To), check(command.WriteOn, req.Refresh.From))
+		r := req.Refresh
+		return cmp.Or(check(command.ReadOn, r.To), check(command.WriteOn, r.From), check(command.Unnamed, onlyIf(r.Unnamed, r.From)))
 	case req.Refresh != nil:
 		return check(command.ReadOn, req.Refresh.To)
 	case req.Export.GetWithinPeriod():
 		return check(command.CutAt, req.Export.Start)
 	case req.Export.GetChangesOnly():
-		return cmp.Or(check(useOfStart(req.Export), req.Export.Start), check(command.FollowTo, req.Export.End))
+		e := req.Export
+		err := cmp.Or(check(useOfStart(e), e.Start), check(command.FollowTo, e.End))
+		if err == nil && e.Unnamed && !isChosen(e.Start) && check(command.Unnamed, e.Start) != nil {
+			return errUnnamedStart
+		}
+		return err
 	case req.ImportStep != nil:
-		return check(command.ImportOn, h.guardedSince(req.ImportStep))
+		since := h.guardedSince(req.ImportStep)
+		return cmp.Or(check(command.ImportOn, since), check(command.Unnamed, onlyIf(req.ImportStep.Unnamed, since)))
 	default:
 		// A link's start is judged by the record of its parent instead.
 		return check(useOfRead(req), cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp(), req.History.GetTimestamp(),
 			req.Export.GetEnd(), req.Witness.GetEnd(), c.timestamp))
 	}
+}
+
+// onlyIf returns a time if it is wanted, or else zero.
+func onlyIf(wanted bool, ts hlc.Timestamp) hlc.Timestamp {
+	if wanted {
+		return ts
+	}
+	return 0
+}
+
+func (h *core) checkReads(t *wire.Txn, now hlc.Timestamp) error {
+	for _, read := range t.Reads {
+		err := cmp.Or(h.checkTime(command.WriteOn, t.ReadTimestamp, read, now), h.checkTime(command.Unnamed, onlyIf(t.Unnamed, t.ReadTimestamp), read, now))
+		if err != nil || len(h.eras) == 0 { // Only the range's own eras differ by key.
+			return err
+		}
+	}
+	return nil
 }
 
 func useOfRead(req *wire.Request) command.Use {
@@ -101,8 +131,11 @@ func (h *core) checkTime(use command.Use, ts hlc.Timestamp, of *wire.Span, now h
 	if len(h.eras) > 0 {
 		era = h.eras.Refusing(use, ts, of.Span())
 	}
+	if era.Cause == command.BesideAnother {
+		return h.unlessAlone(ts)
+	}
 	if era.Cause == command.Own {
-		era.Cause, err = h.sharedEra(use, ts, of.Start, now)
+		era.Cause, err = h.clusterEra(use, ts, of.Start, now)
 	}
 	if era.Cause == command.Own {
 		return err
@@ -114,8 +147,18 @@ func (h *core) checkTime(use command.Use, ts hlc.Timestamp, of *wire.Span, now h
 	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s%s", showTime(ts), explain(era), remedy(use))
 }
 
-// sharedEra returns the cause of an era of all ranges that makes a time unfit for a use, or Own.
-func (h *core) sharedEra(use command.Use, ts hlc.Timestamp, key []byte, now hlc.Timestamp) (command.Cause, error) {
+// unlessAlone refuses a time that another cluster may have given. An operator's word covers no later takeover.
+func (h *core) unlessAlone(ts hlc.Timestamp) error {
+	if h.env.Past != nil {
+		if alone := h.env.Past.AloneSince(); h.state.TookOver() <= hlc.Add(alone, hlc.MaxOffset) && alone <= ts {
+			return nil
+		}
+	}
+	return errUnnamed
+}
+
+// clusterEra returns the cause of an era of all ranges that makes a time unfit for a use, or Own.
+func (h *core) clusterEra(use command.Use, ts hlc.Timestamp, key []byte, now hlc.Timestamp) (command.Cause, error) {
 	past := h.env.Past
 	switch {
 	// What a standby has from its primary is the same in any history of its own.

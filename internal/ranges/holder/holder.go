@@ -64,6 +64,9 @@ type Env struct {
 	AwaitedImports chan uint64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.
 	PageBytes, PageScanned int
+
+	// filled says that the store has been seen to have a version of some user's key.
+	filled atomic.Bool
 }
 
 // Holder serves one range under one lease. It is safe for concurrent use.
@@ -97,6 +100,12 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 func (h *Holder) Serve(c *Call) Wait {
 	if c.Brief && !mayBeBrief(c.Request) {
 		return again
+	}
+	if env := h.core.env; env.mayReadEmpty(c.Request) {
+		if c.Brief {
+			return again
+		}
+		env.lookForRows()
 	}
 	if c.Request.Scan == nil {
 		prefetch.Struct(h)

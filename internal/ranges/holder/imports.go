@@ -107,6 +107,7 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 		imp.Cover(s)
 		if imp.Opened == 0 {
 			imp.OnExisting, imp.AsOf, imp.UnchangedSince = step.OnExisting, step.Timestamp, step.UnchangedSince
+			imp.SharedFrom = onlyIf(h.recordsEras(), step.SharedFrom)
 			imp.Enter(command.Import_OPEN, ts)
 		}
 	})})
@@ -345,10 +346,16 @@ func (h *importer) commitImport(c *Call, now hlc.Timestamp) verdict {
 		return v
 	}
 	learnt := max(h.highWater.Next(now), step.Timestamp)
-	return h.change(&command.Command{Timestamp: learnt, State: h.state.WithImport(step.Import, func(imp *command.Import) {
+	state := h.state.WithImport(step.Import, func(imp *command.Import) {
 		imp.Enter(command.Import_COMMITTED, step.Timestamp)
 		imp.Learnt, imp.Decided = learnt, step.StatusTime
-	})})
+	})
+	if imp.SharedFrom != 0 {
+		for _, s := range imp.Spans {
+			state.Share(&command.Shared{Span: s.CloneVT(), From: imp.SharedFrom, Taken: step.Timestamp})
+		}
+	}
+	return h.change(&command.Command{Timestamp: learnt, State: state})
 }
 
 // fenceImport refuses the import from now on. Its rows can never be seen, so nothing waits for it (I1).

@@ -96,6 +96,9 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 		if v := h.reach(c.Request, r.at, now); v.stops() {
 			return r, v
 		}
+		if v := h.noteEmptyRead(c.Request, r.at); v.stops() {
+			return r, v
+		}
 		return r, h.track(c, r, min(until, h.arrived(c)))
 	}
 	if h.standby != nil {

@@ -76,7 +76,7 @@ func (p *Plan) Within(bounds span.Span) bool { return within(bounds, p.Reads, p.
 
 // Clip returns the plan for the keys in bounds, less its gets and shared counters, and whether nothing is read of the others.
 func (p *Plan) Clip(bounds span.Span) (clipped *Plan, blind bool) {
-	t := &wire.Txn{ReadTimestamp: p.Txn.ReadTimestamp, LockOwner: p.Txn.LockOwner, Claim: p.Txn.Claim}
+	t := &wire.Txn{ReadTimestamp: p.Txn.ReadTimestamp, Unnamed: p.Txn.Unnamed, LockOwner: p.Txn.LockOwner, Claim: p.Txn.Claim}
 	for _, read := range p.Txn.Reads {
 		if !isSpan(read) && bounds.Contains(read.Start) {
 			t.Reads = append(t.Reads, read)
