@@ -1,8 +1,16 @@
-# K66. The ledger holds a read only to other processes' commits of 50 ms before
+# K66. The ledger held a read only to other processes' commits of 50 ms before
 
-**Found by** a reading of the [changed tests](test-changes.md). **It is unchanged.**
+**Found by** a reading of the [changed tests](test-changes.md).
 
-**What can pass.** With several client processes, a read that misses a commit which another process was told of within the last two rounds of notes.
+**What could pass.** With several client processes, a read that missed a commit which another process was told of within the last two rounds of notes.
 
-**Why it stays.** Those processes may be on different machines, and only their messages order their events. An exact check would need a message before each read, which would double the load's requests.
-A common clock would do on one machine, but a run there can use one process, which is judged exactly. So are all handles of the fault suite and the simulator.
+**Cause.** Only those rounds ordered the events of different processes.
+
+**Fix.** On Linux, a note has a reading of its machine's monotonic clock. A read must see each version that its own machine was the first to report, from the moment at which that knew of it.
+Reads are judged a round later, since the process that was told earlier may already have been in the next round.
+
+**Limit.** Different machines share no clock, so the rounds still order their events. To do better would take a message before each read.
+
+**Test.** `TestSharesOfOneMachineCatchAReadThatIsStaleByAMoment`.
+
+**Cost.** Up to two readings of the clock for each request, two more numbers in a note, and 16 bytes for each commit in the record. The load's top rate was not measured again.

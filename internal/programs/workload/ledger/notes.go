@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// roundEvery is how often the shares swap notes. A read must see what another share had been told a round or two before.
+	// roundEvery is how often the shares swap notes. A read must see what a share on another machine had been told a round or two before.
 	roundEvery = 50 * time.Millisecond
 	// A round costs each share a packet to every other, so with many shares it takes this long for each.
 	roundPerShare = 3 * time.Millisecond
@@ -25,6 +25,8 @@ type Note struct {
 	Depot, ParentDepot uint16
 	// Value is the timestamp of a version that was confirmed, or the round in which a read began.
 	Value uint64
+	// At is no earlier than a confirmation, or no later than the start of a read.
+	At Moment
 }
 
 type noteKind uint8
@@ -49,6 +51,8 @@ type floor struct {
 	version uint32
 	// round is the one then under way. The versions that any share confirmed in earlier ones count too.
 	round uint32
+	// began is when it did. So do all versions that this machine had confirmed by then.
+	began Moment
 }
 
 // floorNow returns the floor of a request that begins now.
@@ -56,7 +60,7 @@ func (l *Ledger) floorNow(shipment uint32) floor {
 	if l.mail == nil {
 		return floor{version: l.history(shipment).version()}
 	}
-	f := floor{round: l.mail.round.Load()}
+	f := floor{round: l.mail.round.Load(), began: clock.notAfterNow()}
 	if recent := l.mail.recent[shipment%recentSlots].Load(); uint32(recent>>32) == shipment {
 		f.version = uint32(recent)
 	}
@@ -66,16 +70,18 @@ func (l *Ledger) floorNow(shipment uint32) floor {
 // noteRead has a read judged against what the other shares knew.
 func (l *Ledger) noteRead(shipment, version uint32, f floor) {
 	if f.round != 0 {
-		l.note(Note{Kind: noteRead, Shipment: shipment, Version: version, Value: uint64(f.round)})
+		l.note(Note{Kind: noteRead, Shipment: shipment, Version: version, Value: uint64(f.round), At: f.began})
 	}
 }
 
 // noteConfirmed records that the store has called a version committed, in a reply or by showing it.
 func (l *Ledger) noteConfirmed(shipment, version uint32, by writer, timestamp uint64) {
+	var at Moment
 	if l.mail != nil {
+		at = clock.notBeforeNow()
 		l.mail.remember(shipment, version)
 	}
-	l.note(Note{Kind: noteConfirmed, Shipment: shipment, Version: version, Attempt: by.attempt, Depot: by.depot, Value: timestamp})
+	l.note(Note{Kind: noteConfirmed, Shipment: shipment, Version: version, Attempt: by.attempt, Depot: by.depot, Value: timestamp, At: at})
 }
 
 // offer announces an attempt before the store can see it.
@@ -109,11 +115,11 @@ func (l *Ledger) enter(n Note, round uint32) {
 	by := writer{attempt: n.Attempt, depot: n.Depot}
 	switch n.Kind {
 	case noteRead:
-		if l.history(n.Shipment).knownBefore(n.Version+1, uint32(n.Value)) {
+		if l.history(n.Shipment).knownBefore(n.Version+1, uint32(n.Value), n.At) {
 			l.judge("read", n.Shipment, fmt.Errorf("stale read: got version %d, but a later one was committed before the request began", n.Version))
 		}
 	case noteConfirmed:
-		l.judge("record", n.Shipment, l.history(n.Shipment).confirm(n.Version, by, n.Value, round))
+		l.judge("record", n.Shipment, l.history(n.Shipment).confirm(n.Version, by, n.Value, report{round, n.At}))
 	case noteOffered:
 		l.history(n.Shipment).offer(offer{version: n.Version, writer: by, parent: writer{attempt: n.Parent, depot: n.ParentDepot}})
 	case noteRefused:
@@ -130,6 +136,27 @@ type mail struct {
 	recent [recentSlots]atomic.Uint64
 	// held has the last round's notes. The offer of a version may come one round after another share's read of it.
 	held []Notes
+	// reads are those of the round before. A share that was told of a version earlier may have noted it a round later.
+	reads []Note
+}
+
+// enterHeld enters the notes of a round, and then judges the reads of the one before.
+func (l *Ledger) enterHeld(round uint32) {
+	p := l.mail
+	reads := make([]Note, 0, len(p.reads))
+	for _, notes := range p.held {
+		for _, n := range notes.Others {
+			if n.Kind == noteRead {
+				reads = append(reads, n)
+			} else {
+				l.enter(n, round)
+			}
+		}
+	}
+	for _, n := range p.reads {
+		l.enter(n, round)
+	}
+	p.held, p.reads = nil, reads
 }
 
 type box struct {
@@ -179,13 +206,6 @@ func (p *mail) collect(last bool) []Notes {
 // receive ends a round, and reports whether it was the last for all shares.
 func (l *Ledger) receive(in []Notes) (last bool) {
 	round := l.mail.round.Add(1) - 1
-	enterHeld := func(round uint32) {
-		for _, notes := range l.mail.held {
-			for _, n := range notes.Others {
-				l.enter(n, round)
-			}
-		}
-	}
 	last = true
 	for _, notes := range in {
 		last = last && notes.Last
@@ -193,10 +213,10 @@ func (l *Ledger) receive(in []Notes) (last bool) {
 			l.enter(n, round)
 		}
 	}
-	enterHeld(round - 1)
+	l.enterHeld(round - 1)
 	if l.mail.held = in; last {
-		enterHeld(round)
-		l.mail.held = nil
+		l.enterHeld(round)
+		l.enterHeld(round + 1)
 	}
 	return last
 }

@@ -72,7 +72,13 @@ func (h history) add(c commit) {
 type commit struct {
 	writer
 	timestamp uint64 // zero until the store tells
-	round     uint32 // in which a share first reported it
+	reported  report
+}
+
+// report has the round in which a share first reported a commit, and the earliest moment at which that share's machine knew of it.
+type report struct {
+	round uint32
+	at    Moment
 }
 
 // offer is an attempt to write a version on top of the one that it read.
@@ -106,10 +112,10 @@ func (h history) withdraw(o offer) error {
 }
 
 // confirm records that the store has called a version committed, in a reply or by showing it.
-func (h history) confirm(version uint32, by writer, timestamp uint64, round uint32) error {
+func (h history) confirm(version uint32, by writer, timestamp uint64, r report) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.extend(version, by, round); err != nil {
+	if err := h.extend(version, by, r); err != nil {
 		return err
 	}
 	return h.date(version, timestamp)
@@ -117,7 +123,7 @@ func (h history) confirm(version uint32, by writer, timestamp uint64, round uint
 
 // extend makes sure that the chain holds a version. What a transaction read counts only once it
 // commits, so a version also confirms its parent.
-func (h history) extend(version uint32, by writer, round uint32) error {
+func (h history) extend(version uint32, by writer, r report) error {
 	if version == 0 {
 		return nil
 	}
@@ -125,16 +131,19 @@ func (h history) extend(version uint32, by writer, round uint32) error {
 		if other := h.commits()[version-1].writer; other != by {
 			return fmt.Errorf("attempts %d and %d both count as version %d", other.attempt, by.attempt, version)
 		}
+		if first := &h.commits()[version-1].reported; r.at.before(first.at) {
+			first.at = r.at
+		}
 		return nil
 	}
 	o, ok := h.takeOffer(version, by)
 	if !ok {
 		return fmt.Errorf("version %d is visible, but its attempt %d was refused or never made", version, by.attempt)
 	}
-	if err := h.extend(version-1, o.parent, round); err != nil {
+	if err := h.extend(version-1, o.parent, r); err != nil {
 		return err
 	}
-	h.add(commit{writer: by, round: round})
+	h.add(commit{writer: by, reported: r})
 	return nil
 }
 
@@ -207,13 +216,14 @@ func (h history) purged() (purges []purge) {
 }
 
 // knownBefore reports whether a version was reported in a round before the given one.
-func (h history) knownBefore(version, round uint32) bool {
+func (h history) knownBefore(version, round uint32, at Moment) bool {
 	if h.version() < version {
 		return false
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.commits()[version-1].round < round
+	first := h.commits()[version-1].reported
+	return first.round < round || first.at.before(at)
 }
 
 // version returns the newest version known to be committed.
