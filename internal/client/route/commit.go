@@ -2,13 +2,18 @@ package route
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
 var probeSettled = probe.New("commit_settled_after_doubt")
+
+// answerTime is how long before a caller's deadline a node must answer, for the caller to hear it.
+const answerTime = 50 * time.Millisecond
 
 // Commit applies a transaction at most once, however often it has to be sent (P4). Any error but
 // OUTCOME_UNKNOWN means that this call applied nothing and never will. If the answer that counted was
@@ -30,10 +35,13 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 	req := &m.Request
 	req.Key, req.Commit, req.Urgent = commit.Id.Anchor, commit, urgent
 	resp, doubt, err := r.Send(ctx, req)
-	switch _, ends := ctx.Deadline(); {
+	switch deadline, ends := ctx.Deadline(); {
 	case !doubt && resp.GetTooLate() && ends && r.node == nil:
-		// Only its deadline fails a transaction that has begun (P10). A node answers at once, while its caller can still hear.
+		// Only its deadline fails a transaction that has begun (P10).
 		<-ctx.Done()
+		return resp, err
+	case !doubt && resp.GetTooLate() && ends:
+		pace.Sleep(ctx, time.Until(deadline)-answerTime)
 		return resp, err
 	case err == nil || !doubt || api.HasCode(err, api.Code_OUTCOME_UNKNOWN):
 		return resp, err
