@@ -10,4 +10,6 @@
 
 **Test.** `TestImportSinceALostTimeIsRefusedAtOnceAfterARecovery`.
 
-**Cost.** None. By reading, beside a node that is merely down, such a refusal is still that slow.
+**Cost.** None.
+
+**Beside a node that is merely down,** such a refusal still took 17.5 s. It takes 5 s since a node keeps its inquiry across a caller's tries. `TestImportSinceALostTimeIsRefusedSoonBesideANodeThatIsDown` shows both.

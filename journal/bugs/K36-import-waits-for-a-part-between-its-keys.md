@@ -12,4 +12,4 @@ So for K62 the choice is between a second's wait and a failed job, and the wait 
 
 **Not tried.** For K36, each block could be checked against the parts that were passed, and the job failed if a later block has the key of one that committed at its timestamp. That needs those keys in the range's state, and a cluster version.
 
-**Test.** `TestImportDoesNotWaitForAStrandedPartBetweenItsKeys` is expected to fail.
+**Test.** `TestImportDoesNotWaitForAStrandedPartBetweenItsKeys` is expected to fail. So is `TestImportDoesNotWaitForAPartOutsideItsSpan`, which has the limit of 50 ms that K62 had loosened.

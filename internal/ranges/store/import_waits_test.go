@@ -22,3 +22,15 @@ func TestImportDoesNotWaitForAStrandedPartBetweenItsKeys(t *testing.T) {
 		require.NoError(c.T, err, "the import still waits")
 	})
 }
+
+func TestImportDoesNotWaitForAPartOutsideItsSpan(t *testing.T) {
+	if known.Issue(t, "An import waits for an undecided transaction that has none of its keys", "the import has waited") {
+		return
+	}
+	Run(t, 3, func(c *Cluster) {
+		c.Must(preparePut("x", "mine"))
+		prepared := time.Now()
+		beginLoad(c, 1, "imported", wire.ImportStep_FAIL).ingest("m")
+		require.Less(c.T, time.Since(prepared), 50*time.Millisecond, "the import has waited")
+	})
+}
