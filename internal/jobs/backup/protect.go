@@ -232,13 +232,3 @@ func protectInCase(ctx context.Context, db *kv.DB, location blob.Location, draft
 func supersedes(link *chainpb.Manifest, old *wire.Protection) bool {
 	return link.Chain > old.Chain || link.End > old.End && (link.Chain == old.Chain || link.Link == 0)
 }
-
-// Remembers reports whether the cluster has its own record of a link of a chain that reaches a time. One that was put back before that link has none.
-func Remembers(ctx context.Context, db *kv.DB, url string, number uint32, at hlc.Timestamp) (bool, error) {
-	location, err := blob.ParseURL(url)
-	if err != nil {
-		return false, err
-	}
-	p, err := readProtection(ctx, db, location)
-	return slices.ContainsFunc(tipsOf(p), func(t *chainpb.Tip) bool { return t.Chain == number && t.End >= at }), err
-}

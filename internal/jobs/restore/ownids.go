@@ -73,7 +73,7 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 
 // mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
 // history that it has lost. Its nodes have then started since, and it has lost the record of the link too.
-func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error) {
+func (r *run) mayBeForeign(ctx context.Context, chains chain.Part, plan *chainpb.Plan) (bool, error) {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
@@ -83,7 +83,7 @@ func (r *run) mayBeForeign(ctx context.Context, plan *chainpb.Plan) (bool, error
 	if restarted, err := r.Protocol.StartedAfter(ctx, plan.AsOf); !restarted {
 		return false, err
 	}
-	own, err := backup.Remembers(ctx, r.DB, r.req.Url, plan.Chain, plan.AsOf)
+	own, err := backup.Remembers(ctx, r.DB, r.req.Url, chains, plan.Chain, plan.AsOf)
 	return !own, err
 }
 
@@ -94,8 +94,8 @@ func (r *run) admitUnknown(ctx context.Context, plan *chainpb.Plan) error {
 	}
 	until, router := min(plan.OwnIdsFrom, plan.AsOf), r.DB.Router()
 	if !r.restoresOwnIDs() {
-		if foreign, err := r.mayBeForeign(ctx, plan); err != nil || !foreign {
-			return err
+		if !r.foreign {
+			return nil
 		}
 		until = plan.AsOf
 	}

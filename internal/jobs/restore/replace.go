@@ -24,11 +24,7 @@ func (r *run) reserveLive(ctx context.Context, plan *chainpb.Plan) error {
 	if r.req.DryRun {
 		return nil
 	}
-	foreign, err := r.mayBeForeign(ctx, plan)
-	if err != nil {
-		return err
-	}
-	return r.Protocol.ReserveLive(ctx, r.handle.ID(), r.target(), foreign, r.sharedFrom(plan))
+	return r.Protocol.ReserveLive(ctx, r.handle.ID(), r.target(), r.foreign, r.sharedFrom(plan))
 }
 
 // stageDeletions does nothing once the commit may have begun, since the ranges then take no more rows.

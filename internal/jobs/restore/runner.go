@@ -27,6 +27,8 @@ type run struct {
 	saved  *wire.RestoreCheckpoint
 	// linkLacksOwnIDs says that the plan's layers have no outcomes, though the restore replaces those.
 	linkLacksOwnIDs bool
+	// foreign is what mayBeForeign says of the plan.
+	foreign bool
 	// usedIDs, if set, reads the outcomes in a backup of which only some keys are restored.
 	usedIDs *chainpb.Plan
 	// stretch is set in a standby.

@@ -155,6 +155,35 @@ func TestRestoreAfterARestartLeavesOutcomesKnown(t *testing.T) {
 	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
 }
 
+// P4
+func TestRestoreFromAnOlderChainLeavesOutcomesKnown(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.write(state{"k/000": "later"})
+	at := c.now("").at
+	c.backUp()
+	for range 2 {
+		require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true})))
+	}
+	c.coldCopy()
+	c.restore(waybill.RestoreOptions{AsOf: at, Span: new(waybill.Prefix("k/00")), IntoPrefix: []byte("audit/")})
+	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
+}
+
+// X7
+func TestRestoreOfLostHistoryDeniesNoCommitThoughABackupCameFirst(t *testing.T) {
+	t.Parallel()
+	c, some := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open)), new(waybill.Prefix("p"))
+	c.backUp()
+	saved := c.copyDisks(0)
+	lost := c.exec(waybill.NewTxn().Put([]byte("p"), nil))
+	c.backUp()
+	c.putBack(saved)
+	c.backUp()
+	c.restore(waybill.RestoreOptions{AsOf: lost.Timestamp, Span: some, ReplaceSpan: true})
+	require.ErrorIs(t, failureOf(c.db.TxnStatus(t.Context(), lost.ID)), waybill.ErrTooOld)
+}
+
 // X7: a running store's disk says that it ran on for a moment.
 func TestRestoreOfHistoryFromJustAfterACopyDeniesNoCommit(t *testing.T) {
 	t.Parallel()
