@@ -100,8 +100,12 @@ func TestClientCannotChooseItsAuthor(t *testing.T) {
 			Id:  &wire.TxnID{Anchor: key, Born: uint64(now), Nonce: 1},
 			Txn: &wire.Txn{Writes: []*wire.Write{{Key: key}}, Author: []byte("root")},
 		}
-		resp := ask(t, billing.stream(node), &wire.RequestBatch{Forwarded: []*wire.Request{{Id: 1, Key: key, Commit: commit}}})
+		stream, resp := billing.stream(node), &wire.Response{Redirect: true}
+		for id := uint64(1); resp.Redirect; id++ { // A relay does not wait for a lease that is moving.
+			resp = ask(t, stream, &wire.RequestBatch{Forwarded: []*wire.Request{{Id: id, Key: key, Commit: commit}}})
+		}
 		require.Nil(t, resp.Error)
+		require.NotZero(t, resp.Timestamp)
 	}
 	require.Equal(t, []string{"billing", "billing", "billing"}, authorsOf(t, c.admin.db().History(t.Context(), []byte("k"))))
 }
