@@ -388,8 +388,11 @@ type Answers struct {
 	Beat *Beat `protobuf:"bytes,5,opt,name=beat,proto3" json:"beat,omitempty"`
 	// If the stream has the metadata waybill-pieces, a large Answers comes as pieces of its encoding, with nothing in between.
 	// So the caller sees it move, however slow the network is.
-	Piece         []byte `protobuf:"bytes,6,opt,name=piece,proto3" json:"piece,omitempty"`
-	LastPiece     bool   `protobuf:"varint,7,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
+	Piece     []byte `protobuf:"bytes,6,opt,name=piece,proto3" json:"piece,omitempty"`
+	LastPiece bool   `protobuf:"varint,7,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
+	// Only in the first message: how many stores recoveries have given up. A node that says less than another has missed a recovery.
+	// It serves a history that was given up, so use its stream no more.
+	GivenUp       uint32 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +474,13 @@ func (x *Answers) GetLastPiece() bool {
 		return x.LastPiece
 	}
 	return false
+}
+
+func (x *Answers) GetGivenUp() uint32 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
 }
 
 // Beat is what a caller judges a node by. How long a call takes says nothing, since it may be waiting its turn.
@@ -778,7 +788,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12\x12\n" +
 	"\x04name\x18\a \x01(\fR\x04name\x12\x16\n" +
 	"\x06commit\x18\b \x01(\bR\x06commit\x12\x18\n" +
-	"\aabandon\x18\t \x01(\bR\aabandon\"\xdb\x01\n" +
+	"\aabandon\x18\t \x01(\bR\aabandon\"\xf6\x01\n" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -787,7 +797,8 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x04beat\x18\x05 \x01(\v2\x10.waybill.v1.BeatR\x04beat\x12\x14\n" +
 	"\x05piece\x18\x06 \x01(\fR\x05piece\x12\x1d\n" +
 	"\n" +
-	"last_piece\x18\a \x01(\bR\tlastPiece\"\x98\x01\n" +
+	"last_piece\x18\a \x01(\bR\tlastPiece\x12\x19\n" +
+	"\bgiven_up\x18\b \x01(\rR\agivenUp\"\x98\x01\n" +
 	"\x04Beat\x12\x1b\n" +
 	"\tlast_call\x18\x01 \x01(\x04R\blastCall\x12\x1c\n" +
 	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +

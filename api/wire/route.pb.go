@@ -135,6 +135,8 @@ type ResponseBatch struct {
 	// In a stream's first batch, who answers.
 	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Store   uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	// In a stream's first batch, how many stores recoveries have given up.
+	GivenUp uint32 `protobuf:"varint,30,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
 	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
@@ -209,6 +211,13 @@ func (x *ResponseBatch) GetCluster() string {
 func (x *ResponseBatch) GetStore() uint32 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetGivenUp() uint32 {
+	if x != nil {
+		return x.GivenUp
 	}
 	return 0
 }
@@ -667,13 +676,14 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\x94\x02\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\xaf\x02\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.waybill.wire.MoveR\x05moves\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\x12\x19\n" +
+	"\bgiven_up\x18\x1e \x01(\rR\agivenUp\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
 	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +

@@ -72,6 +72,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Clock = m.Clock
 	r.Cluster = m.Cluster
 	r.Store = m.Store
+	r.GivenUp = m.GivenUp
 	r.Credit = m.Credit
 	r.GapUs = m.GapUs
 	r.Crowded = m.Crowded
@@ -406,6 +407,13 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GivenUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.GapUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapUs))
@@ -942,6 +950,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.GapUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapUs))
+	}
+	if m.GivenUp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1567,6 +1578,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GapUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			m.GivenUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GivenUp |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2937,6 +2967,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GapUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			m.GivenUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GivenUp |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,8 +19,11 @@ In the first, a range whose own nodes are all back must serve ([1400](1400-missi
 A client can know more than they do. A test showed one reading the old value after it had written the new one. So each list of members now has the stores that were given up, and the Go library ignores a list that lacks one which it has seen.
 It then has no address for a lost store. It asks for a list every 10 s, and within 2 s while it misses a node.
 
-**Its cost.** If all disks go back to before a recovery, a Go program that saw it must open its handle again.
+That left the thin clients, and connections that had stayed open. So a node now gives the count of those stores as each stream begins, and in the header `waybill-given-up`.
+Each client closes the streams that said less than another. TypeScript and plain callers hand the count back, and a node that is behind it refuses. The clients also check for themselves, since a lost node may run the old release.
 
-**Still open.** A client that starts beside only the lost nodes cannot know. Thin clients and plain callers keep no such mark, and the Go library keeps a connection that has stayed open to a lost node. Fixes for those two are possible, and were not built.
+**Its cost.** If all disks go back to before a recovery, a program that saw it must make a new client.
 
-**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`, `TestClientThatKnowsOfARecoveryUsesNoLostNode`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.
+**Still open.** A client that has heard only from the lost nodes cannot know. TypeScript stays with one node for as long as that serves.
+
+**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`, `TestClientThatKnowsOfARecoveryUsesNoLostNode`, `TestClientThatHasSeenARecoveryLeavesTheLostNodes`, `TestNodeRefusesACallerThatHasSeenALaterRecovery`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.

@@ -4,9 +4,9 @@
 
 **How it showed.** A commit's answer was lost, and the program was cancelled while the client asked for the outcome. The exception had no note, as if nothing had been sent.
 
-**Cause.** The note was added only around the commit itself. By reading, `txn`, `put` and `delete` added none at all.
+**Cause.** The note was added only around the commit itself. By reading, `txn` added none at all.
 
-**Fix.** All of them add it, once a commit may have been sent.
+**Fix.** Both add it.
 
 **Test.** The scene "cancel after a lost answer" of `TestPythonsHabits`.
 

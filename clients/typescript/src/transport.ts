@@ -10,6 +10,8 @@ import { Turns } from "./turns.js";
 const handshakesAtOnce = 32;
 /** Names whose own transaction IDs a request means, and in an answer those of the connection's certificate. */
 const idSpaceHeader = "waybill-id-space";
+/** Says how many stores recoveries have given up. Those may still serve an earlier history, and then say less. */
+const givenUpHeader = "waybill-given-up";
 
 /** The search for the cluster knows better why it fails, so a call waits a moment for one that ends with its own time. */
 const findingSlackMs = 150;
@@ -51,6 +53,7 @@ export class Transport {
   private cluster: string | undefined;
   private finding: Promise<string> | undefined;
   private greeted = false;
+  private mostGivenUp = 0;
   private firstIdSpace?: string;
   private lastIdSpace?: string;
 
@@ -139,7 +142,13 @@ export class Transport {
       const expected = this.cluster;
       const init: ConnectingInit = {
         method: "POST",
-        headers: { "Content-Type": "application/json", "Waybill-Beats": "1", ...(expected && { [clusterHeader]: expected }), ...(idSpace && { [idSpaceHeader]: idSpace }) },
+        headers: {
+          "Content-Type": "application/json",
+          "Waybill-Beats": "1",
+          ...(expected && { [clusterHeader]: expected }),
+          ...(idSpace && { [idSpaceHeader]: idSpace }),
+          ...(this.mostGivenUp > 0 && { [givenUpHeader]: String(this.mostGivenUp) }),
+        },
         body,
         redirect: "manual",
         signal: stop.signal,
@@ -153,6 +162,7 @@ export class Transport {
       beating = response.headers.get("content-type") === "application/json";
       let unfinished = "";
       for (let chunk; !(chunk = await within(reader.read())).done; ) {
+        this.checkHistory(response);
         const texts = (unfinished + chunk.value).split("\n");
         unfinished = texts.pop()!;
         if (texts.length > 0) [waitingSince, beating] = [undefined, false];
@@ -185,6 +195,14 @@ export class Transport {
     this.lastIdSpace = response.headers.get(idSpaceHeader) ?? this.lastIdSpace;
     this.firstIdSpace ??= this.lastIdSpace;
     return response;
+  }
+
+  /** A lost node cannot refuse a request that was sent before the recovery was seen, and an old one does not know how to. */
+  private checkHistory({ status, headers }: Response): void {
+    if (headers.get(clusterHeader) !== this.cluster) return;
+    const givenUp = Number(headers.get(givenUpHeader));
+    if (givenUp > this.mostGivenUp) this.mostGivenUp = givenUp;
+    if (givenUp < this.mostGivenUp && status < 500) throw new Error("it has missed a recovery that this client has seen");
   }
 
   /** Passes over a node that has refused a request because it belongs to another cluster, unless all do. */

@@ -204,16 +204,24 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	defer cancel()
 
 	overdue := time.AfterFunc(connectTimeout, cancel)
-	stream, granted, err := l.greet(ctx, addr)
+	stream, first, err := l.greet(ctx, addr)
 	if !overdue.Stop() {
 		return fmt.Errorf("%s did not answer within %v", addr, connectTimeout)
 	}
 	if err != nil {
 		return err
 	}
+	if list := l.router.nodeList; list != nil {
+		latest := list.history.see(int(first.GivenUp))
+		if latest == nil {
+			return errMissedRecovery
+		}
+		defer context.AfterFunc(latest, cancel)()
+	}
+	l.hear(first)
 	conn := &lazyConn{address: addr, options: l.router.rpc}
 	defer conn.close()
-	s := newSession(l, conn, stream, granted)
+	s := newSession(l, conn, stream, admission.Credit(first.Credit))
 	l.session.Store(s)
 	l.router.lookups.newest.Store(l)
 	l.noteTried()
@@ -221,24 +229,23 @@ func (l *link) connect(ctx context.Context, tries int) error {
 }
 
 // greet opens a stream and checks who is at its other end.
-func (l *link) greet(ctx context.Context, addr string) (*rpc.SharedStream, admission.Credit, error) {
+func (l *link) greet(ctx context.Context, addr string) (*rpc.SharedStream, *wire.ResponseBatch, error) {
 	kind := rpc.ClientRequests
 	if l.router.node != nil {
 		kind = rpc.NodeRequests
 	}
 	stream, err := rpc.OpenShared(ctx, addr, kind, l.router.rpc)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	first := &wire.ResponseBatch{}
 	if err := stream.Recv(first); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	if first.Cluster != l.router.cluster || first.Store != l.store {
-		return nil, 0, errors.New("its address now belongs to another store")
+		return nil, nil, errors.New("its address now belongs to another store")
 	}
-	l.hear(first)
-	return stream, admission.Credit(first.Credit), nil
+	return stream, first, nil
 }
 
 func (r *Router) address(store wire.StoreID, tries int) (string, bool) {

@@ -31,14 +31,15 @@ type nodeList struct {
 	relays *relays
 	// idSpace never changes, or the repeat of an own ID could apply again.
 	idSpace []byte
+	history history
 
 	mu         sync.Mutex
 	advertised map[wire.StoreID]string
 	// seeds says which store answered at which endpoint. Behind a tunnel or a proxy, that is the only
 	// address that works.
 	seeds map[wire.StoreID]string
-	// givenUp marks the latest history that the client has seen. Lost nodes may still serve an earlier one (R22).
-	givenUp []wire.StoreID
+	// givenUp counts the stores that the last list had as given up.
+	givenUp int
 }
 
 // IDSpace returns that of a client whose certificate had a remit at Open, and otherwise nil.
@@ -146,11 +147,11 @@ func (r *Router) askNodes(ctx context.Context, client wire.RoutingClient) error 
 func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
-	if slices.ContainsFunc(ro.givenUp, func(store wire.StoreID) bool { return !slices.Contains(list.GivenUp, store) }) {
+	if ro.history.see(len(list.GivenUp)) == nil {
 		return
 	}
-	if len(list.GivenUp) > len(ro.givenUp) {
-		ro.givenUp = list.GivenUp
+	if len(list.GivenUp) > ro.givenUp {
+		ro.givenUp = len(list.GivenUp)
 		maps.DeleteFunc(ro.seeds, func(store wire.StoreID, _ string) bool {
 			return !slices.ContainsFunc(list.Nodes, func(n *wire.NodesResponse_Node) bool { return n.Store == store })
 		})

@@ -80,7 +80,7 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	if len(metadata.ValueFromIncomingContext(ctx, piecesHeader)) > 0 {
 		send = inPieces(send)
 	}
-	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster(), IdSpace: idSpaceOf(b.caller), Beat: b.beat()}, b.beat, b.peek, send))
+	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster(), IdSpace: idSpaceOf(b.caller), Beat: b.beat(), GivenUp: router.Node().CountGivenUp()}, b.beat, b.peek, send))
 	if err := context.Cause(ctx); !rpc.NoMoreRequests(err) {
 		return err
 	}

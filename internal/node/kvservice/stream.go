@@ -78,7 +78,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
-	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted)}) != nil {
+	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp()}) != nil {
 		return nil
 	}
 	s.tasks.Go(func(context.Context) { st.receive() })

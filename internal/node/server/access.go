@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -57,14 +58,14 @@ func requestBytes(method string) int {
 func (n *Node) checkCall(ctx context.Context, method string) error {
 	own := n.standing.Load().identity.GetCluster()
 	if own != 0 && isPublic(strings.TrimPrefix(method, "/")) {
-		if err := grpc.SetHeader(ctx, metadata.Pairs(clusterid.Header, clusterid.Name(own))); err != nil {
+		if err := grpc.SetHeader(ctx, metadata.Pairs(clusterid.Header, clusterid.Name(own), givenUpHeader, strconv.Itoa(n.givenUp()))); err != nil {
 			return err
 		}
 	}
 	if err := n.checkRecovered(method); err != nil {
 		return err
 	}
-	return clusterid.Check(strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), ","), own)
+	return n.checkExpected(own, func(header string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, header), ",") })
 }
 
 // checkCluster does the same about clusters for HTTP.
@@ -73,11 +74,14 @@ func (n *Node) checkCluster(next http.Handler) http.Handler {
 		own := n.standing.Load().identity.GetCluster()
 		if own != 0 {
 			w.Header().Set(clusterid.Header, clusterid.Name(own))
+			w.Header().Set(givenUpHeader, strconv.Itoa(n.givenUp()))
 		}
 		gateway.NameIDSpace(w, r)
-		switch err := clusterid.Check(r.Header.Get(clusterid.Header), own); {
+		switch err := n.checkExpected(own, r.Header.Get); {
 		case api.HasCode(err, api.Code_INVALID):
 			refuse(w, http.StatusBadRequest, err)
+		case api.HasCode(err, api.Code_UNAVAILABLE):
+			refuse(w, http.StatusServiceUnavailable, err)
 		case err != nil:
 			refuse(w, http.StatusConflict, err)
 		default:

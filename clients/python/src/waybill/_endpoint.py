@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from waybill._errors import WaybillError, no_answer
-from waybill._stream import Stream
+from waybill._stream import History, Stream
 
 
 class Endpoint:
@@ -23,7 +23,7 @@ class Endpoint:
                 return stream
         return None
 
-    def tend(self, cluster: str | None) -> None:
+    def tend(self, cluster: str | None, history: History) -> None:
         current, kept = self.current(), []
         for stream in self.streams:
             if stream.failure:
@@ -37,7 +37,7 @@ class Endpoint:
             self.failure = None
         if (not kept or kept[-1].beat.retired) and time.monotonic() >= self._next_try:
             try:
-                kept.append(Stream(self._address, cluster, self._certs_dir))
+                kept.append(Stream(self._address, cluster, self._certs_dir, history))
             except (WaybillError, OSError, RuntimeError) as error:  # The process is short of files or threads.
                 self.failure = no_answer(f"cannot connect to {self._address}: {error}")
         self.streams = tuple(kept)

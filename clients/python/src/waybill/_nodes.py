@@ -12,7 +12,7 @@ from waybill._api import batch_pb2
 from waybill._data import start_of
 from waybill._endpoint import Endpoint
 from waybill._errors import Code, WaybillError, invalid, no_answer
-from waybill._stream import Stream
+from waybill._stream import History, Stream
 from waybill._tls import read_certs
 
 # How long silent nodes have to disagree, once half of the endpoints have named one cluster.
@@ -61,6 +61,7 @@ class Nodes:
         self._by_node: dict[int, Stream] = {}
         self._usual: Stream | None = None
         self._id_space = ""
+        self._history = History()
         self._choosing = threading.Lock()
         self._half_since: float | None = None
         self._closed = ""
@@ -85,7 +86,7 @@ class Nodes:
     def _keep(self) -> None:
         while True:
             for endpoint in self._endpoints:
-                endpoint.tend(self._cluster)
+                endpoint.tend(self._cluster, self._history)
             streams = [stream for endpoint in self._endpoints for stream in endpoint.streams]
             if self._stop.wait(_TICK):
                 break

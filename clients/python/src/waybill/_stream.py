@@ -4,6 +4,7 @@ import math
 import queue
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import cast
@@ -26,10 +27,29 @@ _QUIET = 1.0
 _GRUDGE = 10.0
 
 
+class History:
+    """The latest that a client has seen. Each recovery gives more stores up, and those may still serve an earlier one."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._most_given_up: dict[str, int] = {}
+        self._streams: weakref.WeakSet[Stream] = weakref.WeakSet()
+
+    def see(self, stream: "Stream") -> None:
+        """Closes the streams that are behind another of their cluster. The given one may be among them."""
+        with self._lock:
+            self._most_given_up[stream.cluster] = max(self._most_given_up.get(stream.cluster, 0), stream.given_up)
+            self._streams.add(stream)
+            behind = [each for each in self._streams if each.given_up < self._most_given_up[each.cluster]]
+        for each in behind:
+            each.close(no_answer(f"{each.address} has missed a recovery that this client has seen"))
+
+
 class Stream:
     """Calls that are made while a message is being sent share the next. It is also the one place where its node is judged."""
 
-    def __init__(self, address: str, cluster: str | None, certs_dir: Path | None) -> None:
+    def __init__(self, address: str, cluster: str | None, certs_dir: Path | None, history: History) -> None:
+        self._history, self.given_up = history, 0
         self.address, self.node, self.cluster, self.id_space = address, 0, "", ""
         self.beat = batch_pb2.Beat()
         self.failure: WaybillError | None = None
@@ -99,7 +119,9 @@ class Stream:
         if not deaf:
             self._quiet = 0
         if not self.node:
-            self.cluster, self.id_space, self.node = message.cluster, message.id_space, message.node
+            self.cluster, self.id_space, self.given_up = message.cluster, message.id_space, message.given_up
+            self._history.see(self)
+            self.node = 0 if self.failure else message.node
         for answer in message.answers:
             if waiting := self._pending.pop(answer.id, None):
                 waiting[0].fill(answer)

@@ -36,10 +36,11 @@ class Answer(_message.Message):
     def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ["answers", "beat", "cluster", "id_space", "last_piece", "node", "piece"]
+    __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece"]
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     BEAT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
     ID_SPACE_FIELD_NUMBER: _ClassVar[int]
     LAST_PIECE_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
@@ -47,11 +48,12 @@ class Answers(_message.Message):
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     beat: Beat
     cluster: str
+    given_up: int
     id_space: str
     last_piece: bool
     node: int
     piece: bytes
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ..., id_space: _Optional[str] = ..., beat: _Optional[_Union[Beat, _Mapping]] = ..., piece: _Optional[bytes] = ..., last_piece: bool = ...) -> None: ...
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ..., id_space: _Optional[str] = ..., beat: _Optional[_Union[Beat, _Mapping]] = ..., piece: _Optional[bytes] = ..., last_piece: bool = ..., given_up: _Optional[int] = ...) -> None: ...
 
 class Beat(_message.Message):
     __slots__ = ["cut_off", "last_call", "receiving", "retired", "transactions"]

@@ -24,6 +24,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import waybill.v1.BatchOuterClass.Answer;
 import waybill.v1.BatchOuterClass.Answers;
 import waybill.v1.BatchOuterClass.Beat;
@@ -61,9 +62,11 @@ final class Connection extends ClientCall.Listener<Answers> {
   volatile int node;
   volatile String cluster = "";
   volatile String idSpace = "";
+  volatile int givenUp;
   volatile Beat beat = Beat.getDefaultInstance();
 
   private final ManagedChannel channel;
+  private final Consumer<Connection> onGreeting;
   /** Only the sender's thread uses the stream. */
   private final Executor sender;
   private final ClientCall<Calls, Answers> stream;
@@ -76,7 +79,8 @@ final class Connection extends ClientCall.Listener<Answers> {
   private volatile long letDown = System.nanoTime() - GRUDGE;
 
   /** It must be made on the sender's thread, which also does its I/O. Without TLS, tls is null. */
-  Connection(String address, String expected, Tls tls, EventLoop sender) {
+  Connection(String address, String expected, Tls tls, EventLoop sender, Consumer<Connection> onGreeting) {
+    this.onGreeting = onGreeting;
     this.address = address;
     this.sender = sender;
     channel = NettyChannelBuilder.forTarget("dns:///" + address).usePlaintext().eventLoopGroup(sender).channelFactory(() -> socket(tls))
@@ -159,7 +163,9 @@ final class Connection extends ClientCall.Listener<Answers> {
     if (node == 0) {
       cluster = message.getCluster();
       idSpace = message.getIdSpace();
-      node = message.getNode();
+      givenUp = message.getGivenUp();
+      onGreeting.accept(this);
+      node = ended.isDone() ? 0 : message.getNode();
     }
     for (Answer answer : message.getAnswersList()) {
       Sent sent = pending.remove(answer.getId());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One listed address. It has one connection, but keeps one that its node has retired until the work on it has ended. */
 final class Endpoint {
@@ -29,7 +30,7 @@ final class Endpoint {
   }
 
   /** Runs on the sender's thread. */
-  void tend(String cluster, EventLoop sender) {
+  void tend(String cluster, EventLoop sender, Consumer<Connection> onGreeting) {
     Connection current = current();
     for (Connection c : connections) {
       if (c.ended.isDone()) {
@@ -45,7 +46,7 @@ final class Endpoint {
     if ((connections.isEmpty() || connections.get(0).beat.getRetired()) && System.nanoTime() - nextTry >= 0) {
       try {
         // The files are read anew, so that they can be replaced while the program runs.
-        connections.add(0, new Connection(address, cluster, certsDir == null ? null : new Tls(certsDir), sender));
+        connections.add(0, new Connection(address, cluster, certsDir == null ? null : new Tls(certsDir), sender, onGreeting));
       } catch (RuntimeException unusable) { // That may be happening just now.
         failed(WaybillException.unavailable("cannot connect to " + address + ": " + unusable.getMessage()), false);
       }

@@ -34,6 +34,8 @@ final class Nodes {
   private final List<Endpoint> endpoints;
   private final Hints hints = new Hints();
   private final Map<Integer, Connection> byNode = new ConcurrentHashMap<>();
+  /** For each cluster, the most stores that any node has said to be given up. */
+  private final Map<String, Integer> givenUp = new ConcurrentHashMap<>();
   private final EventLoop sender;
   private volatile String cluster;
   private volatile String firstIdSpace = "";
@@ -60,11 +62,18 @@ final class Nodes {
     if (!closed) {
       boolean oneIsFit = connections().stream().anyMatch(c -> c.fit() && c.cluster.equals(cluster));
       connections().forEach(c -> c.judge(TICK_NANOS, nodeTimeout.toNanos(), oneIsFit));
-      endpoints.forEach(endpoint -> endpoint.tend(cluster, sender));
+      endpoints.forEach(endpoint -> endpoint.tend(cluster, sender, this::leaveLostNodes));
     }
     if (closed) {
       close();
     }
+  }
+
+  /** Each recovery gives more stores up, and those may still serve an earlier history. */
+  private void leaveLostNodes(Connection greeted) {
+    int most = givenUp.merge(greeted.cluster, greeted.givenUp, Math::max);
+    connections().stream().filter(c -> c.cluster.equals(greeted.cluster) && c.givenUp < most)
+        .forEach(c -> c.close(WaybillException.noAnswer(c.address + " has missed a recovery that this client has seen")));
   }
 
   void close() {
