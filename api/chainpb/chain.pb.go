@@ -68,7 +68,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -1378,6 +1378,59 @@ func (x *Pin) GetOnward() bool {
 	return false
 }
 
+// Promotion says that a standby of this backup has taken over. Nobody signs it.
+type Promotion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	AsOf          uint64                 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Promotion) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Promotion) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 // Outcome is one import's entry in the status table.
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1401,7 +1454,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1466,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1479,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -1512,7 +1565,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1577,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1590,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -1627,7 +1680,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1692,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1705,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1673,7 +1726,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1738,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1751,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1718,7 +1771,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1783,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1796,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1779,7 +1832,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1844,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1857,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -1904,7 +1957,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1969,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1982,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -2078,7 +2131,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\rR\x04link\x12\x16\n" +
-	"\x06onward\x18\x04 \x01(\bR\x06onward\"\xf1\x01\n" +
+	"\x06onward\x18\x04 \x01(\bR\x06onward\":\n" +
+	"\tPromotion\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\xf1\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x06R\tcommitted\x12\x1d\n" +
@@ -2146,7 +2202,7 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),      // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),        // 1: waybill.chain.Span
@@ -2163,19 +2219,20 @@ var file_api_chainpb_chain_proto_goTypes = []any{
 	(*Expired)(nil),     // 12: waybill.chain.Expired
 	(*Flaw)(nil),        // 13: waybill.chain.Flaw
 	(*Pin)(nil),         // 14: waybill.chain.Pin
-	(*Outcome)(nil),     // 15: waybill.chain.Outcome
-	(*Ref)(nil),         // 16: waybill.chain.Ref
-	(*Index)(nil),       // 17: waybill.chain.Index
-	(*Head)(nil),        // 18: waybill.chain.Head
-	(*Owner)(nil),       // 19: waybill.chain.Owner
-	(*Plan)(nil),        // 20: waybill.chain.Plan
-	(*Layer)(nil),       // 21: waybill.chain.Layer
+	(*Promotion)(nil),   // 15: waybill.chain.Promotion
+	(*Outcome)(nil),     // 16: waybill.chain.Outcome
+	(*Ref)(nil),         // 17: waybill.chain.Ref
+	(*Index)(nil),       // 18: waybill.chain.Index
+	(*Head)(nil),        // 19: waybill.chain.Head
+	(*Owner)(nil),       // 20: waybill.chain.Owner
+	(*Plan)(nil),        // 21: waybill.chain.Plan
+	(*Layer)(nil),       // 22: waybill.chain.Layer
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	15, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	16, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	16, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	17, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
 	10, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
 	5,  // 5: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
 	6,  // 6: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
@@ -2186,18 +2243,18 @@ var file_api_chainpb_chain_proto_depIdxs = []int32{
 	7,  // 11: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
 	1,  // 12: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
 	1,  // 13: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	16, // 14: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	17, // 14: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
 	1,  // 15: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
 	0,  // 16: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	16, // 17: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	17, // 17: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
 	1,  // 18: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	15, // 19: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	21, // 20: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	21, // 21: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	16, // 19: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	22, // 20: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	22, // 21: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
 	6,  // 22: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
 	5,  // 23: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
 	1,  // 24: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	16, // 25: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	17, // 25: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -2210,14 +2267,14 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
-	file_api_chainpb_chain_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-# 1743. A cancelled restore of some keys still refuses its backup's own IDs (open)
+# 1743. A cancelled restore of some keys still refused its backup's own IDs
 
 **Found by** the tester of the fixes to standbys, feeds and restores, as a lead.
 
@@ -6,6 +6,9 @@
 
 **Cause.** [1330](1330-repeat-after-a-partial-restore.md) stores its refusals ahead of the rows, as ordinary writes, so that no row shows without them.
 
-**Why it stays.** The undoing cannot delete them, since a refusal does not name its job, and another restore may count on the same one. They would have to be rows of the import. That was not tried.
+**Fix.** A refusal lists the restores that count on it. One that is undone takes itself off the lists, and deletes the refusals that no other needs.
+They are now stored in the transaction that finds the ID unused, since deleting one that had overwritten a real outcome would let a repeat apply twice.
 
-**Test.** `TestCancelledRestoreRefusesNoIDs` is expected to fail.
+**Cost.** Undoing a restore of some keys reads all outcomes under own IDs. `txn status` still says `unknown` of IDs without one, for a day after the backup's time.
+
+**Tests.** `TestCancelledRestoreRefusesNoIDs`, `TestCancelledRestoreLeavesTheRefusalsThatAnotherCountsOn`.

@@ -9,12 +9,13 @@
 **Why no fence is whole.** A primary that is cut off from the storage cannot tell a promotion from an outage of the storage. To take no write after the first, it must stop in the second, and a promotion must wait that lease out.
 Every outage of the backups would then stop the ledger.
 
-**A fence for a primary that does reach the storage** is possible: the promotion leaves a marker, and the primary turns read-only when it sees one. It was weighed, and not built.
+**Why none is safe by default,** even for a primary that reaches the storage. A drill and a takeover are the same command, beside a primary that may be in the same state.
+So a rule that stops the primary in one stops production in the other. The manual also promotes beside a live primary, to read writes that it has lost.
+And a standby has no key of the primary's, so whoever can write to the storage could stop the cluster.
 
-- A promotion does not say that the primary should stop. Drills promote beside a live one, and so does the manual, to read writes that a primary has lost. A script that follows the last release would stop production.
-- A standby has no key of the primary's, so the marker is unsigned. Whoever can write to the storage could stop the cluster. A standby may also have credentials that cannot write.
-- The writes between the last link and the sight of the marker would be left behind all the same.
+**What is done.** A promotion leaves a note in the storage, and the old primary's `status` names the cluster that took over, and the time. That costs a promotion's job up to 3 s, and `status` one request for each URL.
+A running client never passes from one cluster to the other, and a list of both is refused. No time of the old primary [passes in the new one](1741-timestamps-of-a-replaced-cluster.md).
 
-So it needs an order of its own, and one to lift it.
+**What is left.** A client that began with the old primary, or starts with only its addresses and names no cluster, gets its writes acknowledged there.
 
-**Test.** `TestOldPrimaryTakesNoWritesAfterAPromotion` is expected to fail.
+**Tests.** `TestOldPrimarysStatusTellsOfAPromotion`, `TestClientOfAPromotedStandbyNeverWritesToTheOldPrimary`. `TestOldPrimaryTakesNoWritesAfterAPromotion` is expected to fail.

@@ -46,6 +46,15 @@ func (x Expiry) hide(ctx context.Context, store blob.Store, c chain.Chain) error
 	return store.Delete(ctx, names...)
 }
 
+// LastExpired returns the highest number of a chain that has a marker, or zero.
+func LastExpired(ctx context.Context, store blob.Store) (last uint32, _ error) {
+	markers, err := listFiles(ctx, store, chain.ExpiredPrefix)
+	for _, marker := range markers {
+		last = max(last, marker.Chain)
+	}
+	return last, err
+}
+
 // proveMarkers fails unless the cluster of a proved head has itself expired the chains before that head's.
 func proveMarkers(ctx context.Context, store blob.Store, s inventory, head []byte) error {
 	files, err := readAll(ctx, store, s.expired, chain.ExpiredName)

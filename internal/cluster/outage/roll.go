@@ -1,7 +1,6 @@
 package outage
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -49,11 +48,13 @@ func (b *Book) callRoll(ctx context.Context, router *route.Router, stores []wire
 	}
 	for range stores {
 		resp := <-answers
-		during := cmp.Or(resp.GetDuring(), &wire.Uptime{From: at, Until: at})
+		during := resp.GetDuring()
 		switch {
 		case resp == nil:
 			r.silent++
 			continue
+		case during == nil:
+			continue // A release that keeps no record cannot tell.
 		case resp.Was == wire.Uptime_UP:
 			return roll{up: true, period: during}
 		case resp.Was == wire.Uptime_DOWN:

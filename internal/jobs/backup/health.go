@@ -40,6 +40,8 @@ type Health struct {
 	CostsTimes bool
 	// Without says which nodes the last backup had to do without, and why.
 	Without []string
+	// Promoted is the last standby of this backup that has taken over, or nil.
+	Promoted *chainpb.Promotion
 	// Schedule may be nil.
 	Schedule *api.BackupSchedule
 	// DoubtedKeep is the time for which the schedule kept backups, if lost history has made it keep all.
@@ -113,5 +115,8 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
 	found, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p), promoted)
 	h.Damage, h.Earlier, h.Older, h.CostsTimes = found.Newest, found.Recent, found.Older, found.CostsTimes
+	if err == nil {
+		h.Promoted = archive.LastPromotion(ctx, store)
+	}
 	return err
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -10,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/protocol"
@@ -56,9 +56,12 @@ func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog 
 	}
 	signer.Begin(draft, catalog)
 	signsMarkers, err := r.Has(ctx, protocol.SignedMarkers)
-	if signsMarkers {
-		draft.MarkersSignedFrom = cmp.Or(draft.MarkersSignedFrom, draft.Chain)
+	if !signsMarkers || draft.MarkersSignedFrom != 0 {
+		return err
 	}
+	// Earlier chains that have yet to expire will get signed markers too.
+	expired, err := archive.LastExpired(ctx, r.store)
+	draft.MarkersSignedFrom = min(max(expired+1, draft.SignedFrom), draft.Chain)
 	return err
 }
 

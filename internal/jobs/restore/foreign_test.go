@@ -2,7 +2,10 @@ package restore_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,6 +122,37 @@ func TestOldPrimaryTakesNoWritesAfterAPromotion(t *testing.T) {
 	primary.backUp()
 	start(t, 1, primary.blobs).takeOver(t.Context())
 	require.Error(t, failureOf(primary.db.Put(t.Context(), []byte("k"), nil)), "the promoted cluster lacks this write")
+}
+
+func TestOldPrimarysStatusTellsOfAPromotion(t *testing.T) {
+	primary := seeded(t, 1)
+	primary.backUp()
+	c := start(t, 1, primary.blobs)
+	c.takeOver(t.Context())
+	primary.eventually("a note of the promotion", func() bool {
+		status, err := primary.db.Status(t.Context())
+		return err == nil && len(status.Problems) == 0 && strings.Contains(strings.Join(status.Notes, ""), c.db.Cluster()+`", a standby of`)
+	})
+}
+
+func TestClientOfAPromotedStandbyNeverWritesToTheOldPrimary(t *testing.T) {
+	primary := seeded(t, 1)
+	primary.backUp()
+	c := start(t, 1, primary.blobs)
+	c.takeOver(t.Context())
+	require.ErrorIs(t, failureOf(waybill.Open(t.Context(), slices.Concat(primary.Endpoints(), c.Endpoints()))), waybill.ErrRefused)
+
+	// The old primary comes back at the promoted cluster's address.
+	primary.Stop(0)
+	c.putBack(primary.copyDisks(0))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(t, failureOf(c.db.Put(ctx, []byte("stray"), nil)))
+	old, err := waybill.Open(t.Context(), c.Endpoints())
+	require.NoError(t, err)
+	defer old.Close()
+	require.Equal(t, primary.db.Cluster(), old.Cluster())
+	require.ErrorIs(t, failureOf(old.Get(c.patience(), []byte("stray"))), waybill.ErrNotFound)
 }
 
 func TestOpenTransactionCommitsOnNoReadThatWasPutBack(t *testing.T) {

@@ -95,10 +95,15 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 	var req api.StartRestoreRequest
 	dry := req.UnmarshalVT(h.Spec()) == nil && req.DryRun
 	err := r.Protocol.UndoRestore(ctx, h, !dry)
-	if err == nil && h.Checkpoint() != nil {
-		r.unpin(ctx, h)
+	if err != nil || h.Checkpoint() == nil {
+		return err
 	}
-	return err
+	r.unpin(ctx, h)
+	var saved wire.RestoreCheckpoint
+	if dry || len(req.IntoPrefix) > 0 || saved.UnmarshalVT(h.Checkpoint()) == nil && chain.Overlaps(chainpb.Set(saved.Spans), keys.Txns) {
+		return nil
+	}
+	return withdrawRefusals(ctx, r.DB, h.Created())
 }
 
 func (r runner) unpin(ctx context.Context, h *job.Handle) {

@@ -333,6 +333,9 @@ func (s *standby) end(ctx context.Context, promoted uint64) error {
 		return nil
 	})
 	if store, failure := s.Blobs(ctx, s.req.Url); err == nil && failure == nil {
+		if promoted != 0 {
+			archive.NotePromotion(ctx, store, &chainpb.Promotion{Cluster: s.DB.Router().Cluster(), AsOf: promoted})
+		}
 		archive.Unpin(ctx, store, s.handle.ID())
 	}
 	return err

@@ -2,12 +2,15 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -51,26 +54,75 @@ func (r *run) refuseUsedIDs(ctx context.Context, store blob.Store) error {
 	return r.storeRefusals(ctx, anchors, refusals)
 }
 
-// storeRefusals leaves the outcomes that the cluster has. One that it overwrites in a race still bars a repeat.
+// storeRefusals leaves the outcomes that the cluster has. Each refusal names the restores that count on it, so that one which is undone can take its own back.
 func (r *run) storeRefusals(ctx context.Context, anchors, refusals [][]byte) error {
+	created := r.handle.Created()
+	return editOutcomes(ctx, r.DB, anchors, func(i int, own *command.Outcome) (_ *command.Outcome, err error) {
+		if own == nil {
+			own = &command.Outcome{}
+			err = own.UnmarshalVT(refusals[i])
+		} else if len(own.Restores) == 0 || slices.Contains(own.Restores, created) {
+			return own, nil
+		}
+		own.Restores = append(own.Restores, created)
+		return own, err
+	})
+}
+
+// withdrawRefusals undoes storeRefusals for the job that was created at a time. None of its rows may ever show.
+func withdrawRefusals(ctx context.Context, db *kv.DB, created hlc.Timestamp) error {
+	withdraw := func(_ int, own *command.Outcome) (*command.Outcome, error) {
+		if i := slices.Index(own.GetRestores(), created); i >= 0 && len(own.Restores) == 1 {
+			own = nil
+		} else if i >= 0 {
+			own.Restores = slices.Delete(own.Restores, i, i+1)
+		}
+		return own, nil
+	}
+	var anchors [][]byte
+	for row, err := range db.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
+		var own command.Outcome
+		if err == nil && own.UnmarshalVT(row.Value) == nil && slices.Contains(own.Restores, created) {
+			anchors = append(anchors, bytes.Clone(row.Key))
+		}
+		if err == nil && len(anchors) == refuseAtOnce {
+			anchors, err = nil, editOutcomes(ctx, db, anchors, withdraw)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return editOutcomes(ctx, db, anchors, withdraw)
+}
+
+// editOutcomes changes, in one transaction, which restores count on the outcomes at some anchors. Nil stands for no outcome.
+func editOutcomes(ctx context.Context, db *kv.DB, anchors [][]byte, edit func(i int, own *command.Outcome) (*command.Outcome, error)) error {
 	if len(anchors) == 0 {
 		return nil
 	}
-	own, err := r.DB.GetMany(ctx, anchors, 0)
-	if err != nil {
-		return err
-	}
-	_, err = r.DB.Update(ctx, func(tx *kv.Tx) (err error) {
-		for i := 0; i < len(anchors) && err == nil; i++ {
-			if own[i].Deleted {
-				err = tx.Put(anchors[i], refusals[i])
+	_, err := db.Update(ctx, func(tx *kv.Tx) error {
+		rows, err := tx.GetMany(anchors)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			var own *command.Outcome
+			if !rows[i].Deleted {
+				own = &command.Outcome{}
+				err = own.UnmarshalVT(rows[i].Value)
+			}
+			next, failure := edit(i, own.CloneVT())
+			err = cmp.Or(err, failure)
+			switch {
+			case err != nil || slices.Equal(next.GetRestores(), own.GetRestores()):
+			case next == nil:
+				err = tx.Delete(anchors[i])
+			default:
+				err = tx.Put(anchors[i], command.Encode(next))
 			}
 		}
 		return err
 	})
 	if err == nil {
 		// A read waits for the parts in other ranges, but the look-up of an ID's outcome does not.
-		_, err = r.DB.GetMany(ctx, anchors, 0)
+		_, err = db.GetMany(ctx, anchors, 0)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // X6
@@ -112,9 +112,6 @@ func TestRestoreThatGoesOnFromAnExpiredChainRefusesItsUsedIDs(t *testing.T) {
 
 func TestCancelledRestoreRefusesNoIDs(t *testing.T) {
 	t.Parallel()
-	if known.Issue(t, "A cancelled restore of some keys still refuses its backup's own IDs", `the repeat is refused`) {
-		return
-	}
 	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
 	lost, c := start(t, 1, blobs), start(t, 1, blobs)
 	lost.exec(pay("first"))
@@ -130,6 +127,28 @@ func TestCancelledRestoreRefusesNoIDs(t *testing.T) {
 	reading.await(t)
 	c.cancel(id)
 	require.NoError(t, failureOf(c.db.Exec(t.Context(), pay("first"))), "the repeat is refused")
+}
+
+func TestCancelledRestoreLeavesTheRefusalsThatAnotherCountsOn(t *testing.T) {
+	t.Parallel()
+	blobs := blobtest.NewFaulty(blobtest.NewMemory().Open)
+	lost, c := start(t, 1, blobs), start(t, 1, blobs)
+	lost.exec(pay("first").Put([]byte("q"), []byte("v")))
+	lost.backUp()
+	var held atomic.Bool
+	reading := c.gate(1, func(call blobtest.Call) bool {
+		for _, err := range c.KV(0).Scan(t.Context(), keys.Txns, kv.ScanOptions{}) {
+			return err == nil && call.Op == blobtest.OpGetRange && held.CompareAndSwap(false, true)
+		}
+		return false
+	})
+	id, err := c.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, Span: new(waybill.Prefix("q"))})
+	require.NoError(t, err)
+	reading.await(t)
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: new(waybill.Prefix("p"))})
+	c.cancel(id)
+	require.ErrorIs(t, failureOf(c.db.Exec(t.Context(), pay("first"))), waybill.ErrTooOld)
+	require.Equal(t, state{"paid": "100"}, c.scan(""))
 }
 
 // X7

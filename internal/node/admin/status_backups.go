@@ -47,6 +47,11 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	case b.Older != nil:
 		r.note("An earlier chain at %s is damaged: %v. Other chains have all its times.", b.URL, b.Older)
 	}
+	// That is no problem, since a drill looks the same.
+	if p := b.Promoted; p != nil {
+		r.note("Cluster %.16q, a standby of %s, was promoted as of %s, and gets no write that this one has taken since. Unless that was a drill, stop this cluster.",
+			p.Cluster, b.URL, hlc.Format(p.AsOf))
+	}
 	for _, why := range b.Without {
 		r.note("The last backup to %s went on without a node that failed, %s.", b.URL, why)
 	}

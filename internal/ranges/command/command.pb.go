@@ -1695,7 +1695,9 @@ type Outcome struct {
 	Outline []byte `protobuf:"bytes,20,opt,name=outline,proto3" json:"outline,omitempty"`
 	// Only in the row of an own ID, in a name's space: that name has been given the outcome of this timestamp at the shared anchor.
 	// To an earlier release, the row is just its refusal.
-	Refers        bool `protobuf:"varint,30,opt,name=refers,proto3" json:"refers,omitempty"`
+	Refers bool `protobuf:"varint,30,opt,name=refers,proto3" json:"refers,omitempty"`
+	// If restores of some keys have stored this refusal, when the jobs of those that count on it were created.
+	Restores      []uint64 `protobuf:"fixed64,35,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,6 +1779,13 @@ func (x *Outcome) GetRefers() bool {
 		return x.Refers
 	}
 	return false
+}
+
+func (x *Outcome) GetRestores() []uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
 }
 
 // Part is one range's prepared share of a transaction that another range decides.
@@ -2066,7 +2075,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\aAcquire\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x1d\n" +
 	"\n" +
-	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\xe1\x01\n" +
+	"prior_term\x18\x02 \x01(\x04R\tpriorTerm\"\xfd\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x12\x14\n" +
@@ -2074,7 +2083,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12+\n" +
 	"\aresults\x18\x06 \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x18\n" +
 	"\aoutline\x18\x14 \x01(\fR\aoutline\x12\x16\n" +
-	"\x06refers\x18\x1e \x01(\bR\x06refers\"\x83\x03\n" +
+	"\x06refers\x18\x1e \x01(\bR\x06refers\x12\x1a\n" +
+	"\brestores\x18# \x03(\x06R\brestores\"\x83\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x02id\x18\x02 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
