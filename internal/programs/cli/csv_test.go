@@ -108,19 +108,41 @@ func TestCSVHasEveryFieldThatJSONHas(t *testing.T) {
 		"job list", "events", "backup schedule set URL", "backup schedule list", "purge schedule set --prefix old/ --older-than 30d", "purge schedule list",
 		"node list", "node undrain 1", "range split m", "range list", "range check", "settings set history 9h", "settings get", "top",
 	} {
-		args := strings.Fields(strings.NewReplacer("URL", url, "FILE", file, "JOB", job, " T", " "+since).Replace(command))
-		objects, records := s.ok(append(args, "--json")...), s.csv(args...)
-		require.NotEmpty(t, objects, command)
-		if objects == "{}\n" {
-			continue
-		}
-		require.Greater(t, len(records), strings.Count(objects, "\n"), command)
-		for line := range strings.Lines(objects) {
-			var object map[string]any
-			require.NoError(t, json.Unmarshal([]byte(line), &object), command)
-			for field := range object {
-				require.Contains(t, records[0], strings.TrimSuffix(field, "_base64"), command)
-			}
+		s.requireSameFields(strings.Fields(strings.NewReplacer("URL", url, "FILE", file, "JOB", job, " T", " "+since).Replace(command))...)
+	}
+	for _, order := range [][]string{{"import", "commit"}, {"import", "abort"}, {"job", "cancel"}} {
+		held := s.jobFields(0, "import", "run", file, "--hold", "--on-existing", "replace")["job"]
+		s.requireSameFields(append(order, fmt.Sprint(held))...)
+	}
+	standby := clusterShell(t)
+	standby.ok("standby", "start", url)
+	standby.requireSameFields("standby", "promote")
+	standby.requireSameFields("standby", "status")
+}
+
+func TestCSVOfCertificatesHasEveryFieldThatJSONHas(t *testing.T) {
+	s := startSecured(t)
+	s.requireSameFields(s.as("admin", "cert", "create", "--role", "write", "--name", "billing", "--out", s.dirs["write"])...)
+	s.requireSameFields(s.as("admin", "cert", "revoke", filepath.Join(s.dirs["write"], "client.crt"))...)
+	s.requireSameFields(s.as("admin", "cert", "revoked")...)
+	s.requireSameFields(s.as("admin", "status")...)
+}
+
+// requireSameFields runs a command under --json, and again under --csv.
+func (s shell) requireSameFields(args ...string) {
+	s.t.Helper()
+	command := strings.Join(args, " ")
+	objects, records := s.ok(append(args, "--json")...), s.csv(args...)
+	require.NotEmpty(s.t, objects, command)
+	if objects == "{}\n" {
+		return
+	}
+	require.Greater(s.t, len(records), strings.Count(objects, "\n"), command)
+	for line := range strings.Lines(objects) {
+		var object map[string]any
+		require.NoError(s.t, json.Unmarshal([]byte(line), &object), command)
+		for field := range object {
+			require.Contains(s.t, records[0], strings.TrimSuffix(field, "_base64"), command)
 		}
 	}
 }
