@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // JobID names an import, a backup or a restore. In JSON it is a string of decimal digits.
@@ -172,18 +175,25 @@ func (db *DB) confirmAbort(ctx context.Context, id JobID) error {
 	const patience = 3 * time.Second // Meanwhile other nodes try, which may be able to use the storage.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var refused time.Time
+	var first time.Time
+	var refusal error
 	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), ConfirmAbort: true})
-		if !api.HasCode(err, api.Code_REFUSED) {
+		var header metadata.MD
+		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), ConfirmAbort: true}, grpc.Header(&header))
+		if api.HasCode(err, api.Code_REFUSED) {
+			refusal = api.Errorf(api.Code_UNAVAILABLE, "%s", api.AsError(err).Message)
+		} else if err != nil || rpc.NewestOf(header) >= protocol.V6 {
 			return err
 		}
-		if refused.IsZero() {
-			refused = time.Now()
-		} else if time.Since(refused) > patience {
-			cancel()
+		if first.IsZero() {
+			first = time.Now()
+		} else if time.Since(first) > patience {
+			if refusal != nil {
+				cancel()
+			}
+			return refusal // If there is none, all nodes that answered are of an earlier release, and can say no more.
 		}
-		return api.Errorf(api.Code_UNAVAILABLE, "%s", api.AsError(err).Message)
+		return cmp.Or[error](refusal, api.Errorf(api.Code_UNAVAILABLE, "a node of an earlier release cannot tell"))
 	})
 	if api.HasCode(err, api.Code_UNAVAILABLE) {
 		return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d is undone, but a backup may lack that, so it could go on if all disks were put back: "+

@@ -132,7 +132,8 @@ func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {
 // Now returns a timestamp at or above every commit acknowledged before the call.
 func (db *DB) Now(ctx context.Context) (Timestamp, error) { return stamped(db.router.Now(ctx)) }
 
-// Ago returns the cluster's time of so long ago, whatever this machine's clock says. Jumps of the cluster's clocks count for no time.
+// Ago returns the cluster's time of so long ago, whatever this machine's clock says. Jumps of the cluster's clocks count for no time,
+// so after one that was taken back, the time is too early. It suits a purge, and not a revert.
 func (db *DB) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
 	then, err := db.router.Ago(ctx, age)
 	if err != nil {

@@ -6,8 +6,10 @@
 
 **Cause.** The duration counted back from the cluster's plain time. Schedules leave jumps out, but no client knew of them.
 
-**Fix.** A node's list of members has the jumps, and `Ago` leaves them out, for all five commands that take a duration from the cluster. The two that delete also require it to have passed by the command's own clock. That covers a jump while no node ran, and nodes of the last release.
+**Fix.** A node's list of members has the jumps, and `Ago` leaves them out, for `--before` and `--unchanged-since`. Those also require the duration to have passed by the command's own clock. That covers a jump while no node ran, and nodes of the last release.
 
-**Test.** `TestJumpOfTheClustersClockCountsInNoDuration`, `TestClusterWhoseClockIsAheadPurgesNoNewRows`.
+**What failed.** At first `revert` and `restore` left jumps out too. The tester of the fix showed that they then went back too far: after a jump that was taken back, and in another cluster's backup. Too early a time is safe only for the others.
+
+**Test.** `TestJumpOfTheClustersClockCountsInNoAge`, `TestClusterWhoseClockIsAheadPurgesNoNewRows`.
 
 **Cost.** One more request. A purge from a machine whose clock is behind deletes less.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,11 +14,16 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // testifyWithin is how long storage that is down may hold up a job that has nothing to do with it.
@@ -69,7 +76,7 @@ func persist(ctx context.Context, try func() error) {
 // MarkEarlierAborts records the aborts that a node may have been marking when it stopped.
 func (s *Service) MarkEarlierAborts(ctx context.Context) {
 	persist(ctx, func() error {
-		chains, err := Protections(ctx, s.cfg.DB)
+		chains, _, err := s.cfg.urlsInUse(ctx)
 		if err != nil || len(chains) == 0 {
 			return err
 		}
@@ -81,9 +88,67 @@ func (s *Service) MarkEarlierAborts(ctx context.Context) {
 	})
 }
 
+// urlsInUse returns the URLs that the cluster has written backups to, with those whose first one is under way.
+// The planned ones are only named by a job or a schedule. They may never work, or may have begun to in history that is lost.
+func (c Config) urlsInUse(ctx context.Context) (used, planned []*wire.Protection, _ error) {
+	// A job protects its chain before it finishes, so in this order a URL that passes between them is seen.
+	running, err := job.Active(ctx, c.DB, kind)
+	if err != nil {
+		return nil, nil, err
+	}
+	chains, err := Protections(ctx, c.DB)
+	if err != nil {
+		return nil, nil, err
+	}
+	used = slices.Collect(maps.Values(chains))
+	addTo := func(list *[]*wire.Protection, url string) {
+		if !slices.ContainsFunc(slices.Concat(used, *list), func(p *wire.Protection) bool { return p.Url == url }) {
+			*list = append(*list, &wire.Protection{Url: url})
+		}
+	}
+	for _, record := range running {
+		var saved wire.BackupCheckpoint
+		if location, ok := locationOf(record); ok && saved.UnmarshalVT(record.Checkpoint) == nil && saved.Draft != nil {
+			addTo(&used, location.String())
+		} else if ok {
+			addTo(&planned, location.String())
+		}
+	}
+	for stored, err := range c.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {
+		row, err := systable.Decode[wire.ScheduleRow](stored, err, scheduleVersion)
+		if err != nil {
+			return nil, nil, err
+		}
+		addTo(&planned, row.Schedule.Url)
+	}
+	return used, planned, nil
+}
+
+// heedAborts cancels the unfinished jobs whose abort a URL has, before the cluster forgets that URL (I9).
+// One that cannot be read is passed over, since a release is how an operator says that it is gone.
+func (c Config) heedAborts(ctx context.Context, location blob.Location) error {
+	p, err := readProtection(ctx, c.DB, location)
+	if p == nil {
+		return err
+	}
+	jobs, err := c.Jobs.Unfinished(ctx)
+	within, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	var asking panics.Group
+	for _, j := range jobs {
+		asking.Go(func() (err error) {
+			if at, _ := c.abortedAt(within, p, j.Id, j.Created); at != 0 {
+				_, err = c.Jobs.Cancel(ctx, j.Id)
+			}
+			return err
+		})
+	}
+	return cmp.Or(err, asking.Wait())
+}
+
 // markAborted records an abort at all the URLs that the cluster backs up to (I9).
 func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) error {
-	chains, err := Protections(ctx, c.DB)
+	chains, _, err := c.urlsInUse(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,7 +156,7 @@ func (c Config) markAborted(ctx context.Context, id uint64, at hlc.Timestamp) er
 }
 
 // markAt passes over the URLs where a link lists the abort.
-func (c Config) markAt(ctx context.Context, chains map[string]*wire.Protection, id uint64, at hlc.Timestamp) error {
+func (c Config) markAt(ctx context.Context, chains []*wire.Protection, id uint64, at hlc.Timestamp) error {
 	ctx = retry.LongWork(ctx)
 	var marking panics.Group
 	for _, p := range chains {
@@ -114,7 +179,7 @@ func (c Config) markAt(ctx context.Context, chains map[string]*wire.Protection, 
 
 // testify asks all the URLs that the cluster backs up to about an import whose job began at a time (I9).
 func (c Config) testify(ctx context.Context, id uint64, created hlc.Timestamp) (word ingest.Testimony, _ error) {
-	chains, err := Protections(ctx, c.DB)
+	chains, planned, err := c.urlsInUse(ctx)
 	if err != nil {
 		return word, err
 	}
@@ -122,14 +187,14 @@ func (c Config) testify(ctx context.Context, id uint64, created hlc.Timestamp) (
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, p := range chains {
+	for _, p := range slices.Concat(chains, planned) {
 		asking.Go(func() {
 			at, err := c.abortedAt(within, p, id, created)
 			mu.Lock()
 			defer mu.Unlock()
 			if at != 0 {
 				word = ingest.Testimony{Aborted: max(word.Aborted, at)}
-			} else if err != nil && word == (ingest.Testimony{}) {
+			} else if err != nil && word == (ingest.Testimony{}) && !slices.Contains(planned, p) {
 				word.Unread = fmt.Sprintf("the backup at %s, which would tell, cannot be read (%v)", p.Url, err)
 			}
 		})

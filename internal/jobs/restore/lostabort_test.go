@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -353,7 +354,7 @@ func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
 
 func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
 	t.Parallel()
-	c := start(t, 1, blobtest.NewMemory().Faulty, withServer).served()
+	c := start(t, 1, blobtest.NewFaulty(blob.Open)).served()
 	id := c.hold(numbered("m/", 20, 1, "imported"))
 	saved := c.copyDisks(0)
 	require.NoError(t, c.db.AbortImport(t.Context(), id))
@@ -362,8 +363,10 @@ func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
 	c.putBack(saved)
 	c.link(waybill.BackupOptions{})
 	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportUndecided}, c.states(id))
+	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
 	_, err := c.db.ReleaseBackup(t.Context(), c.url)
 	require.NoError(t, err)
+	c.blobs.SetFault(nil)
 	_, err = c.db.CommitImport(c.patience(), id)
 	require.NoError(t, err, "the cluster no longer knows of the URL that has the abort")
 	c.link(waybill.BackupOptions{})

@@ -25,8 +25,11 @@ func checkNeed(ctx context.Context, conn *grpc.ClientConn, method string, reques
 	if _, err := wire.NewRoutingClient(conn).Nodes(ctx, &wire.NodesRequest{}, grpc.Header(&header)); err != nil {
 		return err
 	}
-	return need.Check("node", statedVersions(header.Get(versionsHeader)).Newest)
+	return need.Check("node", NewestOf(header))
 }
+
+// NewestOf returns the newest protocol version of the node that sent a header.
+func NewestOf(header metadata.MD) uint32 { return statedVersions(header.Get(versionsHeader)).Newest }
 
 // checkedStream checks each message before it sends it. As with gRPC's own failures to send, the next RecvMsg says why.
 type checkedStream struct {

@@ -34,7 +34,7 @@ func TestClusterWhoseClockIsAheadPurgesNoNewRows(t *testing.T) {
 }
 
 // The command's own clock is no help here: it agrees with the cluster's after the jump.
-func TestJumpOfTheClustersClockCountsInNoDuration(t *testing.T) {
+func TestJumpOfTheClustersClockCountsInNoAge(t *testing.T) {
 	var ahead atomic.Int64
 	ahead.Store(int64(-4 * time.Hour))
 	s := shell{t: t, endpoints: servertest.Start(t, 1, func(cfg *server.Config) {
@@ -44,4 +44,5 @@ func TestJumpOfTheClustersClockCountsInNoDuration(t *testing.T) {
 	ahead.Store(0)
 	s.ok("put", "p/2", "live")
 	require.EqualValues(t, 0, s.jobFields(0, "purge", "--prefix", "p/", "--before", "-3h")["deleted"])
+	require.Contains(t, s.ok("revert", "--prefix", "p/", "--to", "-3h", "--dry-run"), "1 deletes", "a revert goes by the timestamps")
 }

@@ -72,8 +72,8 @@ func (f *timeFlag) orLatest() *timeFlag {
 	return f
 }
 
-// asCutoff is for a time before which things are deleted. A duration then counts only if it has passed by this machine's clock too,
-// since the cluster cannot see a jump of its own while no node runs.
+// asCutoff is for a time that is safe if it is too early, as when all before it is deleted. A duration then leaves out the jumps of the
+// cluster's clocks. It must have passed by this machine's clock too, since the cluster sees no jump while no node runs.
 func (f *timeFlag) asCutoff() *timeFlag {
 	f.cutoff = true
 	return f
@@ -106,10 +106,13 @@ func (f *timeFlag) askCluster(ctx context.Context, db *waybill.DB) error {
 	if err != nil {
 		return err
 	}
-	then, err := db.Ago(ctx, -d)
-	if !f.cutoff || then < f.at {
-		f.at = then
+	if f.cutoff {
+		then, err := db.Ago(ctx, -d)
+		f.at = min(f.at, then)
+		return err
 	}
+	now, err := db.Now(ctx)
+	f.at = waybill.Timestamp(apijson.Chosen(now.Time().Add(d)))
 	return err
 }
 

@@ -112,7 +112,7 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 		waybill.FailDuplicate: "fail", waybill.KeepFirst: "first", waybill.KeepLast: "last",
 	}}, "on-duplicate", "what to do about a key that the files hold more than once")
 	flags.StringVar(&opts.DeleteIf, "delete-if", "", "a record that meets `COLUMN=VALUE` deletes its key")
-	unchangedSince = addTimeFlag(cmd, "unchanged-since", "fail if one of the keys is written after this time")
+	unchangedSince = addTimeFlag(cmd, "unchanged-since", "fail if one of the keys is written after this time").asCutoff()
 	flags.BoolVar(&replaceSpan, "replace-span", false, "delete all other rows of the span that --prefix, or --from and --to, name")
 	flags.StringVar(&keys.prefix, "prefix", "", "replace the keys that start with `P`")
 	flags.StringVar(&keys.from, "from", "", "replace the keys from `K` on")

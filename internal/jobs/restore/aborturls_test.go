@@ -1,0 +1,60 @@
+package restore_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/node/server"
+)
+
+// I9, here and below.
+func TestReleaseOfAURLForgetsNoAbort(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	aborted, wanted := c.hold(state{"m/aborted": "v"}), c.hold(state{"m/wanted": "v"})
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), aborted))
+	c.putBack(saved)
+	require.NoError(t, failureOf(c.db.ReleaseBackup(c.patience(), chainURL)))
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), aborted)), waybill.ErrRefused)
+	require.NoError(t, failureOf(c.db.CommitImport(c.patience(), wanted)))
+	require.Equal(t, state{"wanted": "v"}, c.scan("m/"))
+}
+
+func TestAbortDuringAURLsFirstBackupOutlastsTheDisks(t *testing.T) {
+	c := seeded(t, 1)
+	id := c.hold(state{"m/aborted": "v"})
+	writing := c.gate(1, func(call blobtest.Call) bool {
+		return call.Op != blobtest.OpList && strings.Contains(call.Name, chain.ObjectsPrefix)
+	})
+	require.NoError(t, failureOf(c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})))
+	writing.await(t)
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
+	c.putBack(saved)
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	require.Empty(t, c.scan("m/"))
+}
+
+func TestNodeOfAnEarlierReleaseConfirmsNoAbort(t *testing.T) {
+	t.Parallel()
+	storage, once := blobtest.NewMemory(), sync.Once{}
+	c := start(t, 3, blobtest.NewFaulty(storage.Open), func(cfg *server.Config) {
+		// This node meets no fault, and so answers as one that makes no check.
+		once.Do(func() {
+			cfg.Protocol, cfg.Blobs = protocol.Versions{Oldest: protocol.V4, Newest: protocol.V5}, storage.Open
+		})
+	})
+	c.backUp()
+	id := c.hold(state{"m": "v"})
+	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
+	require.ErrorIs(t, c.db.AbortImport(t.Context(), id), waybill.ErrOutcomeUnknown)
+}
