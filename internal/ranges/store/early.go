@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
@@ -88,6 +89,9 @@ type earlyMessages struct {
 	// claims has each range's last claim that names its start. A store that was away may lack thousands of ranges.
 	claims  map[uint64]earlyEvent
 	claimed chan struct{}
+	// questions has each range's last claim or request for a vote that events had no room for. Its sender would repeat it
+	// only after a wait, and the next split, which is in that range's log, would wait as well.
+	questions map[uint64]earlyEvent
 }
 
 // earlyEvent is good only in the support epoch that it came in. Its sender may have restarted since, and
@@ -108,17 +112,27 @@ func (e *earlyMessages) keep(from wire.StoreID, m *wire.RangeMessage, live *live
 	defer e.mu.Unlock()
 	early := earlyEvent{event{from: from, message: m.CloneVT()}, live.Peer(from).Supported(), time.Now()}
 	if namesStart(m) {
-		if e.claims == nil || len(e.claims) == maxEarlyClaims {
-			e.claims = map[uint64]earlyEvent{}
-		}
-		e.claims[m.Range] = early
+		e.claims = withLatest(e.claims, early)
 		pace.Signal(e.claimed)
 		return
 	}
 	if len(e.events) == maxEarlyMessages {
+		for _, old := range e.events[:maxEarlyMessages/4] {
+			if old.message.Kind == wire.RangeMessage_CLAIM || consensus.AsksForVote(old.message) {
+				e.questions = withLatest(e.questions, old)
+			}
+		}
 		e.events = slices.Delete(e.events, 0, maxEarlyMessages/4)
 	}
 	e.events = append(e.events, early)
+}
+
+func withLatest(byRange map[uint64]earlyEvent, early earlyEvent) map[uint64]earlyEvent {
+	if byRange == nil || len(byRange) == maxEarlyClaims {
+		byRange = map[uint64]earlyEvent{}
+	}
+	byRange[early.message.Range] = early
+	return byRange
 }
 
 func (e *earlyMessages) take(r *replica.Replica, live *liveness.Table) (taken []event) {
@@ -133,6 +147,9 @@ func (e *earlyMessages) take(r *replica.Replica, live *liveness.Table) (taken []
 			taken = append(taken, early.event)
 		}
 		return true
+	}
+	if take(e.questions[r.ID().Range]) {
+		delete(e.questions, r.ID().Range)
 	}
 	if take(e.claims[r.ID().Range]) {
 		delete(e.claims, r.ID().Range)

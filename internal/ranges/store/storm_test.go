@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,15 +91,28 @@ func slowestAfterDenseLoss(t *testing.T, oneIn int, messageTime time.Duration, s
 }
 
 func TestRangesThatRequestsWaitForElectFirst(t *testing.T) {
-	require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond, splitEverywhere), 3*time.Second)
+	require.Less(t, slowestAfterDenseLoss(t, 30, 500*time.Microsecond, splitInto), 3*time.Second)
 }
 
-// splitEverywhere waits for the followers too, which can be seconds behind so many splits.
-func splitEverywhere(c *Cluster, ranges int) {
-	splitInto(c, ranges)
-	for min(len(c.Store(2).Ranges()), len(c.Store(3).Ranges())) < len(c.Store(1).Ranges()) {
-		time.Sleep(100 * time.Millisecond)
-	}
+// Each split is in the log of the range before, so waits for the leaders' repeats would add up over all of them.
+func TestFollowerBehindManySplitsWaitsForNoRepeats(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		first := c.Route("0000").Range.Id
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 2 || m.Range != first })
+		for i := range 100 {
+			c.Split(fmt.Sprintf("%04d", i))
+		}
+		var answered sync.Map
+		c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 2 && m.Kind != wire.RangeMessage_MISSING {
+				answered.Store(m.Range, true)
+			}
+			_, heard := answered.Load(m.Range)
+			return to != 2 || m.Range == first || heard
+		})
+		time.Sleep(2 * time.Second)
+		require.Zero(c.T, len(c.Store(1).Ranges())-len(c.Store(2).Ranges()), "splits that store 2 lacks")
+	})
 }
 
 func TestRangesElectSoonThoughAFollowerIsBehindTheirSplits(t *testing.T) {
@@ -123,7 +137,7 @@ func TestAllRangesOfADenseStoreServeWithinThreeSeconds(t *testing.T) {
 		return
 	}
 	// This is too much work even for the four loops that a store has on a large machine.
-	require.Less(t, slowestAfterDenseLoss(t, 1, time.Millisecond, splitEverywhere), 3*time.Second)
+	require.Less(t, slowestAfterDenseLoss(t, 1, time.Millisecond, splitInto), 3*time.Second)
 }
 
 // The quick store sees no delay of its own, and must still wait longer for the slow one.
