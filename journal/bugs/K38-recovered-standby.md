@@ -13,7 +13,11 @@ A tester broke the first version three ways. A promotion was decided before the 
 
 **Cost.** A promotion asks every range once more. Those links are read again for all keys. If they have expired, the standby stops and says so.
 
-**Open.** A range that lost all replicas, or its first load, has no time to go on from. And ranges that have begun a promotion take no more versions, so a loss in the middle of one can still leave it unfinished.
-Both need a load for some ranges alone, which was not tried. No answer is wrong, and the backup has all the rows.
+**A range with no replica left** had no time to go on from. `recover` also made it an ordinary empty range, outside the standby. It is now made as one that awaits its first load, so it refuses reads and writes.
+When the job goes back, it loads such ranges alone, as of the earliest time that the others show. Their history begins there. That time must be in the chain that the standby follows, with all its keys.
 
-**Tests.** `TestRecoveredStandbyGoesOnFollowing`, `TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain`. `TestStandbyThatLostAWholeRangeGoesOnFollowing` is expected to fail.
+**Open.** That load is refused for a range that has rows from an unfinished first load: they are of an earlier time, and those deleted since would stay.
+And ranges that have begun a promotion take no more versions, so a loss in the middle of one can still leave it unfinished. No fix was tried for either. No answer is wrong, and the backup has all the rows.
+
+**Tests.** `TestRecoveredStandbyGoesOnFollowing`, `TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain`, `TestStandbyThatLostAWholeRangeGoesOnFollowing`.
+`TestStandbyThatIsLeftWithHalfOfAFirstLoadGoesOnFollowing` is expected to fail.

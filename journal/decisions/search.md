@@ -45,11 +45,13 @@ Histories that reach the same state are continued once. The state leaves out etc
 |---|---|---|
 | Elections, depth 3 | All 206,806 | Passed |
 | Stores, depth 1 | All, about 1,150 | Passed |
-| Stores, depth 2 | 13,000 with the rule of 1325, 17,000 with that of 1400, and 11,000 with inherited seals. Each run was stopped unfinished | No write was lost. Two left a range of two voters stopped ([1410](../bugs/1410-old-disk-stops-a-cluster-of-two.md)), so that move is now left out |
+| Stores, depth 2, with the rules of [K1](../bugs/K1-copy-beside-its-original.md) | All 41,022 that have a move, under 108 first moves. One process for each, three at a time, took 16 minutes | Passed |
+| Stores, depth 2, before those | 13,000 with the rule of 1325, 17,000 with that of 1400, and 11,000 with inherited seals. Each run was stopped unfinished | No write was lost. Two left a range of two voters stopped ([1410](../bugs/1410-old-disk-stops-a-cluster-of-two.md)), so that move is now left out |
 
 ## What they do not show
 
 - The moves and endings were chosen with those four bugs in view. A hole that needs another kind of move is not found.
-- There are no merges, and store 4's disk is never old.
+- There are no merges, store 4's disk is never old, and no copy runs beside its original.
+- The news of starts finds out most old disks before the rules for vouchers are needed. `-search-untold` drops it, as nodes of protocol 5 do. Depth 2 was not run whole with that.
 - Goroutines that are due at one instant run in any order, and only one order is tried.
 - Without the second half of 1181's fix, `decideAlone`, the search passes. So does that bug's own test, in 20 runs.

@@ -18,6 +18,8 @@ const observeAtOnce = 256
 // goBackEvery keeps a refusal that going back does not end from making a loop.
 const goBackEvery = time.Minute
 
+var errRangeLost = api.Errorf(api.Code_NOT_COVERED, "one of the standby's ranges has lost all that it had: start a new standby, or restore the backup")
+
 // publishOrGoBack is publish for a standby whose own ranges may have lost history. It reports whether it went back instead.
 func (s *standby) publishOrGoBack(ctx context.Context) (wentBack bool, _ error) {
 	refusal := s.publish(ctx)
@@ -35,13 +37,16 @@ func (s *standby) publishOrGoBack(ctx context.Context) (wentBack bool, _ error) 
 }
 
 // goBack has the standby apply again all that follows the earliest time that a range shows. A range has every version
-// up to that time, since those lie before it in its log (S7). It fails with NOT_COVERED if a range has lost its first load.
+// up to that time, since those lie before it in its log (S7). It fails with NOT_COVERED if a range is left with a part of its first load.
 func (s *standby) goBack(ctx context.Context) error {
 	now, err := systable.Now(ctx, s.DB)
 	at := s.saved.Standby
 	earliest := at.Applied
 	if err == nil && at.Applied != 0 {
 		earliest, _, err = s.shownTimes(ctx)
+	}
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		earliest, err = s.reload(ctx, now)
 	}
 	if err != nil {
 		return err
@@ -60,7 +65,7 @@ func (s *standby) shownTimes(ctx context.Context) (earliest, latest hlc.Timestam
 		if resp.Standby {
 			earliest, latest = min(earliest, resp.Timestamp), max(latest, resp.Timestamp)
 		} else if resp.OwnFrom == 0 {
-			return api.Errorf(api.Code_NOT_COVERED, "one of the standby's ranges has lost all that it had: start a new standby, or restore the backup")
+			return errRangeLost
 		}
 		return nil
 	})

@@ -95,7 +95,7 @@ func (p *Plan) lostStores() (stores []wire.StoreID) {
 func (p *Plan) shareOf(store wire.StoreID) *share.Share {
 	s := &share.Share{
 		Order: p.order(), Survivors: p.stores(), Lost: p.lostStores(), Addresses: p.addresses(), Version: protocol.Newest, Loss: encode(p.loss()),
-		Generation: p.generation, LastNode: slices.Max(slices.Collect(maps.Keys(p.latest))), StandbyEnd: p.standbyEnd,
+		Generation: p.generation, LastNode: slices.Max(slices.Collect(maps.Keys(p.latest))), StandbyEnd: p.standbyEnd, Unloaded: p.unloaded(),
 	}
 	s.Order.Plan, s.Order.Serial = p.ID(), p.lastOrder().Serial+1
 	s.Order.GivenUp = member.Union(s.Lost, p.lastOrder().GivenUp)

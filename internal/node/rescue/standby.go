@@ -2,12 +2,14 @@ package rescue
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
 // A survivor may have missed a standby's promotion. No job would promote its ranges again, so the plan does (S9).
@@ -33,6 +35,19 @@ func (p *Plan) findStandbyEnd(pieces []Change) {
 		changed := slices.ContainsFunc(p.Changes, func(c Change) bool { return c.From == piece.From })
 		return piece.From.Standby.Follows() && (!changed || !piece.From.Standby.Missed(p.standbyEnd))
 	})
+}
+
+// unloaded returns the state of a range that has yet to get its first load, or nil if no standby is following.
+// An ordinary empty range would take writes, and call the primary's rows absent (S1, S2).
+func (p *Plan) unloaded() *command.Standby {
+	for _, id := range slices.Sorted(maps.Keys(p.best)) {
+		if r := p.best[id]; p.following && r.Standby.Follows() && !r.Standby.Missed(p.standbyEnd) && r.Eras.GetPhase() == command.Standby_FOLLOWING {
+			s := r.Eras.CloneVT()
+			s.Complete, s.Shown, s.CompletedEarly = 0, 0, nil
+			return s
+		}
+	}
+	return nil
 }
 
 func (p *Plan) missedPromotion(r *Replica) bool {

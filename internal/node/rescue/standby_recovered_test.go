@@ -102,7 +102,24 @@ func TestRecoveredStandbyGoesOnFollowing(t *testing.T) {
 }
 
 func TestStandbyThatLostAWholeRangeGoesOnFollowing(t *testing.T) {
-	if known.Issue(t, "A standby that loses a whole range does not go on", `the standby has stopped: .*is not where job`) {
+	c := start(t, 3)
+	p := c.startPrimary()
+	require.NoError(t, c.db.Split(c.ctx, key(1)))
+	c.follow(p)
+	c.Stop(0)
+	c.dropReplica(0, key(1))
+	c.rescue(2, 3)
+	_, err := c.db.Put(c.ctx, key(1), []byte("the standby's own"))
+	require.ErrorIs(t, err, waybill.ErrReadOnly)
+
+	must(p.Put(c.ctx, key(0), []byte("later")))
+	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
+	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
+}
+
+func TestStandbyThatIsLeftWithHalfOfAFirstLoadGoesOnFollowing(t *testing.T) {
+	if known.Issue(t, "A recovered standby does not go on from an unfinished first load or promotion", `the standby has stopped: .*is not where job`) {
 		return
 	}
 	c := start(t, 3)
@@ -110,7 +127,11 @@ func TestStandbyThatLostAWholeRangeGoesOnFollowing(t *testing.T) {
 	require.NoError(t, c.db.Split(c.ctx, key(1)))
 	c.follow(p)
 	c.Stop(0)
-	c.dropReplica(0, key(1))
+	unused := span.Key(keys.User(key(2)))
+	c.alter(unused, func(store *server.Stopped, m command.Machine) {
+		m.State = m.State.WithStandby(func(s *command.Standby) { s.Complete, s.Shown = 0, 0 })
+		require.NoError(t, store.Engine.Remove(unused, replica.Locals(m)...))
+	})
 	c.rescue(2, 3)
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
 }

@@ -249,6 +249,9 @@ func (w work) descriptor(p Piece, pinned bool) *wire.Descriptor {
 func (w work) createEmpty() error {
 	for _, p := range w.Empty {
 		m := command.NewMachine(&command.State{Oldest: w.now, LostUntil: w.now, Range: w.descriptor(p, true)}, w.now)
+		if keys.BackedUp.Overlaps(p.Span) {
+			m.State.Standby = w.Unloaded.CloneVT()
+		}
 		w.StandbyEnd.End(&m)
 		if err := w.store.Engine.Remove(p.Span, replica.Locals(m)...); err != nil {
 			return err

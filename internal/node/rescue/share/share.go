@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 	"github.com/tallowmere/waybill/internal/node/rewind"
+	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -48,6 +49,8 @@ type Share struct {
 	LastNode   uint32
 	// StandbyEnd is the last end of a standby that any survivor knows of.
 	StandbyEnd Standby
+	// Unloaded, if the cluster is a standby, is the state in which Empty ranges wait for its job to load them.
+	Unloaded *command.Standby `json:",omitempty"`
 }
 
 // Spent is a replica that does not go on as it is. Unless it is kept or cut, it is removed.
