@@ -13,4 +13,4 @@ So the store starts, and that replica counts as damaged: it keeps its log and it
 
 **Left.** For a bad frame or manifest no fix is possible, since nobody can tell whose votes and entries it had.
 
-**Test.** `TestABadSideFileCostsNoStoreAtACrashAsItsImportEnds`.
+**Tests.** `TestABadSideFileCostsNoStoreAtACrashAsItsImportEnds`, `TestRangeGoesOnWithoutAnEntryWhoseOnlySideFileIsBad`, `TestBadSideFileCostsTheStoreOnlyIfNoCopyComes`.

@@ -51,6 +51,8 @@ type Cluster struct {
 	tasks     sync.WaitGroup
 	// ShelfBytes is given to the stores that start from now on. Without it they shelve nothing, so that one that is outrun needs a copy.
 	ShelfBytes int64
+	// CopyTime is that of the logs of stores that start from now on.
+	CopyTime time.Duration
 	// Has is given to the stores that start from now on.
 	Has func(protocol.Feature) bool
 }
@@ -127,7 +129,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	var err error
 	p.engine, err = mvcc.Open(mvcc.Options{FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.beforeEngine)), Dir: "engine", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, BulkBytes: 1 << 10, Logger: quiet})
 	require.NoError(c.T, err)
-	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.Any(errorfs.InjectorFunc(n.beforeLog), errorfs.InjectorFunc(c.beforeAnyLog))), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, ShelfBytes: max(c.ShelfBytes, 1), SideFileBytes: command.TableBytes, Logger: quiet})
+	p.log, err = raftlog.Open(raftlog.Options{FS: errorfs.Wrap(n.fs, errorfs.Any(errorfs.InjectorFunc(n.beforeLog), errorfs.InjectorFunc(c.beforeAnyLog))), Dir: "log", SegmentBytes: 16 << 10, KeepBytes: 64 << 10, ShelfBytes: max(c.ShelfBytes, 1), SideFileBytes: command.TableBytes, CopyTime: c.CopyTime, Logger: quiet})
 	if err != nil {
 		return errors.Join(err, p.engine.Close())
 	}
