@@ -79,6 +79,8 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 			whole.Share()
 		}
 		plan, blind = whole.Clip(h.state.Range.Span())
+	} else if len(whole.Writes) == 1 && len(whole.Reads) == 0 {
+		c.party.LoneWrite, c.party.Waited = true, ageOf(c.party.Claim, now)
 	}
 	if turn := h.txns.AwaitLocks(&c.party, plan, mono); turn != nil {
 		return e, await(turn)

@@ -17,7 +17,10 @@ const mergeTime = 2 * time.Second
 // reshaper carries out a shaper's moves.
 type reshaper struct {
 	*core
-	shaper shaper
+	// heir is the store of the first move that waits. It loses its place unless it is tried again before heirUntil.
+	heir      wire.StoreID
+	heirUntil time.Duration
+	shaper    shaper
 	// merging says that a task is seeing to the range's merge.
 	merging bool
 	// placed is when an operator last asked for the lease to be here.
@@ -119,7 +122,13 @@ func (h *reshaper) handOff(to wire.StoreID) verdict {
 	if v := h.log.awaitExclusive(); v.stops() {
 		return v
 	}
-	if mono := h.env.Mono(); !h.txns.Close(mono-h.shaper.began, mono) {
+	// Moves that wait for the closing go in order. One that lost could lose again at each next holder.
+	mono := h.env.Mono()
+	if to != h.heir && mono < h.heirUntil {
+		return waitFor(soon)
+	}
+	if !h.txns.Close(mono-h.shaper.began, mono) {
+		h.heir, h.heirUntil = to, mono+longestWait
 		return waitFor(soon)
 	}
 	locks := h.txns.Carried(h.env.Mono(), true)

@@ -41,6 +41,8 @@ type Owner struct {
 	Newest hlc.Timestamp
 	// commits says that it wants the lock for a commit, which may have others.
 	commits bool
+	// LoneWrite says that it is a whole transaction that writes this one key, and looks at none.
+	LoneWrite bool
 	// Deadline is the monotonic time at which its caller gives up, or zero.
 	Deadline time.Duration
 	// Leaves is when its call is sent back, if that is still waiting.
@@ -110,8 +112,8 @@ type lock struct {
 	heat    uint32
 	// agreesUntil is what [Scheduler.Agrees] last found.
 	agreesUntil hlc.Timestamp
-	// jumps counts the last owners that came out of turn.
-	jumps uint8
+	// jumps counts the last owners that came out of turn with other locks, and writesAhead those that did as lone writes.
+	jumps, writesAhead uint8
 	// passes counts those that have passed one that climbs. idle says that the owner's read waits for the key's commits.
 	passes uint8
 	idle   bool
@@ -202,7 +204,9 @@ func (l *Locks) pass(k *lock, now time.Duration) bool {
 	for len(k.waiters) > 0 {
 		next := k.waiters[0]
 		if next.expires > now {
-			next = k.passer(k.next(now), now)
+			if next = k.overdueWrite(now); next == nil {
+				next = k.passer(k.next(now), now)
+			}
 		}
 		k.waiters = without(k.waiters, next)
 		next.granted.fire()

@@ -14,6 +14,8 @@ const (
 	maxPasses = 16
 	// A lock that is taken away counts as this many, since its owner's wait for the key's commits begins anew.
 	passesPerTaking = 4
+	// overdueTime is far longer than anybody waits at a key that keeps up with its load.
+	overdueTime = 5 * LockTime
 )
 
 // passer returns the waiter that gets the lock when it is the turn of next. Behind another that climbs, there
@@ -22,11 +24,29 @@ func (k *lock) passer(next *waiter, now time.Duration) *waiter {
 	if !next.setsOut() || k.owner.Climbs || k.passes >= maxPasses {
 		return next
 	}
-	i := slices.IndexFunc(k.waiters, func(w *waiter) bool { return w.Early && k.timely(w, now) })
+	i := slices.IndexFunc(k.waiters, func(w *waiter) bool { return w.Early && k.timely(w, now) && !next.farOlder(w.Owner) })
 	if i < 0 {
 		return next
 	}
 	k.passes++
+	return k.waiters[i]
+}
+
+// farOlder reports whether an owner may no longer be passed by another. The count of passes bounds only one wait,
+// and a replay may queue dozens of times.
+func (o Owner) farOlder(other Owner) bool {
+	return time.Duration(other.Claim.GetSince()-o.Claim.GetSince()) > overdueTime
+}
+
+// overdueWrite returns a lone write that has waited for long, or nil. It is proposed as soon as it has the lock, so it takes
+// nothing from those that it passes, whereas each of them would cost it round trips.
+func (k *lock) overdueWrite(now time.Duration) *waiter {
+	i := slices.IndexFunc(k.waiters, func(w *waiter) bool { return w.LoneWrite && now > w.came+overdueTime && k.timely(w, now) })
+	if i < 0 || k.writesAhead == maxPasses {
+		k.writesAhead = 0
+		return nil
+	}
+	k.writesAhead++
 	return k.waiters[i]
 }
 
@@ -35,7 +55,7 @@ func (o Owner) setsOut() bool { return o.Climbs && o.Holds == 0 }
 
 // letsPass reports whether the lock goes from its owner, who keeps nothing else from anybody, to one that does.
 func (k *lock) letsPass(o Owner) bool {
-	return k.idle && k.owner.setsOut() && o.Early && o.Holds != 0 && k.passes < maxPasses
+	return k.idle && k.owner.setsOut() && o.Early && o.Holds != 0 && k.passes < maxPasses && !k.owner.farOlder(o)
 }
 
 // noteRead notes whether the read of a lock's owner has been served, or waits for the key's commits.
