@@ -16,7 +16,7 @@ const (
 	// A batch keeps other clients from the key for so many commits, and begins none after batchTime.
 	maxBatch  = 64
 	batchTime = 5 * time.Millisecond
-	// A waiting transaction looks this often whether one before it is stuck with the lock, and then asks for it alone.
+	// A batch looks this often whether a transaction is stuck with the lock. Those behind it then ask for it alone.
 	batchPatience = 100 * time.Millisecond
 )
 
@@ -37,6 +37,8 @@ type batch struct {
 	// then (P5). Only those join the batch, and none once it is past until, which is zero while the lock is asked for.
 	readAfter, until time.Time
 	waiting          []*waiter
+	// watched says that a look is due. One timer serves all waiters, of which there may be tens of thousands.
+	watched bool
 	// turns counts its times from born.
 	born  time.Time
 	turns admission.Turns
@@ -64,6 +66,9 @@ type handover struct {
 // turnedAway is what a guest gets, in place of a turn, if one of its keys was busy.
 var turnedAway = &handover{}
 
+// disbanded is what the waiters of a stuck batch get.
+var disbanded = &handover{}
+
 // join waits for the caller's turn. Without a handover it must ask for the lock itself, and without a batch it
 // is on its own.
 func (bs *batches) join(ctx context.Context, key []byte, as *guest) (*batch, *handover) {
@@ -82,28 +87,39 @@ func (bs *batches) join(ctx context.Context, key []byte, as *guest) (*batch, *ha
 		w.deadline = deadline.Sub(b.born)
 	}
 	b.waiting = append(b.waiting, w)
+	bs.watch(b)
 	bs.mu.Unlock()
 
-	patience := time.NewTicker(batchPatience)
-	defer patience.Stop()
-	for waits := true; waits; {
-		select {
-		case from := <-w.turn:
-			return b, from
-		case <-patience.C:
-			waits = !bs.stuck(b)
-		case <-ctx.Done():
-			waits = false
-		}
+	var from *handover
+	select {
+	case from = <-w.turn:
+	case <-ctx.Done():
+		from = bs.giveUp(b, w)
 	}
+	if from == disbanded {
+		return nil, nil
+	}
+	return b, from
+}
+
+// giveUp takes a waiter out, unless its turn has just come.
+func (bs *batches) giveUp(b *batch, w *waiter) *handover {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	i := slices.Index(b.waiting, w)
 	if i < 0 {
-		return b, <-w.turn
+		return <-w.turn
 	}
-	b.waiting = slices.Delete(b.waiting, i, i+1)
-	return nil, nil
+	b.remove(i)
+	return disbanded
+}
+
+// remove moves only the waiters before the ith, since it is those near the front that leave.
+func (b *batch) remove(i int) *waiter {
+	w := b.waiting[i]
+	copy(b.waiting[1:], b.waiting[:i])
+	b.waiting = b.waiting[1:]
+	return w
 }
 
 // guests returns the caller, unless that is nil, and the guests that may get a turn in its batch, if it has one.
@@ -141,12 +157,25 @@ func (bs *batches) turnAway(b *batch, guests []*guest) {
 	})
 }
 
-// stuck reports whether a transaction has kept the lock for long. Waiting for the holder is no reason to leave a batch:
+// watch sees to it that a batch is disbanded if a transaction keeps the lock for long. Waiting for the holder is no reason to leave a batch:
 // each that left would cost a round trip, so that all later ones waited as long and left too (P10).
-func (bs *batches) stuck(b *batch) bool {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	return !b.until.IsZero() && time.Since(b.until) > batchPatience/2
+func (bs *batches) watch(b *batch) {
+	if b.watched || len(b.waiting) == 0 {
+		return
+	}
+	b.watched = true
+	time.AfterFunc(batchPatience, func() {
+		bs.mu.Lock()
+		defer bs.mu.Unlock()
+		if !b.until.IsZero() && time.Since(b.until) > batchPatience/2 {
+			for _, w := range b.waiting {
+				w.turn <- disbanded
+			}
+			b.waiting = nil
+		}
+		b.watched = false
+		bs.watch(b)
+	})
 }
 
 // granted notes that the holder has given the batch the lock, after keeping the request for some time.
@@ -174,10 +203,7 @@ func (b *batch) next(c *company) *waiter {
 	if !c.admits(b.waiting[i].guest) && c != nil && len(c.guests) > 0 {
 		i = max(i, slices.IndexFunc(b.waiting, func(w *waiter) bool { return c.guests[w.guest] != nil }))
 	}
-	next := b.waiting[i]
-	copy(b.waiting[1:], b.waiting[:i])
-	b.waiting = b.waiting[1:]
-	return next
+	return b.remove(i)
 }
 
 // leave ends the caller's turn, and reports whether the next transaction took the handover, which may be nil.
