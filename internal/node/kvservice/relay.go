@@ -97,7 +97,10 @@ func (st *stream) passOn(req *wire.Request, done func(*wire.Response)) {
 				return
 			}
 		}
-		done(s.router.Relay(st.conn.Context(), req))
+		// A relay follows each newer holder, so it could outlast its sender for ever.
+		ctx, cancel := st.patienceOf(req.TimeoutMs)
+		defer cancel()
+		done(s.router.Relay(ctx, req))
 	}) {
 		done(wire.Failure(errNotServing))
 	}

@@ -99,7 +99,7 @@ func (st *stream) serveInTurn(encoded []byte, txn wire.PeekedTxn, waiting share)
 	case err != nil:
 		done(wire.Failure(err))
 	case txn.Stage == wire.Forwarded:
-		done(s.router.Relay(st.conn.Context(), req))
+		done(s.router.Relay(ctx, req))
 	default:
 		s.Submit(req, done)
 	}

@@ -44,6 +44,8 @@ type Env struct {
 	TakeRoom func(store wire.StoreID, bytes int, bulk bool) bool
 	// Burdened, if set, reports whether another store is catching up on heavy entries, in any range.
 	Burdened func(store wire.StoreID, now time.Duration) bool
+	// Disagreeing, if set, returns the stores whose clocks surely differ from this one's by more than is allowed.
+	Disagreeing func() []wire.StoreID
 	// Odd, if set, reports whether a majority has agreed against this store's rows of any of some keys.
 	Odd func(span.Span) bool
 	// Shuns, if set, reports whether this store may not work with another in a range that has the given replicas (R15, R16).
@@ -93,6 +95,7 @@ func New(env *Env, m command.Machine, records *txn.Records, quorum lease.Quorum,
 	h.committer.since = max(floor, env.Clock.Now())
 	h.reshaper.shaper = newShaper(env.Store, env.Heard, env.Mono())
 	h.reshaper.shaper.burdened, h.reshaper.shaper.odd, h.reshaper.shaper.shuns = env.Burdened, env.Odd, env.Shuns
+	h.reshaper.shaper.disagreeing = env.Disagreeing
 	return h, h.committer.loadParts(m.State.Range.Span())
 }
 

@@ -43,6 +43,8 @@ type shaper struct {
 	heard func(wire.StoreID) bool
 	// burdened is Env.Burdened.
 	burdened func(wire.StoreID, time.Duration) bool
+	// disagreeing is Env.Disagreeing.
+	disagreeing func() []wire.StoreID
 	// odd is Env.Odd.
 	odd func(span.Span) bool
 	// shuns is Env.Shuns.

@@ -45,8 +45,18 @@ func (s *shaper) conditionOf(store wire.StoreID) lease.Condition {
 		Leaving:    r == nil || r.Role == wire.Replica_LEARNER || r.Role == wire.Replica_OUTGOING,
 		Odd:        slices.Contains(s.followers.Odd, store),
 		Damaged:    slices.Contains(s.followers.Damaged, store),
+		WrongClock: s.wrongClock(store),
 		Backlogged: slices.Contains(s.followers.Backlogged, store) || s.burdened != nil && s.burdened(store, s.now),
 	}
+}
+
+// wrongClock goes by this store's own comparisons, since gossip takes seconds. Without a third clock, either may be the wrong one.
+func (s *shaper) wrongClock(store wire.StoreID) bool {
+	if s.disagreeing == nil {
+		return false
+	}
+	off := s.disagreeing()
+	return slices.Contains(off, store) && slices.ContainsFunc(s.followers.Live, func(other wire.StoreID) bool { return !slices.Contains(off, other) })
 }
 
 // heir returns a ready follower that has at least some standing, or zero.

@@ -6,6 +6,8 @@ type Condition struct {
 	Leaving bool
 	// Odd says that a majority has agreed against its rows, and Damaged that it waits for a copy in their place (R12).
 	Odd, Damaged bool
+	// WrongClock says that its clock disagrees with the holder's, and another follower's does not. It would step down at once.
+	WrongClock bool
 	// Backlogged says that it has much to apply before it could serve.
 	Backlogged bool
 }
@@ -31,6 +33,8 @@ func (c Condition) Standing() (_ Standing, why string) {
 		return Unfit, "its replica is damaged, and waits for a copy"
 	case c.Odd:
 		return Unfit, "its replica differs from the others"
+	case c.WrongClock:
+		return Unfit, "its clock disagrees with the others'"
 	case c.Backlogged:
 		return LastResort, "it is catching up"
 	}

@@ -150,6 +150,7 @@ func Open(cfg Config) (*Store, error) {
 	}}
 	s.env.ShortHistory = func() bool { return cfg.History != nil && cfg.History() < cfg.OutcomeTime }
 	s.env.Burdened = s.env.CatchUps.Burdened
+	s.env.Disagreeing = cfg.Liveness.Disagreeing
 	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
 	s.env.Shuns = s.env.Seals.Shuns
