@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // wakeUps counts a sample, of about one in eight, of the times that the process's goroutines have been run.
@@ -21,7 +23,7 @@ func wakeUps() (n uint64) {
 }
 
 func TestWaitersOfABatchCostNothingUntilTheyLeave(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const waiters, looks = 2000, 200
 		var bs batches
 		key := []byte("hot")
