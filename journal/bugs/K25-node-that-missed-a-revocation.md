@@ -13,6 +13,7 @@ The read is for a node that can serve alone, such as the first of a cluster whos
 
 **What cannot be fixed.** A node that hears nobody cannot tell a revoked administrator from a sound one. Refusing both would leave nobody to run `status` or `node abandon`, so operators' calls still pass.
 Nodes that are cut off together see the same whether the others have revoked something or have died. They must go on serving their ranges in the second case. The file `revoked` reaches both.
+That part is open: `TestNodeThatHasMissedARevocationTakesNoOperatorsCall` is expected to fail.
 
 **Tests.** `TestNodeThatMayHaveMissedARevocationTakesNoClients`, `TestNodeThatLosesAllItsPeersHangsUpOnItsClients`.
 

@@ -162,6 +162,22 @@ func TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds(t *testing.T) {
 	require.Error(t, err, "an old node would have applied it")
 }
 
+// A node of protocol 5 stores no reference, and a restore as of an earlier time brings none.
+func TestRepeatOfAnothersCommitWhoseFirstRepeatLeftNoTrace(t *testing.T) {
+	if known.Issue(t, "A name that gains prefixes can apply another's ID again, if its first repeat left no trace", "the repeat has applied") {
+		return
+	}
+	c, ctx := startCluster(t, 1), t.Context()
+	c.must(c.admin.db().Exec(ctx, countUnder("order")))
+	c.must(c.issue(wholeTeam).db().Exec(ctx, countUnder("order")))
+	reference := keys.Txn("order")
+	keys.InIDSpace(reference, keys.IDSpace([]byte(team.Name)))
+	c.must(c.KV(0).Delete(ctx, reference))
+	result, err := c.issue(team).db().Exec(ctx, countUnder("order"))
+	require.NoError(t, err)
+	require.Equal(t, "1", string(result.Counters[0].Value), "the repeat has applied")
+}
+
 // Bug 1772.
 func TestRepeatOfAnothersCommitAfterAFirstPrefix(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()

@@ -53,6 +53,27 @@ func TestNodeThatLosesAllItsPeersHangsUpOnItsClients(t *testing.T) {
 	require.Eventually(t, func() bool { return stream.Send(&wire.RequestBatch{}) != nil }, time.Minute, 50*time.Millisecond)
 }
 
+// K25
+func TestNodeThatHasMissedARevocationTakesNoOperatorsCall(t *testing.T) {
+	t.Parallel()
+	if known.Issue(t, "A node that is alone takes operators' calls from a certificate that was revoked meanwhile", "it has listed the nodes") {
+		return
+	}
+	c := startCluster(t, 3)
+	leaked := c.issue(auth.Subject{Name: "leaked", Role: auth.Admin})
+	c.Stop(2)
+	c.must(c.admin.db().RevokeCertificate(t.Context(), leaked.serial(), "leaked"))
+	c.Stop(0)
+	c.Stop(1)
+	c.Launch(2)
+	db, err := waybill.Open(t.Context(), c.Endpoints()[2:], waybill.WithTLS(leaked.tls()))
+	if err == nil {
+		defer db.Close()
+		_, err = db.Nodes(t.Context())
+	}
+	require.Error(t, err, "it has listed the nodes")
+}
+
 // K26: the thief founds a cluster of its own, where a client looks for the true one.
 func TestClientWithoutTheListMeetsAStolenNodesCertificate(t *testing.T) {
 	t.Parallel()
