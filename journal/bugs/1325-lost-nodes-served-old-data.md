@@ -21,6 +21,7 @@ It then has no address for a lost store. It asks for a list every 10 s, and with
 
 That left the thin clients, and connections that had stayed open. So a node now gives the count of those stores as each stream begins, and in the header `waybill-given-up`.
 Each client closes the streams that said less than another. TypeScript and plain callers hand the count back, and a node that is behind it refuses. The clients also check for themselves, since a lost node may run the old release.
+TypeScript at first passed over the counts that it heard while it chose its cluster, as a tester found.
 
 **Its cost.** If all disks go back to before a recovery, a program that saw it must make a new client.
 

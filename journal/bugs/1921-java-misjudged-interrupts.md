@@ -11,4 +11,6 @@ One whose function had stopped its own worker did not run again.
 
 **Test.** The scene "interrupts in a clean-up" of `TestJavasHabits`.
 
-**Cost.** A library that reports its timeouts as plain `InterruptedIOException` is taken at its word.
+**What failed.** At first it counted a library's timeout of that class, and a worker that was in a transaction of its own. A tester saw it interrupt a caller whom nobody had.
+
+**Cost.** One stack trace for each run that fails.

@@ -4,6 +4,7 @@ package clients
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,14 @@ func TestClientThatHasSeenARecoveryLeavesTheLostNodes(t *testing.T) {
 		put(survivor, "recovered")
 
 		dbs = append(dbs, open())
+		// A new client may go on without a survivor that is slow to answer.
+		slices.Reverse(endpoints)
+		for tries := 0; ; tries++ {
+			if got, err := open().call("get", key, "-"); err == nil && string(unhex(got[0])) == "recovered" {
+				break
+			}
+			require.Less(t, tries, 20, "it prefers the lost node, which is listed first")
+		}
 		for _, db := range dbs {
 			await(db, "recovered")
 		}

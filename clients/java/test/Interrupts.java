@@ -1,6 +1,7 @@
 import io.github.tallowmere.waybill.Client;
 import io.github.tallowmere.waybill.Txn;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +28,14 @@ final class Interrupts {
       expect(false, db, arguments[0] + "io", finishingWith(Interrupts::interruptedRead));
       expect(true, db, arguments[0] + "worker",
           finishingWith(() -> CompletableFuture.runAsync(Interrupts::interruptedWait, Interrupts::start).join()));
+      Runnable view = () -> db.view(tx -> {
+        interruptedWait();
+        return null;
+      });
+      expect(true, db, arguments[0] + "view", finishingWith(() -> CompletableFuture.runAsync(view, Interrupts::start).join()));
+      expect(true, db, arguments[0] + "timeout", finishingWith(() -> {
+        throw new UncheckedIOException(new InterruptedIOException("timeout"));
+      }));
     }
     System.out.println("done");
   }

@@ -195,14 +195,15 @@ def decorated() -> None:
         return lambda *arguments: function(*arguments)
 
     @logged
-    def book(tx: Transaction) -> None:
+    def book(number: int, unused: object, tx: Transaction) -> None:
+        del unused
         if tx.get(PREFIX + "a") is None:
             overtake(db)
             tx.get(PREFIX + "b", for_update=True)
 
     signal.signal(signal.SIGTERM, logged(print))
     with Client() as db:
-        db.update(book)
+        db.update(lambda tx: book(int(signal.SIGTERM), None, tx))
     print("done")
 
 

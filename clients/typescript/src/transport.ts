@@ -53,7 +53,8 @@ export class Transport {
   private cluster: string | undefined;
   private finding: Promise<string> | undefined;
   private greeted = false;
-  private mostGivenUp = 0;
+  /** By cluster, since answers come before one is chosen. */
+  private readonly givenUp = new Map<string | null | undefined, number>();
   private firstIdSpace?: string;
   private lastIdSpace?: string;
 
@@ -191,17 +192,22 @@ export class Transport {
   }
 
   private note(response: Response): Response {
+    const cluster = response.headers.get(clusterHeader);
+    this.givenUp.set(cluster, Math.max(this.givenUp.get(cluster) ?? 0, Number(response.headers.get(givenUpHeader)) || 0));
     this.greeted ||= response.headers.has(clusterHeader);
     this.lastIdSpace = response.headers.get(idSpaceHeader) ?? this.lastIdSpace;
     this.firstIdSpace ??= this.lastIdSpace;
     return response;
   }
 
+  private get mostGivenUp(): number {
+    return this.givenUp.get(this.cluster) ?? 0;
+  }
+
   /** A lost node cannot refuse a request that was sent before the recovery was seen, and an old one does not know how to. */
   private checkHistory({ status, headers }: Response): void {
     if (headers.get(clusterHeader) !== this.cluster) return;
     const givenUp = Number(headers.get(givenUpHeader));
-    if (givenUp > this.mostGivenUp) this.mostGivenUp = givenUp;
     if (givenUp < this.mostGivenUp && status < 500) throw new Error("it has missed a recovery that this client has seen");
   }
 

@@ -203,7 +203,7 @@ async def transact(calls: Calls, function: Callable[[Run], Awaitable[T]], read_o
             try:
                 return await run.commit(await function(run))
             except Exception as error:
-                failure = None if from_handler(error, handled) else run.failure
+                failure = None if from_handler(error, handled, run.failure) else run.failure
                 if isinstance(failure, _Again):
                     continue
                 if not failure or not (passes(failure) or failure.code is Code.ABORTED):

@@ -58,23 +58,29 @@ class Blocking:
             raise
 
 
-def from_handler(error: BaseException, handled: BaseException | None) -> bool:
+def from_handler(error: BaseException, handled: BaseException | None, failure: BaseException | None) -> bool:
     """Reports whether a signal's handler has raised it, or one that it wraps."""
     chain = [error]
     for link in chain:
         wrapped = [link.__cause__, link.__context__, *(link.exceptions if isinstance(link, BaseExceptionGroup) else ())]
         # One that the caller was handling before the call has ended no run.
         chain.extend(each for each in wrapped if each and each is not handled and each not in chain)
-    return any(_is_handler(frame) for link in chain for frame, _ in traceback.walk_tb(link.__traceback__))
+    failing: set[FrameType] = set()
+    for frame, _ in traceback.walk_tb(failure.__traceback__ if failure else None):
+        if frame not in failing:
+            failing.update(caller for caller, _ in traceback.walk_stack(frame))
+    return any(_is_handler(frame, frame in failing) for link in chain for frame, _ in traceback.walk_tb(link.__traceback__))
 
 
-def _is_handler(frame: FrameType) -> bool:
+def _is_handler(frame: FrameType, made_the_failed_call: bool) -> bool:
     """Goes by what is left of a handler's two arguments: the signal's number, and the frame that it has interrupted."""
     given, deleted = inspect.getargvalues(frame), object()
     rest = given.locals.get(given.varargs, (deleted, deleted)) if given.varargs else ()
     arguments = [*(given.locals.get(name, deleted) for name in given.args), *(rest if isinstance(rest, tuple) else ())]
     if frame.f_back is not None and any(argument is frame.f_back for argument in arguments):
         return True
+    if made_the_failed_call:  # Any function may show the weaker signs.
+        return False
     for number, interrupted in itertools.pairwise(arguments):
         is_signal = type(number) is int and number in signal.valid_signals()
         if (interrupted is deleted and (is_signal or number is deleted)) or (is_signal and _handles(frame, number)):

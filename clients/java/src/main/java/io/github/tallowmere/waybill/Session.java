@@ -3,6 +3,7 @@ package io.github.tallowmere.waybill;
 import com.google.protobuf.ByteString;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
@@ -38,7 +39,7 @@ final class Session {
         try {
           return tx.commit(function.apply(tx));
         } catch (RuntimeException thrown) {
-          if (wrapsInterrupt(thrown, new HashSet<>())) {
+          if (wrapsInterrupt(thrown, new Throwable(), new HashSet<>())) {
             Thread.currentThread().interrupt(); // The function has taken the interrupt, and what it throws may not show that.
             throw thrown;
           }
@@ -54,18 +55,20 @@ final class Session {
     }
   }
 
-  private static boolean wrapsInterrupt(Throwable thrown, Set<Throwable> seen) {
-    return thrown != null && seen.add(thrown) && (isCallersInterrupt(thrown) || wrapsInterrupt(thrown.getCause(), seen)
-        || Arrays.stream(thrown.getSuppressed()).anyMatch(suppressed -> wrapsInterrupt(suppressed, seen)));
+  private static boolean wrapsInterrupt(Throwable thrown, Throwable here, Set<Throwable> seen) {
+    return thrown != null && seen.add(thrown) && (isInterrupt(thrown) && hasCallersOf(thrown, here) || wrapsInterrupt(thrown.getCause(), here, seen)
+        || Arrays.stream(thrown.getSuppressed()).anyMatch(suppressed -> wrapsInterrupt(suppressed, here, seen)));
   }
 
-  /** The subclasses of InterruptedIOException are timeouts. A worker of the function's has no frame of this class on its stack. */
-  private static boolean isCallersInterrupt(Throwable thrown) {
-    if (!(thrown instanceof InterruptedException) && thrown.getClass() != InterruptedIOException.class) {
-      return false;
-    }
-    StackTraceElement[] stack = thrown.getStackTrace();
-    return stack.length == 0 || Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals(Session.class.getName()));
+  /** Timeouts are an InterruptedIOException too, but of a subclass, or with a message that says so. */
+  private static boolean isInterrupt(Throwable thrown) {
+    return thrown instanceof InterruptedException
+        || thrown.getClass() == InterruptedIOException.class && (thrown.getMessage() == null || thrown.getMessage().matches("(?is).*interrupt.*"));
+  }
+
+  /** That tells this thread's exceptions from those of the function's workers. */
+  private static boolean hasCallersOf(Throwable thrown, Throwable here) {
+    return Collections.indexOfSubList(Arrays.asList(thrown.getStackTrace()), Arrays.stream(here.getStackTrace()).skip(1).toList()) >= 0;
   }
 
   /** Begins anew at another node, unless that would be in vain. */
