@@ -11,6 +11,7 @@ Commits then took 100 ms, which counts as half of full pressure, so the credit t
 | Unused credit stays at 32 times the use | 0.10 | The model's tests pass |
 
 The second ends the wait, but lets each sender flood a node with eight times as many calls before its credit is cut. Unused credit has [caused overload](../decisions/overload.md) before.
-So it should go in only once `test/overload` and the benchmark of many senders have passed with it on a quiet machine. Neither has been run.
+So it should go in only once `test/overload` and the benchmark of many senders have passed with it on a quiet machine.
+`test/overload` passed twice with it, on eight cores of a crowded machine. Its capacity varied from 4,200 to 13,100 calls a second, so that shows no margin. The benchmark has not been run.
 
 **Test.** `TestReadsAmongTransactionsTakeFewRoundTripsOverASlowLink` is expected to fail.
