@@ -1,4 +1,4 @@
-# 1741. A cluster that replaces another took that one's timestamps for its own
+# 1741. A cluster that replaces another took that one's timestamps for its own (open in part)
 
 **Found by** the tester of the fixes to standbys, feeds and restores, as leads.
 
@@ -24,4 +24,11 @@ A range's state has one more span. A Go feed that was built with an earlier libr
 - To put the cluster into a timestamp's last digits. Commits take the nanosecond after the last read, and released clusters give any digits.
 - To take a feed's `--cluster` for the source of its start. A consumer names the cluster that it talks to now, and stored its time long before.
 
-**Tests.** `TestFeedTakesNoLaterTimeOfTheOldPrimary`, `TestRestoredClusterTakesNoReadOfTheOldOne`, `TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed`.
+**What a tester of the fix found.** After a restore, the era began at the restored time. An earlier read of the old cluster then brought a deleted row back, so it now holds all times.
+
+**Open.** No fix was tried for these two.
+
+- `backup changes` of the new cluster's URL takes a bare time of the old one. Links would have to carry the era.
+- A holder of the last release ignores that a time is unnamed. While one is left, such a write passes, as it did in that release. The three checks that are gone had covered that. It has no test, since it takes that release's program.
+
+**Tests.** `TestBackupOfAPromotedStandbyTakesNoLaterTimeOfTheOldPrimary` is expected to fail. `TestRestoredClusterTakesNoReadFromBeforeTheRestoredTime`, `TestFeedTakesNoLaterTimeOfTheOldPrimary`, `TestRestoredClusterTakesNoReadOfTheOldOne`, `TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed`.

@@ -13,4 +13,6 @@ After 32 times a range notes no more, and counts all as read.
 
 **What failed.** The range's own time of its last write was to say that it is empty. But a founding and a split raise that too, so the test still failed. The store is asked instead.
 
+**Open.** A tester of the fix found that a node's get of several keys at the present counts as a chosen time too. `TestGetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable` is expected to fail.
+
 **Test.** `TestEmptyClustersReadAtALinksEndKeepsItsAnswer`.

@@ -19,6 +19,7 @@ The check of outages was not enough for them, as it misses the first case below.
 
 **Cost.** A time that a program chose within a real outage of all nodes is refused, unless it is a whole millisecond. A transaction that is open across a power cut conflicts, though nothing was lost.
 Its later gets no longer use the short encoding. Each outage of all nodes writes one row.
+A node of the last release does not say how long it has run, so a transaction also conflicts if it read before an upgrade began.
 After a backup has found a loss, earlier changes can be listed only from a cursor, such as that of `scan --as-of T --with-cursor`.
 
 **Open.** Until a backup finds the loss, a bare time passes in two cases.
@@ -27,6 +28,14 @@ After a backup has found a loss, earlier changes can be listed only from a curso
 |---|---|
 | It is from the 2.3 s after a copy of running disks | A store's durable bound runs that far ahead. Take a power cut just after a time was given, and a copy from the last sync before it, with a write in between. Disks and time are the same in both, and the first must resume. Only a write for each time that is given would part them, and [a feed writes nothing](../decisions/cursors.md) |
 | It is a whole millisecond | That is taken for a time that somebody chose, which may lie in a real outage. One in a million of the cluster's timestamps is one |
+
+A tester of the fix found four more. A node of the last release passed for running at any time, and now has no say. The others are open, and no fix has been run:
+
+| Case | A fix to try |
+|---|---|
+| A feed of the last release's library does not say that its start is bare. A holder of that release checks nothing | Have new feeds say that they have a proof, and check all other starts. `TestEarlierLibrarysFeedIsRefusedATimeThatWasPutBack` is expected to fail |
+| All clocks go back with the disks, so a transaction's time lies in the new run | Have it send its reads' age by its own monotonic clock. `TestTransactionCommitsOnNoLostReadThoughTheClocksWentBackToo` is expected to fail |
+| One clock is behind at the restart, so its store dates its run too early | Drop the estimate of the start while the clock is wrong. It has no test |
 
 **Tests.** `TestBareTimeIsRefusedOnceABackupHasFoundTheLoss`, `TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss`, `TestBareTimeFromAfterACopyOfAllDisksIsRefused`, `TestBareTimeFromWhenOneNodeWasDownResumes`.
 `TestBareTimeFromLostHistoryIsRefusedOnceTheDisksThatWentBackAreGone`, `TestOpenTransactionCommitsOnNoReadThatWasPutBack`, `TestTransactionsGoOnWithNoReadFromMomentsAfterACopyOfAllDisks`,

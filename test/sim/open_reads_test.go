@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // S11, in all of this file.
@@ -41,6 +42,27 @@ func TestTransactionsGoOnWithNoReadFromMomentsAfterACopyOfAllDisks(t *testing.T)
 		_, err, _ = next()
 		assert.ErrorIs(t, err, waybill.ErrConflict, "the scan")
 		assert.True(t, api.HasCode(s.commitAfterReading(lost, "a"), api.Code_CONFLICT), "the one-shot")
+	})
+}
+
+func TestTransactionCommitsOnNoLostReadThoughTheClocksWentBackToo(t *testing.T) {
+	if known.Issue(t, "A transaction can commit on lost reads if the clocks go back with all disks", `the commit rests on a lost read`) {
+		return
+	}
+	onStage(t, 3, func(s stage) {
+		putBack := s.copyRunning(1, 2, 3)
+		time.Sleep(30 * time.Second)
+		s.written("a")
+		tx := s.readingA()
+		time.Sleep(time.Second)
+		for _, m := range s.machines {
+			m.skew.Store(int64(-20 * time.Second))
+		}
+		putBack()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, tx.Put([]byte("a"), nil))
+		_, err := tx.Commit()
+		require.ErrorIs(t, err, waybill.ErrConflict, "the commit rests on a lost read")
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // usesOf makes every kind of request that builds on what a reader saw, who has a time and a cursor.
@@ -106,6 +109,25 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// F5: the request is that of the last release's feeds.
+func TestEarlierLibrarysFeedIsRefusedATimeThatWasPutBack(t *testing.T) {
+	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
+		return
+	}
+	c := seeded(t, 1)
+	kept := c.now("").at | 1
+	saved := c.coldCopy()
+	c.write(state{"m": "lost"})
+	lost := c.now("").at | 1
+	c.putBack(saved)
+	follow := func(since waybill.Timestamp) error {
+		export := &wire.Export{Start: uint64(since), End: uint64(c.now("").at), ChangesOnly: true, Authors: true}
+		return failureOf(c.KV(0).Router().Do(c.patience(), &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Export: export}))
+	}
+	require.NoError(t, follow(kept))
+	require.ErrorContains(t, follow(lost), "no node was running then", "the feed went on from lost history")
 }
 
 // The survivor was down at the time, and the nodes that could tell are gone.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/test/known"
@@ -74,6 +75,48 @@ func TestRestoredClusterTakesNoReadOfTheOldOne(t *testing.T) {
 	require.NoError(t, c.commitOn(named, c.now("").at, "sum"))
 	c.declareAlone()
 	require.NoError(t, c.commitOn(c.db, c.now("").at, "sum"))
+}
+
+func TestRestoredClusterTakesNoReadFromBeforeTheRestoredTime(t *testing.T) {
+	old := seeded(t, 1)
+	c := start(t, 1, old.blobs)
+	theirs := old.now("").at | 1
+	old.write(state{"k/000": ""})
+	old.backUp()
+	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
+	require.ErrorIs(t, c.commitOn(c.db, theirs, "k/000"), waybill.ErrRefused)
+	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered)
+}
+
+func TestBackupOfAPromotedStandbyTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
+	if known.Issue(t, "A replaced cluster's timestamps pass in the new one's backup, and during an upgrade", `the feed has passed over a write`) {
+		return
+	}
+	primary := seeded(t, 1)
+	primary.backUp()
+	c := start(t, 1, primary.blobs)
+	c.takeOver(t.Context())
+	c.write(state{"missed": "v"})
+	theirs := primary.now("").at | 1
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), acrossURL, waybill.BackupOptions{})))
+	catalog, err := archive.Load(t.Context(), c.store(acrossURL))
+	require.NoError(t, err)
+	require.Error(t, catalog.CheckPosition(uint64(theirs), uint64(theirs), 0), "the feed has passed over a write")
+}
+
+func TestGetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable(t *testing.T) {
+	if known.Issue(t, "A standby that was often read while empty refuses the time of its first load", `the time is refused`) {
+		return
+	}
+	primary := seeded(t, 1)
+	end := primary.backUp().End
+	c := start(t, 1, primary.blobs)
+	for range command.MostReadEmpty {
+		_, _, err := c.KV(0).ReadManyFor(t.Context(), [][]byte{[]byte("a"), []byte("b")}, 0, func(int) error { return nil })
+		require.NoError(t, err)
+	}
+	c.takeOver(t.Context())
+	require.NoError(t, failureOf(c.resume(end)), "the time is refused")
 }
 
 func TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed(t *testing.T) {

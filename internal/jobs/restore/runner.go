@@ -205,12 +205,12 @@ func (r *run) reserve(ctx context.Context, plan *chainpb.Plan) error {
 	return r.Protocol.Reserve(ctx, r.handle.ID(), into, asOf, r.sharedFrom(plan))
 }
 
-// sharedFrom returns the plan's time if another cluster has the restored keys too, and otherwise zero (S11).
+// sharedFrom returns since when another cluster has had its own history of the restored keys, or zero if none has (S11).
 func (r *run) sharedFrom(plan *chainpb.Plan) hlc.Timestamp {
 	if len(r.req.IntoPrefix) > 0 || plan.Cluster == r.DB.Router().Node().Cluster {
 		return 0
 	}
-	return plan.AsOf
+	return 1 // A restore brings no past, so the two differ before the plan's time too.
 }
 
 func (r *run) presplit(ctx context.Context, units []archive.Unit, toCome uint64) error {
