@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (b *Book) lift(r round, now time.Duration) {
 			d.due = now + retryTime
 			b.askPartnerToLift(r, d)
 			b.askKeepersToLift(r, d)
-		case b.replaced(s, now):
+		case !b.stands(s) || b.replaced(s, now):
 			// Its keepers may have restarted, and then only the other party can lift it.
 			d.due = now + retryTime
 			b.askPartnerToLift(r, d)
@@ -97,10 +96,10 @@ func (b *Book) lift(r round, now time.Duration) {
 func (b *Book) replaced(s *wire.Seal, now time.Duration) bool {
 	for _, d := range b.duties {
 		later := d.seal
-		if d.lifted || now < d.since+upkeepTime || later.Maker.GetStore() != s.Maker.GetStore() || idOf(later).pair != idOf(s).pair {
+		if d.lifted || now < d.since+upkeepTime || later.Absent != s.Absent || b.Partner(later).GetStore() != b.Partner(s).GetStore() {
 			continue
 		}
-		newer := cmp.Or(cmp.Compare(later.Maker.GetIncarnation(), s.Maker.GetIncarnation()), cmp.Compare(later.Number, s.Number)) > 0
+		newer := !b.namesPresentRuns(s) || idOf(later).series == idOf(s).series && later.Number > s.Number
 		if newer && b.namesPresentRuns(later) && b.live.InTouch(b.Partner(s).GetStore()) {
 			return true
 		}

@@ -119,11 +119,13 @@ func (b *Book) renew(ctx context.Context, offers map[pair]*offer, has map[pair]i
 	defer b.mu.Unlock()
 	for key, o := range offers {
 		if len(tickets[key]) >= max(has[key]+1, confirmations) && (!b.current(o.seal) || o.seal.Farewell == nil) {
-			if b.current(o.seal) {
-				sealRenewed.Hit()
-			}
+			renewed := b.current(o.seal)
 			o.seal = b.newSeal(key)
 			o.seal.Tickets = tickets[key]
+			if renewed {
+				sealRenewed.Hit()
+				b.undertake(o.seal) // It must replace the old one, even if no lease is left here to offer it.
+			}
 			b.wake()
 		}
 		o.due = b.live.Mono() + upkeepTime

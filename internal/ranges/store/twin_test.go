@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
@@ -203,4 +204,23 @@ func TestLaterVoterHearsOfACopy(t *testing.T) {
 		time.Sleep(failoverTime)
 		require.True(c.T, c.FoundOld(1), "store 4 works with the original")
 	})
+}
+
+// R15: the first seal's maker has no lease left, and so offers no later one.
+func TestKeepersThatRestartedLetAStoreBackInAfterTheLeasesHaveMoved(t *testing.T) {
+	for _, lost := range []wire.StoreID{1, 2} {
+		Run(t, 6, func(c *Cluster) {
+			shutOut(c, 3)
+			for _, key := range [][]byte{keys.Vacant.Start, keys.Systems.Start, keys.Txns.Start, keys.Users.Start} {
+				c.Must(&wire.Request{Key: key, TransferLease: &wire.TransferLease{Store: 2}})
+			}
+			for _, keeper := range []wire.StoreID{4, 5, 6} {
+				c.Crash(keeper)
+				c.Restart(keeper)
+				time.Sleep(sealTime)
+			}
+			shutOut(c, lost)
+			c.Must(Put("k", "v"))
+		})
+	}
 }
