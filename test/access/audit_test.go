@@ -22,8 +22,8 @@ func TestOrdersEventOutlastsACrashOfItsNode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	admin := api.NewAdminClient(c.admin.dial(2))
-	_, err := admin.SetSetting(ctx, &api.SetSettingRequest{Name: "none"})
-	require.Error(t, err)
+	_, err := api.NewBackupsClient(c.admin.dial(2)).ReleaseBackup(ctx, &api.ReleaseBackupRequest{Url: "none"})
+	require.True(t, api.HasCode(err, api.Code_INVALID), "that refusal needs no lease: %v", err)
 	go admin.SetSetting(ctx, &api.SetSettingRequest{Name: "history", Value: "77h"}) //nolint:errcheck // The crash ends it.
 	require.Eventually(t, func() bool {
 		saved, _ := statefile.Read(c.CopyDisk(2), servertest.Dir+"/data/orders", 1)
@@ -36,5 +36,5 @@ func TestOrdersEventOutlastsACrashOfItsNode(t *testing.T) {
 	}
 	c.must(db.Put(t.Context(), []byte("k"), nil))
 	c.awaitEvent("order", "root", `value="77h", which may or may not have taken effect`)
-	c.awaitEvent("order", "root", "SetSetting failed with invalid")
+	c.awaitEvent("order", "root", "ReleaseBackup failed with invalid")
 }
