@@ -70,7 +70,7 @@ func (m *Mender) round(ctx context.Context) error {
 			}
 		}
 		for _, imp := range state.Imports {
-			if state.Committed(imp.Id) > state.Deepest() {
+			if state.Committed(imp.Id) != 0 {
 				shown[imp.Id] = m.recorded[imp.Id]
 			}
 			if imp.Undecided() {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -38,7 +39,12 @@ func TestImportThatTheClustersOwnTablesLostIsReportedIfItMayBeInPart(t *testing.
 	for name, test := range map[string]struct {
 		more state
 		want waybill.ImportState
-	}{"its end is lost": {state{"z/1": "imported"}, waybill.ImportPartial}, "it is whole": {nil, waybill.ImportCommitted}} {
+		old  bool
+	}{
+		"its end is lost":    {state{"z/1": "imported"}, waybill.ImportPartial, false},
+		"it is whole":        {nil, waybill.ImportCommitted, false},
+		"beyond the history": {state{"z/1": "imported"}, waybill.ImportPartial, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := start(t, 3, blobtest.NewMemory().Faulty, withServer).served()
@@ -50,6 +56,10 @@ func TestImportThatTheClustersOwnTablesLostIsReportedIfItMayBeInPart(t *testing.
 			id := c.hold(rows)
 			_, err := c.db.CommitImport(t.Context(), id)
 			require.NoError(t, err)
+			if test.old {
+				key, now := keys.User([]byte("k")), uint64(c.now("").at)
+				require.NoError(t, failureOf(c.KV(0).Router().Do(c.patience(), &wire.Request{Key: key, End: keys.User([]byte("z")), Collect: &wire.Collect{Oldest: now}})))
+			}
 			c.Stop(0)
 			c.Stop(1)
 			c.keepOnly(0, "m")
