@@ -44,7 +44,7 @@ The first design had each store read the last receipts as it starts, and tell F4
 
 **No `windows`.** A refusal for lost history lists none on purpose, since that tells it from age (F6). The TypeScript client's own refusal left the field out where a node's has an empty list. It now has that too.
 
-**Open.** These stay in the README's known issues.
+**Left at the time.** Cursors have since replaced receipts. What remains for bare times is [K16](K16-bare-time-after-disks-went-back.md).
 
 - For a time that no feed of the span gave, no fix exists: bug 38 has the argument.
 - A store that was put back leaves no evidence if it cannot write its row and gossip's record is lost too, or is dropped at a replacement whose write fails (`TestPositionIsRefusedThoughNobodyRemembersTheDisksThatWentBack`).

@@ -7,5 +7,6 @@
 | Any other reads beside an early read of a blind write | They must hold together with that writer's reads | `TestDiscardedReplayMustHaveSeenOneState` |
 | The same beside an early read of a deletion | The chain of attempts is followed through it | The same |
 | `span_busy` at any time after a replacement's abort | Not once the abort of a held one has succeeded | `TestReplacementThatWasAbortedMakesNoKeyBusy` |
+| The same after one failed with `conflict` | Not once that call has returned | `TestReplacementThatFailedForAConflictMakesNoKeyBusy` |
 
-**Left.** A discarded replay may have one early read among several, since [the manual](../../docs/client.md) says so. `span_busy` is still allowed after a replacement that failed in another way, because the record does not show when that was undone.
+**Left.** A discarded replay may have one early read among several, since [the manual](../../docs/client.md) says so. `span_busy` is still allowed after a replacement that failed in another way, because its job may outlast such a call.

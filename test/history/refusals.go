@@ -23,10 +23,15 @@ func (c *checker) inATarget(w Write) bool {
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.fills() && op.Source.Target().Contains(w.Key) })
 }
 
+// endedByReturn reports whether an import's job had freed its keys when the call returned. A conflict comes only from a job that has ended, or never began.
+func (o *Op) endedByReturn() bool {
+	return o.Outcome == OK || o.Undone || !o.Late && o.Outcome == Failed && o.Code == Conflict
+}
+
 // mayHaveMetAReplacement knows only when one ended, since a held import's Call is that of its decision.
 func (c *checker) mayHaveMetAReplacement(writer *Op) bool {
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool {
-		if op == writer || op.Clears == nil || op.Before != 0 || (op.Outcome == OK || op.Undone) && op.Return < writer.Call {
+		if op == writer || op.Clears == nil || op.Before != 0 || op.endedByReturn() && op.Return < writer.Call {
 			return false
 		}
 		return slices.ContainsFunc(writer.Writes, func(w Write) bool { return op.Clears.Contains(w.Key) })

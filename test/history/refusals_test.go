@@ -71,6 +71,14 @@ func TestReplacementThatWasAbortedMakesNoKeyBusy(t *testing.T) {
 	require.Equal(t, []string{"P6 refusal"}, findings(&s.Record))
 }
 
+func TestReplacementThatFailedForAConflictMakesNoKeyBusy(t *testing.T) {
+	s := newStory()
+	s.add("replacement", Op{Kind: Import, Reply: Reply{Outcome: Failed, Code: Conflict}, Clears: &Span{"y/", "y0"}})
+	before := findings(&s.Record)
+	s.add("busy write", Op{Writes: puts("y/b", "no"), Reply: Reply{Outcome: Failed, Code: SpanBusy}})
+	require.Equal(t, append(before, "P6 refusal"), findings(&s.Record))
+}
+
 func TestOnlyARunningRestoreMakesAScanBusy(t *testing.T) {
 	s := newStory()
 	s.add("busy scan", Op{Asked: &Span{"r/", "r0"}, Reply: Reply{Outcome: Failed, Code: SpanBusy}})

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -94,7 +95,7 @@ func TestDrainHandsEveryLeaseOff(t *testing.T) {
 	for _, key := range c.split(10) {
 		require.NoError(t, c.db.TransferLease(c.ctx, key, 2))
 	}
-	c.Node(1).Drain(c.ctx)
+	c.Node(1).Drain(within(t, 5*time.Second))
 	require.ErrorContains(t, c.Node(1).Ready(), "draining")
 	nodes, err := c.db.Nodes(c.ctx)
 	require.NoError(t, err)
