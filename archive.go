@@ -98,7 +98,7 @@ func (a *Archive) Windows(s *Span) ([]Window, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newWindows(a.catalog.Windows(want)), nil
+	return newWindows(a.catalog.Restorable(want)), nil
 }
 
 func newWindows(messages []*api.Window) (windows []Window) {

@@ -23,7 +23,7 @@ func (a *Archive) plan(asOf Timestamp, s *Span) (*chainpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.catalog.Plan(uint64(asOf), want)
+	return a.catalog.PlanState(uint64(asOf), want)
 }
 
 // Get returns a key's row as of a time, or ErrNotFound. It fetches only the blocks that may hold the key.
@@ -153,7 +153,7 @@ func (a *Archive) diffPlans(since, until Timestamp, s *Span) (before, after *cha
 	if after, err = a.plan(until, s); err != nil {
 		return nil, nil, err
 	}
-	if before, err = a.catalog.Plan(uint64(since), chainpb.Set(after.Spans)); err != nil {
+	if before, err = a.catalog.PlanState(uint64(since), chainpb.Set(after.Spans)); err != nil {
 		return nil, nil, err
 	}
 	if before.AsOf > after.AsOf {

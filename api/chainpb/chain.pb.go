@@ -177,6 +177,8 @@ type Manifest struct {
 	// Between these times the cluster may have given versions that it then lost, and that the link lacks. Both are 0 if it knew of none.
 	LostFrom  uint64 `protobuf:"fixed64,32,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	LostUntil uint64 `protobuf:"fixed64,33,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// The periods of the link that have versions, but no state.
+	Reverted []*Reverted `protobuf:"bytes,120,rep,name=reverted,proto3" json:"reverted,omitempty"`
 	// How far the stores' logs had come when the link was witnessed. It goes into the cursors that the link gives.
 	CursorProof []byte `protobuf:"bytes,50,opt,name=cursor_proof,json=cursorProof,proto3" json:"cursor_proof,omitempty"`
 	// The version of the format, from 4 on.
@@ -419,6 +421,13 @@ func (x *Manifest) GetLostUntil() uint64 {
 		return x.LostUntil
 	}
 	return 0
+}
+
+func (x *Manifest) GetReverted() []*Reverted {
+	if x != nil {
+		return x.Reverted
+	}
+	return nil
 }
 
 func (x *Manifest) GetCursorProof() []byte {
@@ -2006,6 +2015,59 @@ func (x *Layer) GetRoot() []*Ref {
 	return nil
 }
 
+// Reverted is a period whose writes a recovery has undone. Neither of its two times lies in it.
+type Reverted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reverted) Reset() {
+	*x = Reverted{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reverted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reverted) ProtoMessage() {}
+
+func (x *Reverted) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reverted.ProtoReflect.Descriptor instead.
+func (*Reverted) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Reverted) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Reverted) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_api_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_api_chainpb_chain_proto_rawDesc = "" +
@@ -2013,7 +2075,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x8e\t\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xc3\t\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -2049,7 +2111,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"ledgerAsOf\x12\x1b\n" +
 	"\tlost_from\x18  \x01(\x06R\blostFrom\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18! \x01(\x06R\tlostUntil\x12!\n" +
+	"lost_until\x18! \x01(\x06R\tlostUntil\x123\n" +
+	"\breverted\x18x \x03(\v2\x17.waybill.chain.RevertedR\breverted\x12!\n" +
 	"\fcursor_proof\x182 \x01(\fR\vcursorProof\x12\x16\n" +
 	"\x06format\x18< \x01(\rR\x06format\x12<\n" +
 	"\vfingerprint\x18= \x01(\v2\x1a.waybill.chain.FingerprintR\vfingerprint\x12*\n" +
@@ -2187,7 +2250,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05Layer\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12&\n" +
-	"\x04root\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04rootB+Z)github.com/tallowmere/waybill/api/chainpbb\x06proto3"
+	"\x04root\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04root\"6\n" +
+	"\bReverted\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05untilB+Z)github.com/tallowmere/waybill/api/chainpbb\x06proto3"
 
 var (
 	file_api_chainpb_chain_proto_rawDescOnce sync.Once
@@ -2202,7 +2268,7 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),      // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),        // 1: waybill.chain.Span
@@ -2227,6 +2293,7 @@ var file_api_chainpb_chain_proto_goTypes = []any{
 	(*Owner)(nil),       // 20: waybill.chain.Owner
 	(*Plan)(nil),        // 21: waybill.chain.Plan
 	(*Layer)(nil),       // 22: waybill.chain.Layer
+	(*Reverted)(nil),    // 23: waybill.chain.Reverted
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
@@ -2234,32 +2301,33 @@ var file_api_chainpb_chain_proto_depIdxs = []int32{
 	16, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
 	17, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
 	10, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
-	5,  // 5: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
-	6,  // 6: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
-	4,  // 7: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
-	3,  // 8: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
-	8,  // 9: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
-	9,  // 10: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
-	7,  // 11: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
-	1,  // 12: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
-	1,  // 13: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	17, // 14: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	1,  // 15: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
-	0,  // 16: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	17, // 17: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 18: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	16, // 19: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	22, // 20: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	22, // 21: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	6,  // 22: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
-	5,  // 23: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
-	1,  // 24: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	17, // 25: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 5: waybill.chain.Manifest.reverted:type_name -> waybill.chain.Reverted
+	5,  // 6: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
+	6,  // 7: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
+	4,  // 8: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
+	3,  // 9: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
+	8,  // 10: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
+	9,  // 11: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
+	7,  // 12: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
+	1,  // 13: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
+	1,  // 14: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	17, // 15: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 16: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 17: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	17, // 18: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 19: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	16, // 20: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	22, // 21: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	22, // 22: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	6,  // 23: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
+	5,  // 24: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
+	1,  // 25: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	17, // 26: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -2274,7 +2342,7 @@ func file_api_chainpb_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

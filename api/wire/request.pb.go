@@ -3157,6 +3157,8 @@ type ImportStep struct {
 	Unnamed bool `protobuf:"varint,50,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	// For BEGIN: the rows are those that another cluster had at this time, under the same keys.
 	SharedFrom uint64 `protobuf:"fixed64,51,opt,name=shared_from,json=sharedFrom,proto3" json:"shared_from,omitempty"`
+	// For BEGIN under REPLACE_SPAN: this is no restore, so all outcomes of transactions stand.
+	KeepsOutcomes bool `protobuf:"varint,60,opt,name=keeps_outcomes,json=keepsOutcomes,proto3" json:"keeps_outcomes,omitempty"`
 	// For DELETE: the sender serves no clients, so a range that is not being written may take many deletions at once.
 	Calm bool `protobuf:"varint,21,opt,name=calm,proto3" json:"calm,omitempty"`
 	// The sender serves clients, and no request waits for the step. So the holder takes breaks in a long search.
@@ -3263,6 +3265,13 @@ func (x *ImportStep) GetSharedFrom() uint64 {
 		return x.SharedFrom
 	}
 	return 0
+}
+
+func (x *ImportStep) GetKeepsOutcomes() bool {
+	if x != nil {
+		return x.KeepsOutcomes
+	}
+	return false
 }
 
 func (x *ImportStep) GetCalm() bool {
@@ -4168,7 +4177,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\x8c\b\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xb3\b\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4179,7 +4188,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x18\n" +
 	"\aunnamed\x182 \x01(\bR\aunnamed\x12\x1f\n" +
 	"\vshared_from\x183 \x01(\x06R\n" +
-	"sharedFrom\x12\x12\n" +
+	"sharedFrom\x12%\n" +
+	"\x0ekeeps_outcomes\x18< \x01(\bR\rkeepsOutcomes\x12\x12\n" +
 	"\x04calm\x18\x15 \x01(\bR\x04calm\x12\x14\n" +
 	"\x05paced\x18\x16 \x01(\bR\x05paced\x12\x16\n" +
 	"\x06author\x18\x19 \x01(\fR\x06author\x12\x1c\n" +

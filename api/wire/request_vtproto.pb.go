@@ -814,6 +814,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.UnchangedSince = m.UnchangedSince
 	r.Unnamed = m.Unnamed
 	r.SharedFrom = m.SharedFrom
+	r.KeepsOutcomes = m.KeepsOutcomes
 	r.Calm = m.Calm
 	r.Paced = m.Paced
 	r.Timestamp = m.Timestamp
@@ -3739,6 +3740,18 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsOutcomes {
+		i--
+		if m.KeepsOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SharedFrom != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedFrom))
@@ -5418,6 +5431,9 @@ func (m *ImportStep) SizeVT() (n int) {
 	}
 	if m.SharedFrom != 0 {
 		n += 10
+	}
+	if m.KeepsOutcomes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12051,6 +12067,26 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19380,6 +19416,26 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

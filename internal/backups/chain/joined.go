@@ -91,10 +91,11 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 	first, m := links[0], links[len(links)-1].CloneVT()
 	m.First, m.Parent, m.Start, m.Introduced, m.Ledger = run.First, first.Parent, first.Start, first.Introduced, StatusesOf(links)
 	m.Joined, m.RunEnds, m.Root, m.Bytes, m.Writers, m.Earlier = nil, nil, nil, 0, nil, namedBy(links)
-	m.Events = FitEvents(eventsOf(links), joinedEventBytes)
+	m.Events, m.Reverted = FitEvents(eventsOf(links), joinedEventBytes), nil
 	for _, l := range links {
 		m.Joined = append(m.Joined, l.hashes()...)
 		m.RunEnds = append(m.RunEnds, l.RunEnds...)
+		m.Reverted = append(m.Reverted, l.Reverted...)
 		if l.LostUntil != 0 {
 			m.LostFrom, m.LostUntil = min(cmp.Or(m.LostFrom, l.LostFrom), l.LostFrom), max(m.LostUntil, l.LostUntil)
 		}

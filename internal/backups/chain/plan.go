@@ -183,7 +183,7 @@ func clipSpans(spans []*chainpb.Span, to span.Span) []*chainpb.Span {
 
 // refusal explains what the catalog can do instead.
 func (c Catalog) refusal(code api.Code, want span.Set, problem string) error {
-	parts, windows := []string{problem}, c.Windows(want)
+	parts, windows := []string{problem}, c.Restorable(want)
 	for _, damage := range c.Damage() {
 		parts = append(parts, damage.Error())
 	}

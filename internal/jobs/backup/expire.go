@@ -96,7 +96,7 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 	if err != nil {
 		return nil, err
 	}
-	result := &api.ExpiryResult{Chains: x.Chains, InUse: x.InUse, Objects: x.Objects, Bytes: x.Bytes, Windows: x.Kept.Windows(nil)}
+	result := &api.ExpiryResult{Chains: x.Chains, InUse: x.InUse, Objects: x.Objects, Bytes: x.Bytes, Windows: x.Kept.Restorable(nil)}
 	if x.Base.Manifest != nil {
 		result.Base = x.Base.Public(m.location.Key)
 	}

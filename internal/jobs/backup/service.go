@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -100,6 +101,8 @@ type Config struct {
 	Has func(context.Context, protocol.Feature) (bool, error)
 	// AwaitRecovery returns nil once no recovery is unfinished.
 	AwaitRecovery func(context.Context) error
+	// Reverted returns the periods whose writes recoveries have undone.
+	Reverted func(context.Context, *kv.DB) ([]*chainpb.Reverted, error)
 	// Runs returns what gossip has told of a store's runs, the present one last.
 	Runs func(wire.StoreID) []*wire.LogPosition
 	// ReadPolicy returns the cluster's settings.

@@ -92,7 +92,23 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 	if draft.End, draft.LostFrom, draft.LostUntil = end, 0, 0; lost > draft.Start {
 		draft.LostFrom, draft.LostUntil = draft.Start, lost
 	}
-	return nil
+	return r.noteReverted(ctx, draft)
+}
+
+// noteReverted names the link's own times that have no state. The links before it are from before the loss, or name theirs.
+func (r *run) noteReverted(ctx context.Context, draft *chainpb.Manifest) error {
+	periods, err := r.Reverted(ctx, r.DB)
+	before := draft.Start
+	if draft.Link == 0 {
+		before = max(before, 1) - 1
+	}
+	draft.Reverted = nil
+	for _, p := range periods {
+		if p.Until > draft.Start {
+			draft.Reverted = append(draft.Reverted, &chainpb.Reverted{After: max(p.After, before), Until: min(p.Until, draft.End)})
+		}
+	}
+	return err
 }
 
 // tellOfLoss has the ranges doubt all earlier times (S11). Those outside the backup lay on the same disks, and have no other witness.

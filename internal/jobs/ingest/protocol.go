@@ -156,6 +156,7 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) e
 			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
 				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
 				UnchangedSince: t.since.At, Unnamed: t.since.Unnamed, SharedFrom: t.sharedFrom,
+				KeepsOutcomes: t.listed == wire.ImportStep_REPLACE_SPAN,
 			})
 			return err
 		}

@@ -133,7 +133,7 @@ func (r *run) planWhole(catalog chain.Catalog) (*chainpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan, err := catalog.Plan(r.req.AsOf, want)
+	plan, err := catalog.PlanState(r.req.AsOf, want)
 	if err == nil {
 		plan, err = r.withOwnIDs(chain.Part(catalog), plan)
 	}

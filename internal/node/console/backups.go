@@ -67,7 +67,7 @@ func (b *backup) drawn() chain.Catalog {
 }
 
 func (b *backup) draw(now hlc.Timestamp) {
-	b.Windows, b.Older = b.Catalog.Value.Windows(nil), len(b.Catalog.Value)-len(b.drawn())
+	b.Windows, b.Older = b.Catalog.Value.Restorable(nil), len(b.Catalog.Value)-len(b.drawn())
 	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
 	b.CostsTimes = b.Catalog.Value.DamageCostsTimes()
 	for _, ch := range b.Catalog.Value[:b.Older] {

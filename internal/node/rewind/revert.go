@@ -50,6 +50,9 @@ func (r *reverter) run(ctx context.Context) (hlc.Timestamp, error) {
 	if work != nil {
 		work = append(work, r.awaitOutcomes, r.forfeit)
 	}
+	if r.record.To != 0 {
+		work = append(work, r.notePeriod)
+	}
 	for _, step := range work {
 		if err := step(ctx); err != nil {
 			return 0, err

@@ -744,8 +744,10 @@ type Import struct {
 	UnchangedSince uint64 `protobuf:"fixed64,13,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	SharedFrom     uint64 `protobuf:"fixed64,30,opt,name=shared_from,json=sharedFrom,proto3" json:"shared_from,omitempty"`
 	// The timestamp of the last phase that went ahead of undecided parts, and of the last at which one of those then committed.
-	Ahead         uint64 `protobuf:"fixed64,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	Shared        uint64 `protobuf:"fixed64,21,opt,name=shared,proto3" json:"shared,omitempty"`
+	Ahead  uint64 `protobuf:"fixed64,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Shared uint64 `protobuf:"fixed64,21,opt,name=shared,proto3" json:"shared,omitempty"`
+	// As in the step that began it. It is set only from cluster version 6 on.
+	KeepsOutcomes bool `protobuf:"varint,40,opt,name=keeps_outcomes,json=keepsOutcomes,proto3" json:"keeps_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +892,13 @@ func (x *Import) GetShared() uint64 {
 		return x.Shared
 	}
 	return 0
+}
+
+func (x *Import) GetKeepsOutcomes() bool {
+	if x != nil {
+		return x.KeepsOutcomes
+	}
+	return false
 }
 
 // Progress is the part of a range's replicated state that changes with every entry.
@@ -1981,7 +1990,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xda\x04\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x81\x05\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -2001,7 +2010,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\vshared_from\x18\x1e \x01(\x06R\n" +
 	"sharedFrom\x12\x14\n" +
 	"\x05ahead\x18\x14 \x01(\x06R\x05ahead\x12\x16\n" +
-	"\x06shared\x18\x15 \x01(\x06R\x06shared\"F\n" +
+	"\x06shared\x18\x15 \x01(\x06R\x06shared\x12%\n" +
+	"\x0ekeeps_outcomes\x18( \x01(\bR\rkeepsOutcomes\"F\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

@@ -269,6 +269,7 @@ func (m *Import) CloneVT() *Import {
 	r.SharedFrom = m.SharedFrom
 	r.Ahead = m.Ahead
 	r.Shared = m.Shared
+	r.KeepsOutcomes = m.KeepsOutcomes
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*wire.Span, len(rhs))
 		for k, v := range rhs {
@@ -1391,6 +1392,18 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsOutcomes {
+		i--
+		if m.KeepsOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.SharedFrom != 0 {
 		i -= 8
@@ -2973,6 +2986,9 @@ func (m *Import) SizeVT() (n int) {
 	}
 	if m.SharedFrom != 0 {
 		n += 10
+	}
+	if m.KeepsOutcomes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4953,6 +4969,26 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9004,6 +9040,26 @@ func (m *Import) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

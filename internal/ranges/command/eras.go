@@ -43,6 +43,8 @@ const (
 	BeforeWidening
 	// BeforeRestart lies before the last moment at which no node was running. All disks may have been put back then.
 	BeforeRestart
+	// Reverted lies between the time to which a recovery went back and its end. Transactions may show in part there.
+	Reverted
 	// InOutage is a time at which no node was running, as far as the disks know. If the cluster gave it, they were put back.
 	InOutage
 	// ReadEmpty is a time that a standby has applied, and that a caller had chosen to read while the cluster was empty.
@@ -61,6 +63,8 @@ type Use int
 const (
 	// ReadAt asks for the state at the time.
 	ReadAt Use = iota
+	// ShowAt gives rows as of the time, where a history or a backup gives versions.
+	ShowAt
 	// ScanOn asks for more of a scan that began at the present.
 	ScanOn
 	// ReadOn asks for a state that agrees with what a transaction has read.
@@ -84,6 +88,7 @@ const (
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Cause{
 	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, ReadEmpty},
+	ShowAt:     {Reverted},
 	ScanOn:     {InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	ReadOn:     {BeforeLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	FollowTo:   {WhileEmpty, LeftWithPrimary},
@@ -117,6 +122,11 @@ func (eras *Eras) add(cause Cause, from, until hlc.Timestamp, of ...span.Span) {
 // Eras returns the range's record. It is stored in several fields of the state, which releases have added one by one.
 func (s *State) Eras() (eras Eras) {
 	eras.add(BeforeLoss, 0, s.Recovered(), keys.All)
+	for _, f := range s.Forfeits {
+		if f.Undone {
+			eras.add(Reverted, f.After+1, f.Until, keys.Users)
+		}
+	}
 	if s.LossFound >= s.Deepest() {
 		eras.add(BeforeFoundLoss, 0, s.LossFound, keys.All)
 	}

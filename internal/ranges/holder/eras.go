@@ -66,6 +66,9 @@ func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {
 		since := h.guardedSince(req.ImportStep)
 		return cmp.Or(check(command.ImportOn, since), check(command.Unnamed, onlyIf(req.ImportStep.Unnamed, since)))
 	default:
+		if err := check(command.ShowAt, cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp())); err != nil && !req.InTxn {
+			return err
+		}
 		// A link's start is judged by the record of its parent instead.
 		return check(useOfRead(req), cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp(), req.History.GetTimestamp(),
 			req.Export.GetEnd(), req.Witness.GetEnd(), c.timestamp))
@@ -162,7 +165,7 @@ func (h *core) clusterEra(use command.Use, ts hlc.Timestamp, key []byte, now hlc
 	past := h.env.Past
 	switch {
 	// What a standby has from its primary is the same in any history of its own.
-	case past == nil || use == command.ReadAt || ts <= h.state.Standby.GetComplete() || ts >= hlc.Add(now, -past.RunningFor()):
+	case past == nil || use == command.ReadAt || use == command.ShowAt || ts <= h.state.Standby.GetComplete() || ts >= hlc.Add(now, -past.RunningFor()):
 		return command.Own, nil
 	case use.Minds(command.BeforeRestart) && ts >= h.state.Oldest:
 		return command.BeforeRestart, nil
@@ -197,6 +200,8 @@ func explain(era command.Era) string {
 		return "some of these keys were recovered at " + until + ", and may have lost writes from before then: "
 	case command.BeforeFoundLoss:
 		return "a backup found at " + until + " that the cluster had lost writes, and an earlier time does not say whether its reader saw them: "
+	case command.Reverted:
+		return "a recovery gave up the history between " + showTime(era.From-1) + " and " + until + ": "
 	case command.BeforeRestart:
 		return "all nodes have been down since: "
 	case command.InOutage:
@@ -215,7 +220,7 @@ func explain(era command.Era) string {
 // remedy says what to do about a time that is refused for a use.
 func remedy(use command.Use) string {
 	switch use {
-	case command.ReadAt, command.ScanOn, command.ReadOn, command.FollowTo:
+	case command.ReadAt, command.ShowAt, command.ScanOn, command.ReadOn, command.FollowTo:
 		return "read again at a later time"
 	case command.ImportOn:
 		return "make the input again from a new snapshot"

@@ -1,0 +1,49 @@
+package chain
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/span"
+)
+
+// A link keeps the versions that a recovery has reverted, for audits. They may be parts of transactions, so they make no state (P7).
+
+func (c Catalog) reverted(yield func(*chainpb.Reverted) bool) {
+	for _, l := range c.Links() {
+		for _, period := range l.Reverted {
+			if !yield(period) {
+				return
+			}
+		}
+	}
+}
+
+// PlanState is [Catalog.Plan] for whoever takes the result for a state that the cluster had.
+func (c Catalog) PlanState(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) {
+	for period := range c.reverted {
+		if period.After < asOf && asOf < period.Until {
+			return nil, api.Errorf(api.Code_NOT_COVERED, "the backup does not cover the time %s: a recovery gave up the history between %s and %s",
+				describeTime(asOf), describeTime(period.After), describeTime(period.Until))
+		}
+	}
+	return c.Plan(asOf, want)
+}
+
+// Restorable is [Catalog.Windows] without the times that PlanState refuses.
+func (c Catalog) Restorable(want span.Set) []*api.Window {
+	windows := c.Windows(want)
+	for period := range c.reverted {
+		var left []*api.Window
+		for _, w := range windows {
+			if w.Start <= period.After {
+				left = append(left, &api.Window{Start: w.Start, End: min(w.End, period.After)})
+			}
+			if w.End >= period.Until {
+				left = append(left, &api.Window{Start: max(w.Start, period.Until), End: w.End})
+			}
+		}
+		windows = left
+	}
+	return windows
+}
