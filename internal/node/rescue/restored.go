@@ -25,8 +25,8 @@ func (p *Plan) ChoosePartial(allowRepeats bool) error {
 		"choose --whole, or restore a backup into a new cluster, or add --allow-repeats if no caller will repeat an ID from before the loss")
 }
 
-// restoresOf returns when restores of all the range's keys committed, and perhaps when another did. A replacement counts too:
-// if it took the cluster back, a survivor that missed it has outcomes whose writes are gone.
+// restoresOf returns when restores of all the range's keys committed, and perhaps when another did. A replacement counts too,
+// unless it is known to be no restore: if it took the cluster back, a survivor that missed it has outcomes whose writes are gone.
 func restoresOf(state *command.State) (times []hlc.Timestamp) {
 	if state.RestoredUntil != 0 {
 		times = append(times, state.RestoredUntil)
@@ -36,7 +36,7 @@ func restoresOf(state *command.State) (times []hlc.Timestamp) {
 		for _, s := range imp.Spans {
 			spans = append(spans, s.Span())
 		}
-		if at := state.Committed(imp.Id); at != 0 && imp.Excludes() && len(span.NewSet(spans...).Gaps(state.Range.Span())) == 0 {
+		if at := state.Committed(imp.Id); at != 0 && imp.Excludes() && !imp.KeepsOutcomes && len(span.NewSet(spans...).Gaps(state.Range.Span())) == 0 {
 			times = append(times, at)
 		}
 	}

@@ -109,6 +109,8 @@ type Replica struct {
 	Standby  share.Standby   `json:",omitzero"`
 	// Eras says which times it refuses for having been a standby.
 	Eras *command.Standby `json:",omitempty"`
+	// Forfeits are the periods that earlier recoveries gave up.
+	Forfeits []*wire.Forfeit `json:",omitempty"`
 	// Odd has the keys in which a majority has agreed against its rows.
 	Odd span.Set `json:",omitempty"`
 }
@@ -118,7 +120,8 @@ func (r *Replica) Range() *wire.Descriptor { return r.Descriptors[len(r.Descript
 
 // canRead reports whether the replica has the state of some keys at a time.
 func (r *Replica) canRead(at hlc.Timestamp, of span.Span) bool {
-	return r.Oldest <= at && r.Eras.Eras().Refusing(command.ReadAt, at, of).Cause == command.Own
+	eras := (&command.State{Range: r.Range(), Standby: r.Eras, Forfeits: r.Forfeits}).Eras()
+	return r.Oldest <= at && eras.Refusing(command.ReadAt, at, of).Cause == command.Own && eras.Refusing(command.ShowAt, at, of).Cause == command.Own
 }
 
 // Take surveys the store in a stopped node's directory, and changes none of its data.
@@ -224,7 +227,7 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
-	r.Eras, r.Odd = m.State.Standby, within(s.odd, r.Range().Span())
+	r.Eras, r.Forfeits, r.Odd = m.State.Standby, m.State.Forfeits, within(s.odd, r.Range().Span())
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)
