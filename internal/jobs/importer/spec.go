@@ -22,6 +22,11 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
+	if spec.ReadIn == "" {
+		if err := s.cfg.DB.Router().CheckUnnamed(spec.UnchangedSince); err != nil {
+			return nil, err
+		}
+	}
 	if err := clusterid.Check(spec.ReadIn, s.cfg.Cluster); err != nil {
 		return nil, err
 	}

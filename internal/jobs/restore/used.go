@@ -2,7 +2,6 @@ package restore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -56,28 +55,32 @@ func (r *run) refuseUsedIDs(ctx context.Context, store blob.Store) error {
 
 // storeRefusals leaves the outcomes that the cluster has. Each refusal names the restores that count on it, so that one which is undone can take its own back.
 func (r *run) storeRefusals(ctx context.Context, anchors, refusals [][]byte) error {
-	created := r.handle.Created()
-	return editOutcomes(ctx, r.DB, anchors, func(i int, own *command.Outcome) (_ *command.Outcome, err error) {
+	created, bare := r.handle.Created(), make([]command.Outcome, len(refusals))
+	for i, row := range refusals {
+		if err := bare[i].UnmarshalVT(row); err != nil {
+			return err
+		}
+	}
+	return editOutcomes(ctx, r.DB, anchors, func(i int, own *command.Outcome) *command.Outcome {
 		if own == nil {
-			own = &command.Outcome{}
-			err = own.UnmarshalVT(refusals[i])
+			own = bare[i].CloneVT()
 		} else if len(own.Restores) == 0 || slices.Contains(own.Restores, created) {
-			return own, nil
+			return own
 		}
 		own.Restores = append(own.Restores, created)
-		return own, err
+		return own
 	})
 }
 
 // withdrawRefusals undoes storeRefusals for the job that was created at a time. None of its rows may ever show.
 func withdrawRefusals(ctx context.Context, db *kv.DB, created hlc.Timestamp) error {
-	withdraw := func(_ int, own *command.Outcome) (*command.Outcome, error) {
+	withdraw := func(_ int, own *command.Outcome) *command.Outcome {
 		if i := slices.Index(own.GetRestores(), created); i >= 0 && len(own.Restores) == 1 {
 			own = nil
 		} else if i >= 0 {
 			own.Restores = slices.Delete(own.Restores, i, i+1)
 		}
-		return own, nil
+		return own
 	}
 	var anchors [][]byte
 	for row, err := range db.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
@@ -95,8 +98,11 @@ func withdrawRefusals(ctx context.Context, db *kv.DB, created hlc.Timestamp) err
 	return editOutcomes(ctx, db, anchors, withdraw)
 }
 
-// editOutcomes changes, in one transaction, which restores count on the outcomes at some anchors. Nil stands for no outcome.
-func editOutcomes(ctx context.Context, db *kv.DB, anchors [][]byte, edit func(i int, own *command.Outcome) (*command.Outcome, error)) error {
+// outcomeEdit returns what is to become of the i-th outcome. Nil stands for none.
+type outcomeEdit func(i int, own *command.Outcome) *command.Outcome
+
+// editOutcomes changes, in one transaction, which restores count on the outcomes at some anchors.
+func editOutcomes(ctx context.Context, db *kv.DB, anchors [][]byte, edit outcomeEdit) error {
 	if len(anchors) == 0 {
 		return nil
 	}
@@ -108,8 +114,7 @@ func editOutcomes(ctx context.Context, db *kv.DB, anchors [][]byte, edit func(i 
 				own = &command.Outcome{}
 				err = own.UnmarshalVT(rows[i].Value)
 			}
-			next, failure := edit(i, own.CloneVT())
-			err = cmp.Or(err, failure)
+			next := edit(i, own.CloneVT())
 			switch {
 			case err != nil || slices.Equal(next.GetRestores(), own.GetRestores()):
 			case next == nil:

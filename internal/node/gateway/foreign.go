@@ -12,11 +12,11 @@ import (
 )
 
 // markUnnamed marks a call whose reads may have been made in another cluster (S11). The node has refused any call that names another.
-func markUnnamed(ctx context.Context, readTimestamp uint64) context.Context {
-	if readTimestamp != 0 && strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") == "" {
-		return kv.WithUnnamedReads(ctx)
+func (s *service) markUnnamed(ctx context.Context, readTimestamp uint64) (context.Context, error) {
+	if readTimestamp == 0 || strings.Join(metadata.ValueFromIncomingContext(ctx, clusterid.Header), "") != "" {
+		return ctx, nil
 	}
-	return ctx
+	return kv.WithUnnamedReads(ctx), s.db.Router().CheckUnnamed(readTimestamp)
 }
 
 // withCluster returns a request's context, with the cluster that it names where a gRPC call has that.

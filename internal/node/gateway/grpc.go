@@ -130,7 +130,10 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	ctx = markUnnamed(ctx, req.ReadTimestamp)
+	ctx, err := h.markUnnamed(ctx, req.ReadTimestamp)
+	if err != nil {
+		return nil, err
+	}
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
 		return h.db.ExecWithin(ctx, req, room)
 	})
@@ -141,7 +144,10 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	ctx = markUnnamed(ctx, req.ReadTimestamp)
+	ctx, err := h.markUnnamed(ctx, req.ReadTimestamp)
+	if err != nil {
+		return nil, err
+	}
 	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {
 		pages := holding{service: h.service}
 		defer pages.release()

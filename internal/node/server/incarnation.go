@@ -171,7 +171,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	}
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
+		OtherAddresses: inc.otherAddresses, CheckUnnamed: inc.checkUnnamed, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
