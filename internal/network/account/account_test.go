@@ -267,3 +267,23 @@ func useAtRandom(t *testing.T, c caller, random *rand.Rand) {
 		cancel()
 	}
 }
+
+func TestTheIdlestOfManyLosesItsPlace(t *testing.T) {
+	withBook(t, 10*MaxStrangers, func(t *testing.T, b *Book) {
+		var callers []caller
+		for range MaxStrangers + 100 {
+			time.Sleep(time.Millisecond)
+			callers = append(callers, connect(t, b, Stranger))
+		}
+		for i, c := range callers {
+			require.Equal(t, i < 100, c.closed(), i)
+		}
+		for _, c := range callers[100 : 100+2*sampled] {
+			_, err := c.OpenCall(nil)
+			require.NoError(t, err)
+		}
+		time.Sleep(sweepEvery)
+		connect(t, b, Stranger)
+		require.True(t, callers[100+2*sampled].closed())
+	})
+}

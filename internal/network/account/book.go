@@ -79,7 +79,9 @@ type Book struct {
 
 	mu       sync.Mutex
 	accounts [Standings]list.List
-	rooms    [Standings][kinds]room
+	// sorted has when each of those was last put in order of idleness.
+	sorted [Standings]time.Duration
+	rooms  [Standings][kinds]room
 }
 
 // NewBook returns an empty book. log may be nil.

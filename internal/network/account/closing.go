@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 	"time"
 )
@@ -18,7 +19,7 @@ const (
 	sweepEvery = 250 * time.Millisecond
 	// Answers that could not wait may take a room to this many times its size. Past that there is no patience.
 	overdraft = 2
-	// The idlest account is sought among so many, in turn.
+	// The idlest account is sought among so many that were the idlest at the last sorting.
 	sampled = 64
 )
 
@@ -134,20 +135,39 @@ func (b *Book) placeFor(to Standing, places int) bool {
 	return true
 }
 
-// idlest returns nil if there is no account of the standing. One with a call open counts as not idle at all.
-func (b *Book) idlest(s Standing) (found *Account, longest time.Duration) {
+// idlest returns nil if there is no account of the standing.
+func (b *Book) idlest(s Standing) (*Account, time.Duration) {
 	accounts, now := &b.accounts[s], b.now()
-	for range min(accounts.Len(), sampled) {
-		a, idle := accounts.Front().Value.(*Account), time.Duration(0)
-		accounts.MoveToBack(a.place)
-		if a.held == [kinds]int64{} {
-			idle = now - time.Duration(a.activeAt.Load())
-		} else if a.unsent.Len() > 0 {
-			idle, _ = a.unread(now)
-		}
-		if found == nil || idle > longest {
-			found, longest = a, idle
+	if accounts.Len() == 0 {
+		return nil, 0
+	}
+	// A look at every account for each new connection would hold the book's lock all through a flood.
+	if now-b.sorted[s] >= sweepEvery {
+		b.sorted[s] = now
+		for _, a := range byIdleness(accounts, accounts.Len(), now) {
+			accounts.MoveToBack(a.place)
 		}
 	}
-	return found, longest
+	first := byIdleness(accounts, sampled, now)[0]
+	return first.Account, first.idle
+}
+
+type idler struct {
+	*Account
+	idle time.Duration
+}
+
+// byIdleness returns the first n accounts, the idlest first. One with a call open counts as not idle at all.
+func byIdleness(accounts *list.List, n int, now time.Duration) (all []idler) {
+	for e := accounts.Front(); e != nil && len(all) < n; e = e.Next() {
+		a := idler{Account: e.Value.(*Account)}
+		if a.held == [kinds]int64{} {
+			a.idle = now - time.Duration(a.activeAt.Load())
+		} else if a.unsent.Len() > 0 {
+			a.idle, _ = a.unread(now)
+		}
+		all = append(all, a)
+	}
+	slices.SortStableFunc(all, func(a, b idler) int { return cmp.Compare(b.idle, a.idle) })
+	return all
 }
