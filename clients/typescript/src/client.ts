@@ -156,6 +156,10 @@ export class Client {
       value = await run(attempt);
       attempt.checkWhole();
     } catch (error) {
+      if (attempt.uncovered) {
+        attempt.end();
+        return new WaybillError({ code: "conflict", message: `the transaction's snapshot cannot be read: ${attempt.uncovered.message}` });
+      }
       if (!(await this.overtaken(attempt, deadline, error))) throw error;
       return new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
     }

@@ -1,6 +1,6 @@
 import { base64, Bounds, type Bytes, checkFields, checkLimit, checkNoMore, entryJson, type Json, Row, type ScanOptions, type Span, toBytes } from "./data.js";
 import type { Deadline } from "./deadline.js";
-import { invalid } from "./error.js";
+import { hasCode, invalid } from "./error.js";
 import type { Locks, Wanted } from "./locks.js";
 import type { Snapshot } from "./read.js";
 
@@ -51,6 +51,12 @@ export class Attempt implements Transaction {
   checkWhole(): void {
     if (this.failure) throw this.failure.error;
     if (this.calls > 0) throw invalid("the transaction's function returned while one of its calls was under way; await everything inside it");
+  }
+
+  /** The refusal of a read whose range does not cover the snapshot's time, as when that came from a clock far ahead. A new snapshot may do. */
+  get uncovered(): Error | undefined {
+    const error = this.failure?.error;
+    return this.snapshot.at && hasCode(error, "not_covered") ? (error as Error) : undefined;
   }
 
   /** Goes around all of each call that the function makes, from the checks of its arguments on. */
