@@ -534,7 +534,7 @@ Someone who wrote none of them read these.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestRangesThatRequestsWaitForElectFirst`, `TestAllRangesOfADenseStoreServeWithinThreeSeconds` | They wait until the followers have all ranges | **Looser.** The first failed in 10 of 600 runs from a real fault, and no fix was tried. That scene is now an expected failure ([1701](1701-wanted-ranges-elect-late.md)). The limit stays |
+| `TestRangesThatRequestsWaitForElectFirst`, `TestAllRangesOfADenseStoreServeWithinThreeSeconds` | They waited until the followers had all ranges | **Looser, and undone** (30c354e2). The first failed in 10 of 600 runs from a real fault, whose fix brought both old scenes back. A harder scene is still an expected failure ([1701](1701-wanted-ranges-elect-late.md)) |
 | `TestLostResultsOutliveTheHistory` | It shortens `history` before the commit | **Looser,** which bug 1814's fix needs. If that comes after the commit, it fails. That case and a changed large value are expected failures |
 | `TestStandbyWhoseStorageHangsRefusesItsPromotionSoon` | No longer an expected failure. A read hangs for 25 s, not 150 | The shorter hang follows the fix, and `TestCallThatHangsIsGivenUpAfterOneRequest` holds real stores to it. A sleep made the limit 90 s, **without need.** It is 60 s again (5c1195c5) |
 | `TestManySplitsAreDealtOutAsTheyAreMade` | It moved to the simulator | The same sizes and assertion. It let the cluster settle first, **without need,** until 5c1195c5 |
@@ -550,3 +550,32 @@ Someone who wrote none of them read these.
 | `TestOldDiskUnderASealLosesNothing`, the ledgers, the slips, the checker's early reads and refusals, the simulator's exits and collections, a slow node's probation | More cases, fewer excuses or less time | Stricter |
 | `TestATerabyteOfTablesNeedsUnderSixGigabytesOfMemory` | Its 100 MB cover a mix of levels, and it limits the total | Stricter. The upper levels take 103 MB and the lowest 89, so the mix hides nothing |
 | `TestWholeTimeIsOneThatAPromotedStandbyCanRead` | It stands for the case that found bug 1812 | As strict: it requires the refusal, and exact rows after a recovery that is allowed. It does not try `--keep-partial` after the refusal. On real processes that served |
+
+## From 37540bb9 to 56a70cb1
+
+Someone who wrote none of them read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The case that found [1546](1546-repeat-under-a-new-certificate.md) beside old nodes | It no longer has a name lose its prefixes | **Looser, and its pass hides an open bug.** That direction was run apart. With a certificate renewed in place the repeat applied once, and with one in a new directory **twice**. `TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds` is expected to fail for it, but runs no old node |
+| The case that found bug 1921 | It clears the thread's interrupt before its last read | As strict. `TestJavasHabits` requires that interrupt |
+| `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` | It must pass. Its nodes speak protocol 5, and the policy's revision rises, as in `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts` | **Narrower,** with need: the old scene looks like a cluster founded at 5, and a real upgrade raises the revision. The assertions stay. It has no row of the step, which `TestOnlyAnUpgradeThatTheOwnIDsMissedRisksRepeats` adds. Neither uses a real old store |
+| The planted bug "search: a store goes on without its voucher" | Its stores ignore the news of starts | **Narrower,** with need: K1's fix is a second guard, which old nodes lack. It is caught, and the same search passes without it |
+| `TestOnlyAllOfARangesPeersStandInForTheVoucher` | One more case, without that news | Stricter. Its planted bug is caught |
+| `TestAuditKeepsAnAbortThatTheClusterLost` | The URL cannot be read as it is released | **Narrower,** which bug 1974's fix needs. It still requires that an aborted import commits, so it rests on what that fix leaves |
+| `TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs`, `TestAbortReachesABackupThatRefusedItAtFirst` | The abort must give `outcome_unknown`. The first no longer requires its marker's deletion | Stricter. That deletion was bug 1972, which `TestAbortOutlastsTheLinksThatListIt` covers |
+| `abortPastDecision` | It repeats a bare cancel until one succeeds, and awaits the job's end | A little looser in setting the scene, as hung storage confirms no abort. Its tests' assertions stay |
+| `TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss` | A promoted cluster sets `alone_since` | As strict on lost times. New ones need that setting, which is bug 1741's recorded cost |
+| `TestOrdersEventOutlastsACrashOfItsNode` | Its refused order needs no lease | As strict, and it requires the exact refusal |
+| `TestClientCannotChooseItsAuthor` | It resends after a redirect | As strict: it still requires exactly three versions, and now their timestamps |
+| `TestRangesThatRequestsWaitForElectFirst`, `TestAllRangesOfADenseStoreServeWithinThreeSeconds` | The old scenes are back | Strict again. The second is still expected to fail |
+| `TestFeedTakesNoLaterTimeOfTheOldPrimary`, `TestRestoredClusterTakesNoReadOfTheOldOne`, `TestEmptyClustersReadAtALinksEndKeepsItsAnswer` | They must pass, with exact codes and more uses | Stricter. The first two avoid a whole millisecond, which a feed takes for a chosen time |
+| `TestRestartedStoreHoldsLittleOfAnImportsBacklogInMemory`, `TestStandbyThatLostAWholeRangeGoesOnFollowing`, `TestRepeatOfAnothersCommitAfterAFirstPrefix` | They must pass, and check more | Stricter |
+| `TestCopyThatKeepersEndorseForksNoRange`, `TestCopyWhoseOriginalHasRestartedForksNoRange`, `TestStoreWhoseVoucherIsMissingTakesANewReplica`, `TestOpenTransactionCommitsOnNoReadThatWasPutBack`, `TestCancelledRestoreRefusesNoIDs`, `TestABadSideFileCostsNoStoreAtACrashAsItsImportEnds` | They must pass, in the same scenes | Stricter |
+| The ledger's checker | It orders one machine's processes by their clock, and judges reads a round later | Stricter. The old rule stays, and the last rounds are still judged |
+| The simulator's checker, `TestDrainHandsEveryLeaseOff` | A replacement that failed for a conflict excuses no later `span_busy`. The drain has 5 s | Stricter |
+| `TestCSVHasEveryFieldThatJSONHas`, `TestImportThatTheClustersOwnTablesLostIsReportedIfItMayBeInPart`, `TestJavasHabits`, `TestPythonsHabits` and its `alarm` | More cases | Stricter |
+| `TestStatusNamesAnAbsentVoucher`, `TestRestoreLeavesOutcomesUnknownButIsNoLoss`, `TestEveryQueryOfADamagedBackupAnswersWhollyOrFails`, `TestNoShortHistoryWithOneOldDiskLosesAWrite` | A new message, a new function, shared code, a logged count | As strict |
+| The planted bugs of early vouching, unvalidated reads, a recovered range's reads and an import's unchanged keys | They follow moved code | As strict. All four were run again, and are caught |
+| `bubble.Test`, `test/planted` with `TestFailuresThatBiteAtScaleAreCaught` | A failed test awaits its goroutines. A bug's tests are built once | As strict: a catch still takes a failed test |
+| `storetest`, `startCluster`, `program` | More options | The defaults stay |
