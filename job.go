@@ -197,7 +197,7 @@ func (db *DB) confirmAbort(ctx context.Context, id JobID) error {
 	})
 	if api.HasCode(err, api.Code_UNAVAILABLE) {
 		return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d is undone, but a backup may lack that, so it could go on if all disks were put back: "+
-			"repeat this once the storage works, or run `waybill backup release` (%v)", id, err)
+			"repeat this once the storage works, or cancel its running backups and run `waybill backup release` (%v)", id, err)
 	}
 	return err
 }

@@ -9,10 +9,12 @@
 **Fix.** A survey says from when its store knows of receipts: never, if it is still of protocol 4, or else from its first start by a later program. If the own IDs' survivor has not come that far,
 the whole time is its floor, and `--keep-partial` needs `--allow-repeats`.
 
-**The rest.** Release `c0f6c2cb` did not note that first start, so a store that heard of version 5 under it passed, though its own IDs had never caught up. But that step is a version of the policy's row.
-A survey now gives the time of the earliest such version that its store or log has, and the plan takes the earliest of all surveys. A cluster that was founded at 5 is told by its first revisions, and a step of over two days ago no longer counts.
+**Limit.** Release `c0f6c2cb` did not note that first start. A store that heard of version 5 under it, and whose own IDs never caught up afterwards, is not recognised.
+That is open: `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` is expected to fail.
+Doubting every store of protocol 5 would lower the whole time to the own IDs' floor, which is old wherever those are seldom used, and so lose more than it saves.
 
-**Its cost.** The cluster's own tables keep an hour of history, so a later change of the policy can stand in for the step. For two days after either, a cluster of version 5 whose own IDs have been idle since gets an early whole time,
-or needs `--allow-repeats`. A cluster of version 6 is doubted only while it has a row of version 5. A replica would have to lag through both upgrades, and an hour more, to pass that.
+**What failed.** That step is a version of the policy's row, so a fix took its time from there, and doubted only survivors whose own IDs had an earlier floor. It passed the test.
+But an idle range's floor is as old as a lagging one's. The tester of the fix upgraded real nodes that had used no own ID, and `recover --whole` then went back to the cluster's founding: none of 17 rows were left, where 16 had been.
+That is worse than the bug, so the fix was undone. It might serve if it only refused `--keep-partial`, and a whole recovery refused the doubtful IDs instead.
 
-**Tests.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`, `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion`, `TestOnlyAnUpgradeThatTheOwnIDsMissedRisksRepeats`.
+**Test.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`.

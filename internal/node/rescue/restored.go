@@ -56,7 +56,7 @@ func (p *Plan) doubtRestored(pieces []Change) {
 			continue
 		}
 		p.unmarked = p.unmarked || p.leavesEmpty() // Those keys are to be restored.
-		if s := p.surveys[c.Store]; s != nil && c.From.Floor < p.receiptsFrom(s) {
+		if s := p.surveys[c.Store]; s != nil && c.From.Floor < s.ReceiptsFrom {
 			p.unmarked = true
 			p.lowerWhole(max(c.From.Floor, 1))
 		}

@@ -43,8 +43,6 @@ type Survey struct {
 	ClusterVersion uint32
 	// ReceiptsFrom, unless zero, is a time before which its cluster may have run a release that stored no receipts.
 	ReceiptsFrom hlc.Timestamp `json:",string"`
-	// RaisedBy is a time by which the store knows its cluster to have had version 5.
-	RaisedBy hlc.Timestamp `json:",string"`
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes. Recoveries have given up those in GivenUp.
 	Members, Removed, GivenUp []wire.StoreID
 	// Addresses are where it last knew the members to be, by number.
@@ -61,9 +59,8 @@ type Survey struct {
 	// Standby comes from the newest policy that it has heard.
 	Standby share.Standby `json:",omitzero"`
 
-	parts    map[string]Part
-	policies []*wire.Row
-	odd      span.Set
+	parts map[string]Part
+	odd   span.Set
 }
 
 // sameStore reports whether two surveys differ only in their time.
@@ -180,9 +177,6 @@ func take(store share.Store) (*Survey, error) {
 			return nil, err
 		}
 	}
-	if s.RaisedBy, err = s.raisedBy(store.Engine, known.Policy); err != nil {
-		return nil, err
-	}
 	for _, name := range slices.Sorted(maps.Keys(s.parts)) {
 		s.Parts = append(s.Parts, s.parts[name])
 	}
@@ -211,7 +205,6 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 		if d := m.State.Range; d.Generation != r.Range().Generation {
 			r.Descriptors = append(r.Descriptors, d)
 		}
-		s.notePolicies(c)
 		for _, record := range c.Records {
 			if record.Kind == command.PartKind && keys.Users.Contains(record.Key) {
 				if err := s.notePart(record.Key, record.Id, record.Value); err != nil {
