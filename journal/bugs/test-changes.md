@@ -559,7 +559,7 @@ Someone who wrote none of them read these.
 |---|---|---|
 | The case that found [1546](1546-repeat-under-a-new-certificate.md) beside old nodes | It no longer has a name lose its prefixes | **Looser, and its pass hides an open bug.** That direction was run apart. With a certificate renewed in place the repeat applied once, and with one in a new directory **twice**. `TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds` is expected to fail for it, but runs no old node |
 | The case that found bug 1921 | It clears the thread's interrupt before its last read | As strict. `TestJavasHabits` requires that interrupt |
-| `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` | It must pass. Its nodes speak protocol 5, and the policy's revision rises, as in `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts` | **Narrower,** with need: the old scene looks like a cluster founded at 5, and a real upgrade raises the revision. The assertions stay. It has no row of the step, which `TestOnlyAnUpgradeThatTheOwnIDsMissedRisksRepeats` adds. Neither uses a real old store |
+| `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` | It must pass. Its nodes speak protocol 5, and the policy's revision rises, as in `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts` | **Narrower,** with need: the old scene looks like a cluster founded at 5, and a real upgrade raises the revision. The assertions stay. It has no row of the step, which `TestOnlyAnUpgradeThatTheOwnIDsMissedRisksRepeats` adds. Neither uses a real old store. **Undone since,** with its fix |
 | The planted bug "search: a store goes on without its voucher" | Its stores ignore the news of starts | **Narrower,** with need: K1's fix is a second guard, which old nodes lack. It is caught, and the same search passes without it |
 | `TestOnlyAllOfARangesPeersStandInForTheVoucher` | One more case, without that news | Stricter. Its planted bug is caught |
 | `TestAuditKeepsAnAbortThatTheClusterLost` | The URL cannot be read as it is released | **Narrower,** which bug 1974's fix needs. It still requires that an aborted import commits, so it rests on what that fix leaves |

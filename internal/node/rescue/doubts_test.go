@@ -29,13 +29,18 @@ func startWithFirstHolding(t *testing.T) *cluster {
 // stopThird leaves two nodes of three running. The first holds the users' keys and own IDs, since a follower learns only later
 // what has committed, and its whole time would be earlier for that reason alone.
 func (c *cluster) stopThird() {
+	c.holdAtFirst()
+	c.Stop(2)
+	c.holdAtFirst() // A lease may have gone to the third just before it stopped.
+}
+
+func (c *cluster) holdAtFirst() {
 	for _, held := range [][]byte{keys.User(key(0)), keys.Txn("kept")} {
 		require.Eventually(c.t, func() bool {
 			_, err := c.KV(0).Router().Do(c.ctx, &wire.Request{Key: held, TransferLease: &wire.TransferLease{Store: c.Node(0).Store()}})
 			return err == nil
 		}, servertest.Patience, time.Millisecond)
 	}
-	c.Stop(2)
 }
 
 // alter cuts the first node's power, and changes its replicas of some keys.
