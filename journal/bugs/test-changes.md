@@ -579,3 +579,4 @@ Someone who wrote none of them read these.
 | The planted bugs of early vouching, unvalidated reads, a recovered range's reads and an import's unchanged keys | They follow moved code | As strict. All four were run again, and are caught |
 | `bubble.Test`, `test/planted` with `TestFailuresThatBiteAtScaleAreCaught` | A failed test awaits its goroutines. A bug's tests are built once | As strict: a catch still takes a failed test |
 | `storetest`, `startCluster`, `program` | More options | The defaults stay |
+| `stopThird`, changed later ([1979](1979-scene-lost-its-holder.md)) | It places the leases again after the stop | As strict, by a reading of the helper and its own file. Its tests no longer meet a follower or a failover by chance |
