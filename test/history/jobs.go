@@ -17,7 +17,7 @@ func (c *checker) links() (links []*Op) {
 
 // expired reports whether the schedule, or an expiry that had begun by some time, was allowed to drop a timestamp.
 func (c *checker) expired(at uint64, by time.Duration) bool {
-	if c.Keep != 0 && at+uint64(c.Keep) < c.Start+uint64(by+ClockBound) {
+	if c.Keep != 0 && at+uint64(c.Keep) < c.Start+uint64(c.sinceStart(by)+ClockBound) {
 		return true
 	}
 	return slices.ContainsFunc(c.Ops, func(op *Op) bool { return op.Kind == Expiry && op.Call < by && at < op.ReadAt })

@@ -23,10 +23,27 @@ type Record struct {
 	Waits []Wait
 	// Start is the timestamp that a true clock gave at the record's time zero.
 	Start uint64
+	// Leaps has, in order, each time that a true clock had gained on the record's time, which stands still while the
+	// machine is suspended.
+	Leaps []Leap
 	// History is the cluster's setting, or zero if that is longer than the record.
 	History time.Duration
 	// Keep is for how long a schedule keeps the backups' past, or zero if it expires nothing.
 	Keep time.Duration
+}
+
+// Leap says that a true clock was Ahead of the record's time by the moment At.
+type Leap struct{ At, Ahead time.Duration }
+
+// sinceStart returns how far a true clock was past Start at a time of the record.
+func (r *Record) sinceStart(t time.Duration) time.Duration {
+	var ahead time.Duration
+	for _, leap := range r.Leaps {
+		if leap.At <= t {
+			ahead = leap.Ahead
+		}
+	}
+	return t + ahead
 }
 
 // Period is a stretch of the record's time, both ends included.

@@ -22,6 +22,9 @@ type Recorder struct {
 // briefWait is less than any Calm's bound.
 const briefWait = 100 * time.Millisecond
 
+// leastLeap keeps out the noise from reading two clocks in turn.
+const leastLeap = 10 * time.Millisecond
+
 // NewRecorder returns a Recorder whose time starts now.
 func NewRecorder() *Recorder {
 	start := time.Now()
@@ -33,7 +36,16 @@ func NewRecorder() *Recorder {
 func (r *Recorder) Time() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.last = max(r.last+1, time.Since(r.start))
+	now := time.Now()
+	return r.advance(now.Sub(r.start), time.Duration(now.UnixNano()-r.start.UnixNano()))
+}
+
+// advance takes how far the monotonic clock and the wall clock have come since the start.
+func (r *Recorder) advance(monotonic, wall time.Duration) time.Duration {
+	r.last = max(r.last+1, monotonic)
+	if wall > r.record.sinceStart(r.last)+leastLeap {
+		r.record.Leaps = append(r.record.Leaps, Leap{r.last, wall - r.last})
+	}
 	return r.last
 }
 
