@@ -13,3 +13,5 @@
 **Cost.** A release of a URL that is gone takes 2.5 s if jobs are unfinished, and an abort takes 3 s longer if all nodes are old.
 
 **Left.** A release forgets a URL that cannot be read within that time, as it is meant to. The last release's client, or a cluster in which no new node answers within 3 s, reports an abort without the check, as that release documents.
+
+Both are open, and no fix was tried. `TestReleaseOfAnUnreadableURLForgetsNoAbort` is expected to fail. The old client's case has no test.

@@ -13,3 +13,5 @@
 **Cost.** A node reads the entries of a day's imports once after each start.
 
 **A lead that is left.** Ranges forget an import after a day. On stores that a patched build had aged, a committed import that only the stale survivor knew, as held, ended `cancelled`. That was not shown on the unchanged program.
+
+A test that tried to make the range forget, by later imports and collections, ran out of time and was dropped. The lead is neither shown nor ruled out.

@@ -21,3 +21,4 @@ And ranges that have begun a promotion take no more versions, so a loss in the m
 
 **Tests.** `TestRecoveredStandbyGoesOnFollowing`, `TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain`, `TestStandbyThatLostAWholeRangeGoesOnFollowing`.
 `TestStandbyThatIsLeftWithHalfOfAFirstLoadGoesOnFollowing` is expected to fail.
+So is `TestStandbyThatIsLeftWithHalfOfAPromotionGoesOnFollowing`. A lost range whose survivor missed added keys and a new chain has no test.

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // I9, here and below.
@@ -57,4 +58,20 @@ func TestNodeOfAnEarlierReleaseConfirmsNoAbort(t *testing.T) {
 	id := c.hold(state{"m": "v"})
 	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
 	require.ErrorIs(t, c.db.AbortImport(t.Context(), id), waybill.ErrOutcomeUnknown)
+}
+
+func TestReleaseOfAnUnreadableURLForgetsNoAbort(t *testing.T) {
+	if known.Issue(t, "An aborted import can commit after all disks are put back, though the cluster has a backup", "the aborted import has committed") {
+		return
+	}
+	c := seeded(t, 1)
+	c.backUp()
+	id := c.hold(state{"m/aborted": "v"})
+	saved := c.copyDisks(0)
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
+	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
+	c.putBack(saved)
+	require.NoError(t, failureOf(c.db.ReleaseBackup(c.patience(), chainURL)))
+	c.blobs.SetFault(nil)
+	require.Error(t, failureOf(c.db.CommitImport(c.patience(), id)), "the aborted import has committed")
 }

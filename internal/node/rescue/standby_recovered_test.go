@@ -135,3 +135,23 @@ func TestStandbyThatIsLeftWithHalfOfAFirstLoadGoesOnFollowing(t *testing.T) {
 	c.rescue(2, 3)
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
 }
+
+// The survivor's replica of one range had begun a promotion, which that of the cluster's own tables never heard of.
+func TestStandbyThatIsLeftWithHalfOfAPromotionGoesOnFollowing(t *testing.T) {
+	if known.Issue(t, "A recovered standby does not go on from an unfinished first load or promotion", `the standby has stopped: .*is not where job`) {
+		return
+	}
+	c := start(t, 3)
+	p := c.startPrimary()
+	require.NoError(t, c.db.Split(c.ctx, key(1)))
+	c.follow(p)
+	c.Stop(0)
+	unused := span.Key(keys.User(key(2)))
+	c.alter(unused, func(store *server.Stopped, m command.Machine) {
+		m.State = m.State.WithStandby(func(s *command.Standby) { s.Phase = command.Standby_REWINDING })
+		require.NoError(t, store.Engine.Remove(unused, replica.Locals(m)...))
+	})
+	c.rescue(2, 3)
+	must(p.Exec(c.ctx, payment(2)))
+	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
+}
