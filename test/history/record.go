@@ -23,7 +23,7 @@ type Record struct {
 	Waits []Wait
 	// Start is the timestamp that a true clock gave at the record's time zero.
 	Start uint64
-	// Leaps has, in order, each time that a true clock had gained on the record's time, which stands still while the
+	// Leaps has, in order, each time that a true clock had moved against the record's time, which stands still while the
 	// machine is suspended.
 	Leaps []Leap
 	// History is the cluster's setting, or zero if that is longer than the record.

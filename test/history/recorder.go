@@ -43,7 +43,7 @@ func (r *Recorder) Time() time.Duration {
 // advance takes how far the monotonic clock and the wall clock have come since the start.
 func (r *Recorder) advance(monotonic, wall time.Duration) time.Duration {
 	r.last = max(r.last+1, monotonic)
-	if wall > r.record.sinceStart(r.last)+leastLeap {
+	if (wall - r.record.sinceStart(r.last)).Abs() > leastLeap {
 		r.record.Leaps = append(r.record.Leaps, Leap{r.last, wall - r.last})
 	}
 	return r.last

@@ -26,7 +26,7 @@ func TestHistoryIsJudgedByATrueClockAfterTheMachineWasSuspended(t *testing.T) {
 		record.Ops = []*Op{{Kind: Txn, Call: call, Return: call + 1, ReadAt: record.Start + uint64(asOf), Reply: Reply{Outcome: Failed, Code: NotCovered}}}
 		return Check(record).Violations
 	}
-	require.Len(t, violations(19*time.Second, 0), 1)
-	require.Empty(t, violations(19*time.Second, 14*time.Second))
-	require.Len(t, violations(25*time.Second, 14*time.Second), 1)
+	require.Len(t, violations(12*time.Second, 0), 1)
+	require.Empty(t, violations(12*time.Second, 4*time.Second))
+	require.Len(t, violations(15*time.Second, 4*time.Second), 1)
 }

@@ -25,7 +25,7 @@ func (c *checker) forgotten(op *Op) uint64 {
 
 // checkHistory checks that a read is not refused for a time of the record that is past, and still to be kept.
 func (c *checker) checkHistory(op *Op) {
-	kept := op.ReadAt > max(c.forgotten(op), c.Start+uint64(ClockBound)) && op.ReadAt <= c.Start+uint64(c.sinceStart(op.Call))
+	kept := op.ReadAt > max(c.forgotten(op), c.Start+uint64(ClockBound)) && op.ReadAt <= c.Start+uint64(op.Call)
 	if op.Kind == Txn && op.Code == NotCovered && kept && c.goodClocks(op) {
 		c.violate("P3", "history", evidence(op), "a time that is still to be kept was refused: %s", op.Message)
 	}

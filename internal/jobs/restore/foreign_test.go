@@ -208,3 +208,18 @@ func TestOpenTransactionCommitsOnNoReadThatWasPutBack(t *testing.T) {
 	require.NoError(t, tx.Put([]byte("stock"), []byte("99")))
 	require.Error(t, failureOf(tx.Commit()), "the commit rests on a lost read")
 }
+
+// A transaction over HTTP makes its later reads as of the time of its first.
+func TestReadsAsOfOneTimeAgreeAcrossDisksThatArePutBack(t *testing.T) {
+	if known.Issue(t, "A run of a TypeScript or HTTP transaction can read on after all disks are put back", "the run sees half of a commit") {
+		return
+	}
+	c := seeded(t, 1)
+	saved := c.copyDisks(0)
+	c.write(state{"debit": "5", "credit": "5"})
+	at, err := c.db.Now(c.patience())
+	require.NoError(t, err)
+	require.NoError(t, failureOf(c.db.AsOf(at).Get(c.patience(), []byte("debit"))))
+	c.putBack(saved)
+	require.NotErrorIs(t, failureOf(c.db.AsOf(at).Get(c.patience(), []byte("credit"))), waybill.ErrNotFound, "the run sees half of a commit")
+}
