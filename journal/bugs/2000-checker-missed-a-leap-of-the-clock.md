@@ -9,8 +9,8 @@ So the wall clock had leapt ahead of the monotonic one, as after a suspension. T
 
 **What failed.** About 60 runs of the slice and of its last faults, on a steady clock, all passed.
 
-**Fix.** The recorder notes each leap, and the rules for kept history and expired backups follow the wall clock. No rule is excused.
+**Fix.** The recorder notes each leap, and the rules for kept history and expired backups follow the wall clock. History is judged by the reading of that long ago, so a leap still makes nothing older (T4).
 
-**Test.** `TestHistoryIsJudgedByATrueClockAfterTheMachineWasSuspended`. With the wall clock of all the suite's processes put ahead by 13.6 s in that round, the old checker reported 10 violations and the new one none, in one run each.
+**Test.** `TestHistoryIsJudgedByATrueClockAfterTheMachineWasSuspended`. With the wall clock of all the suite's processes put ahead by 13.6 s in that round, the old checker reported 10 violations and the new one none in three runs.
 
 **Cost.** None. The product did not change.

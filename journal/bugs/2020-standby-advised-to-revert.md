@@ -1,4 +1,4 @@
-# 2020. `recover apply` advises a standby to revert or restore (open)
+# 2020. `recover apply` advises a standby to revert or restore
 
 **Found by** an earlier look at a standby's recovery, of which no record says more.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Plan.Advice` and `printPlan` do not ask whether the cluster is a standby.
 
-**Fix.** None was tried.
+**Fix.** Both ask now. A standby gets no advice to revert or restore.
 
-**Test.** `TestPlanAdvisesNoRevertOfAStandby` is expected to fail.
+**Test.** `TestPlanAdvisesNoRevertOfAStandby` failed before the fix. No test covers the line for an empty range.
+
+**Cost.** None.

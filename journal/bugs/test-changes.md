@@ -580,3 +580,5 @@ Someone who wrote none of them read these.
 | `bubble.Test`, `test/planted` with `TestFailuresThatBiteAtScaleAreCaught` | A failed test awaits its goroutines. A bug's tests are built once | As strict: a catch still takes a failed test |
 | `storetest`, `startCluster`, `program` | More options | The defaults stay |
 | `stopThird`, changed later ([1979](1979-scene-lost-its-holder.md)) | It places the leases again after the stop | As strict, by a reading of the helper and its own file. Its tests no longer meet a follower or a failover by chance |
+| The fault suite's checker ([2000](2000-checker-missed-a-leap-of-the-clock.md)) | It follows leaps of the wall clock | The same without a leap. The reader's three objections (T4, leaps back, the bound of the past) were then met, with no further reading |
+| `TestPlanAdvisesNoRevertOfAStandby`; Python's and Java's drivers and tests of a position | It must pass; they take one more argument | No second reader. No check changed |

@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 
 type cluster struct {
 	Endpoints []string
+	BackupURL string `json:"backup_url"`
 	Nodes     []struct {
 		Address, HTTP string
 		PID           int

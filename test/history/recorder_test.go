@@ -17,16 +17,17 @@ func TestEndOfBadClocksLeavesARecordThatIsBeingCheckedAlone(t *testing.T) {
 }
 
 func TestHistoryIsJudgedByATrueClockAfterTheMachineWasSuspended(t *testing.T) {
-	// A read as of a second of the record is refused at its 20th, with 10 s of history.
-	violations := func(asOf, suspended time.Duration) []Violation {
+	// The wall clock leaps by 4 s. A read is refused at the record's 20th second, with 10 s of history.
+	violations := func(leap, asOf time.Duration) []Violation {
 		r := NewRecorder()
-		call := r.advance(20*time.Second, 20*time.Second+suspended)
+		r.advance(leap, leap+4*time.Second)
+		call := r.advance(20*time.Second, 24*time.Second)
 		record := r.Record()
 		record.History = 10 * time.Second
 		record.Ops = []*Op{{Kind: Txn, Call: call, Return: call + 1, ReadAt: record.Start + uint64(asOf), Reply: Reply{Outcome: Failed, Code: NotCovered}}}
 		return Check(record).Violations
 	}
-	require.Len(t, violations(12*time.Second, 0), 1)
-	require.Empty(t, violations(12*time.Second, 4*time.Second))
-	require.Len(t, violations(15*time.Second, 4*time.Second), 1)
+	require.Empty(t, violations(time.Second, 12*time.Second))
+	require.Len(t, violations(time.Second, 15*time.Second), 1)
+	require.Len(t, violations(19*time.Second, 12*time.Second), 1, "a leap makes nothing older")
 }

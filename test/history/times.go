@@ -14,7 +14,7 @@ func (c *checker) forgotten(op *Op) uint64 {
 	if c.History == 0 {
 		return 0
 	}
-	until := c.sinceStart(op.Return) - c.History
+	until := c.sinceStart(op.Return - c.History) // A leap makes nothing older (T4).
 	for _, p := range c.BadClocks {
 		if p.From <= op.Return {
 			until = max(until, c.sinceStart(min(p.To, op.Return)))

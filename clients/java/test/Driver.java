@@ -139,7 +139,8 @@ public final class Driver {
       }
       case "changes" -> {
         long wanted = Long.parseLong(a[2]);
-        Changes changes = Changes.of(Span.prefix(unhex(a[0]))).after(a[1]);
+        Changes all = Changes.of(Span.prefix(unhex(a[0])));
+        Changes changes = a[1].equals("-") ? all : all.after(a[1]);
         try (Stream<Change> feed = db.changes(wanted > 0 ? changes.follow() : changes)) {
           feed.filter(Change.Version.class::isInstance).map(Change.Version.class::cast).limit(wanted > 0 ? wanted : Long.MAX_VALUE)
               .forEach(v -> say("item", List.of(v.key(), v.value(), v.timestamp())));

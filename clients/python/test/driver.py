@@ -108,8 +108,8 @@ class Talk:
             case "cursor", (prefix,):
                 return list(await done(db.cursor(waybill.Span.prefix(unhex(prefix)))))
             case "changes", (prefix, cursor, wanted):
-                left = int(wanted)
-                async for change in each(db.changes(waybill.Span.prefix(unhex(prefix)), cursor=cursor, follow=left > 0)):
+                left, after = int(wanted), None if cursor == "-" else cursor
+                async for change in each(db.changes(waybill.Span.prefix(unhex(prefix)), cursor=after, follow=left > 0)):
                     if isinstance(change, waybill.Version):
                         self.say("item", change.key, change.value, change.timestamp)
                         if (left := left - 1) == 0:

@@ -23,6 +23,9 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	if to := p.unfinishedRevert(); to != 0 && !p.reverts {
 		say("an earlier recovery has begun to revert all keys to %s, so any later write may be undone", show(to))
 	}
+	if p.following { // A standby applies the missing links again, and refuses a revert or a restore.
+		return lines
+	}
 	empty := p.leavesEmpty()
 	if p.Whole == 0 {
 		if empty {

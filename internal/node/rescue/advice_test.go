@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // A revert is refused for keys that cannot be read as of its time.
@@ -69,9 +68,6 @@ func TestPlanAdvisesNoRestoreOfASystemRange(t *testing.T) {
 }
 
 func TestPlanAdvisesNoRevertOfAStandby(t *testing.T) {
-	if known.Issue(t, "`recover apply` advises a standby to revert or restore", "a standby refuses that") {
-		return
-	}
 	plan, err := NewPlan(surveysOf(on(1, 4, 1, "", "", 1, 3, 4).with(func(r *Replica) {
 		r.Floor, r.Standby = 50, share.Standby{Job: 1, Created: 1, Complete: 50}
 	})), []uint32{3, 4, 5})

@@ -68,3 +68,6 @@ func (p *Plan) avoidPrimarysTimes() {
 		p.lowerWhole(end.Complete)
 	}
 }
+
+// Following reports whether the cluster remains a standby.
+func (p *Plan) Following() bool { return p.following }

@@ -172,7 +172,8 @@ func (a *app) printPlan(plan *rescue.Plan) error {
 			start, end := keys.Bare(c.Span.Start), keys.Bare(c.Span.End)
 			object, from, to = append(object, apijson.Span(start, end)...), strconv.Quote(string(start)), strconv.Quote(string(end))
 		}
-		object, keeps := object.With("node", wire.NodeOf(c.Store)).With("empty", c.From == nil), "nothing: restore these keys from a backup"
+		object = object.With("node", wire.NodeOf(c.Store)).With("empty", c.From == nil)
+		keeps := either(plan.Following(), "nothing: the standby loads these keys again", "nothing: restore these keys from a backup")
 		if c.From != nil {
 			imports := []waybill.JobID{}
 			for _, id := range c.From.Imports {

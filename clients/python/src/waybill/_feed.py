@@ -19,6 +19,8 @@ from waybill._waiting import Deadline, Slot, Waiter
 # A response, a failure, or False at the end.
 _Next = kv_pb2.ChangesResponse | WaybillError | bool
 
+_MILLISECOND = 1_000_000
+
 
 class _Tally:
     """Some versions, in their order."""
@@ -34,15 +36,19 @@ class _Tally:
 class _Position:
     """A cursor, and what has been given since. After a failure that is read again, and must come the same."""
 
-    def __init__(self, request: kv_pb2.ChangesRequest) -> None:
-        self._request, self._resolving = request, 0
+    def __init__(self, request: kv_pb2.ChangesRequest, present: int) -> None:
+        """Unless it is zero, `present` is a start that the cluster has just given."""
+        self._request, self._resolving, self._present = request, 0, present
         self._given = self._read = _Tally()
 
     def resume(self) -> kv_pb2.ChangesRequest:
         request = kv_pb2.ChangesRequest()
         request.CopyFrom(self._request)
         self._read = _Tally() if self._given.count else self._given
-        if self._given.count and request.follow:
+        if self._present:
+            # A cluster that took over from another starts only at a cursor or a whole millisecond, so this fetches the cursor.
+            request.follow, request.since, request.until = False, (self._present - 1) // _MILLISECOND * _MILLISECOND, self._present
+        elif self._given.count and request.follow:
             # A period comes in key order, so a later end could add versions among those that were given.
             request.follow, request.resolving = False, self._resolving or self._given.newest
         return request
@@ -50,6 +56,11 @@ class _Position:
     def take(self, response: kv_pb2.ChangesResponse) -> list[data.Version | data.ResumePoint]:
         """Returns what is new."""
         news: list[data.Version | data.ResumePoint] = []
+        if self._present:
+            if response.resolved == self._present:
+                self._present = 0
+                self._move_past(response)
+            return news
         self._resolving = response.resolving or self._resolving
         for version in response.versions:
             self._read.add(version)
@@ -70,10 +81,13 @@ class _Position:
             self._check(self._read is self._given)
             self._resolving = 0
         if self._read is self._given and (response.cursor or response.resolved):
-            self._request.cursor, self._request.since = response.cursor, 0 if response.cursor else response.resolved
-            self._given = self._read = _Tally()
+            self._move_past(response)
             news.append(data.ResumePoint(response.cursor, response.resolved))
         return news
+
+    def _move_past(self, response: kv_pb2.ChangesResponse) -> None:
+        self._request.cursor, self._request.since = response.cursor, 0 if response.cursor else response.resolved
+        self._given = self._read = _Tally()
 
     @staticmethod
     def _check(same: bool) -> None:
@@ -135,9 +149,7 @@ async def changes(
     # The present would be another time when the request is sent again.
     if not follow and until is None:
         request.until = await calls.now(deadline)
-    if follow and since is None and cursor is None:
-        request.since = await calls.now(deadline)
-    position = _Position(request)
+    position = _Position(request, await calls.now(deadline) if follow and since is None and cursor is None else 0)
 
     def present_patience() -> float:
         return patience

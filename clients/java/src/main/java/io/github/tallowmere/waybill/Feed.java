@@ -32,10 +32,9 @@ final class Feed extends Batches<Change> {
     var request = wanted.toBuilder();
     if (!follow && wanted.getUntil() == 0) {
       request.setUntil(db.nodes.now(db.deadline()));
-    } else if (follow && wanted.getSince() == 0 && wanted.getCursor().isEmpty()) {
-      request.setSince(db.nodes.now(db.deadline()));
     }
-    position = new Position(request);
+    boolean fromPresent = follow && wanted.getSince() == 0 && wanted.getCursor().isEmpty();
+    position = new Position(request, fromPresent ? db.nodes.now(db.deadline()) : 0);
   }
 
   @Override
