@@ -8,6 +8,6 @@
 
 **Fix.** They first read, and drop, the period from the last whole millisecond to that present, and then follow from its cursor.
 
-**Test.** `TestFollowerFromThePresentOfARestoredCluster`.
+**Test.** None. One was written, but failed in its set-up and was removed. No run has shown that the fix works.
 
 **Cost.** One more request when such a follower starts.
