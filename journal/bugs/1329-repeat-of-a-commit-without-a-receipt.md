@@ -17,4 +17,12 @@ Doubting every store of protocol 5 would lower the whole time to the own IDs' fl
 But an idle range's floor is as old as a lagging one's. The tester of the fix upgraded real nodes that had used no own ID, and `recover --whole` then went back to the cluster's founding: none of 17 rows were left, where 16 had been.
 That is worse than the bug, so the fix was undone. It might serve if it only refused `--keep-partial`, and a whole recovery refused the doubtful IDs instead.
 
+A second attempt only refused `--keep-partial`. On upgraded real nodes with idle own IDs, `--whole` then kept all 17 rows, but `--keep-partial` was refused though no own ID had been used.
+Its advice, `--whole`, would still let the repeat apply: without receipts nothing names the doubtful IDs, and an own ID carries no time. It was not kept.
+
+**The first fix has the same fault.** With a survivor still of protocol 4 and idle own IDs, `--whole` left none of 17 rows on real nodes, where release `c0f6c2cb` left all. Once the nodes had run this release, or that one, it left 15 and 16.
+That is open: `TestIdleOwnIDsOfProtocol4CostAWholeRecoveryNothing` is expected to fail.
+
+A survey takes a members file without a policy for one of protocol 4. But a store is created with its table: none of 18 stores that were killed as soon as their new cluster was healthy passed for that.
+
 **Test.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`.

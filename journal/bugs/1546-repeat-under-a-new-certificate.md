@@ -21,6 +21,7 @@ So until then, a limited writer's certificate must be renewed in place.
 
 **Still open.** That leaves certificates without the unit: from the old command or another tool, or for a name that loses its prefixes in a new directory. An old node cannot tell the first two from those that it must serve.
 Marking every certificate in a new directory would shut out each new administrator and writer, for as long as any old node runs. `TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds` is expected to fail.
+That was tried, and passes the test. But a real node of `c0f6c2cb` then refused a new writer's `put`, and a new administrator's `status`, on which a rolling restart waits. It was not kept.
 
 **Tests.** `TestFirstPrefixesUseNoOwnIDUntilTheUpgradeEnds`, `TestWhichCertificatesTheLastReleaseRefuses`, `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
 
