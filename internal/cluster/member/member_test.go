@@ -82,7 +82,7 @@ func (w *world) start(store wire.StoreID, address string, disk vfs.FS, seeds ...
 	var wg sync.WaitGroup
 	w.nodes.Store(address, n)
 	wg.Go(func() { _ = server.Serve(n.listener) })
-	wg.Go(func() { n.Run(ctx) })
+	wg.Go(func() { n.Gossip.Run(ctx) })
 	n.stop = func() {
 		cancel()
 		server.Stop()

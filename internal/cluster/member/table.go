@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -48,6 +49,7 @@ type Table struct {
 	// putBacks counts the times that a record's WentBack has risen.
 	putBacks atomic.Uint64
 	running  running
+	run      atomic.Pointer[run.Run]
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
