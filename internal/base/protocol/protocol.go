@@ -22,8 +22,10 @@ const (
 	V4 = 4
 	// V5, of release c0f6c2cb, adds seals, authors, bulk changes, cursors, standbys and backup format 4.
 	V5 = 5
-	// V6 adds each Feature of this package.
+	// V6, of release 7f87533c, adds eras, forfeits, known starts and signed markers of expiry.
 	V6 = 6
+	// V7 adds each Feature of this package.
+	V7 = 7
 )
 
 // The versions that this program speaks. Nodes work beside those of the last release only. Clients are built into
@@ -31,7 +33,7 @@ const (
 const (
 	OldestClient = V3
 	Oldest       = V5
-	Newest       = V6
+	Newest       = V7
 )
 
 // LastRelease is the only one from which a cluster is upgraded a node at a time.
