@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/tallowmere/waybill/test/overlay"
@@ -39,6 +41,34 @@ func (b bug) sources(root string) (overlay.Files, error) {
 	return files, nil
 }
 
+var testFunction = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w*)\(`)
+
+// applies checks, without compiling, that the bug's text is still in the source and that its test is still there.
+func (b bug) applies(root string) error {
+	if _, err := b.sources(root); err != nil {
+		return err
+	}
+	top, _, _ := strings.Cut(b.test, "/")
+	wanted, err := regexp.Compile(top)
+	if err != nil {
+		return err
+	}
+	pkg, _, _ := strings.Cut(b.pkg, " ")
+	files, _ := filepath.Glob(filepath.Join(root, pkg, "*_test.go")) // A bad pattern finds no test.
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		for _, match := range testFunction.FindAllSubmatch(source, -1) {
+			if wanted.Match(match[1]) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%s has no test that matches %s", pkg, top)
+}
+
 // writeOverlay puts the edited files in dir, and returns the file that tells go about them.
 func (b bug) writeOverlay(root, dir string) (string, error) {
 	files, err := b.sources(root)
@@ -52,6 +82,9 @@ func (b bug) writeOverlay(root, dir string) (string, error) {
 func (b bug) try(runs int) (output string, err error) {
 	root, err := moduleRoot()
 	if err != nil {
+		return "", err
+	}
+	if err := b.applies(root); err != nil {
 		return "", err
 	}
 	dir, err := os.MkdirTemp("", "waybill-planted")

@@ -12,8 +12,24 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 	root, err := moduleRoot()
 	require.NoError(t, err)
 	for _, b := range allBugs() {
-		_, err := b.sources(root)
-		require.NoError(t, err, b.String())
+		if err := b.applies(root); err != nil {
+			t.Errorf("%s: %v", b, err)
+		}
+	}
+}
+
+func TestBugThatNoLongerAppliesSaysWhy(t *testing.T) {
+	root, err := moduleRoot()
+	require.NoError(t, err)
+	for want, spoil := range map[string]func(*bug){
+		"0 times, not once": func(b *bug) { b.edits = []edit{{"go.mod", "no such text", ""}} },
+		"no such file":      func(b *bug) { b.edits = []edit{{"gone.go", "package", ""}} },
+		"no test":           func(b *bug) { b.test = "TestThatIsGone/case" },
+		"has no test":       func(b *bug) { b.pkg = "./gone" },
+	} {
+		b := successorWritesBeneathRead
+		spoil(&b)
+		require.ErrorContains(t, b.applies(root), want)
 	}
 }
 
