@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -87,7 +88,9 @@ type NodeConfig struct {
 	Self    wire.StoreID
 	Clock   *hlc.Clock
 	Members Members
-	RPC     rpc.Options
+	// Run returns the cluster's run, or none while the node cannot be sure of it.
+	Run func() run.Run
+	RPC rpc.Options
 	// DirectPeers is how many other nodes there may be before requests go by a grid. Zero means the default.
 	DirectPeers int
 	// OtherAddresses, if set, returns addresses that are the cluster's, though no member may have them.

@@ -170,7 +170,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		}
 	}
 	router := route.NewNode(route.NodeConfig{
-		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, RPC: inc.cfg.rpcOptions(),
+		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
 		OtherAddresses: inc.otherAddresses, CheckUnnamed: inc.checkUnnamed, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
