@@ -13,9 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -126,40 +124,6 @@ func TestOldClientThatGainsPrefixesFindsItsOutcome(t *testing.T) {
 	_, err = c.KV(0).Exec(t.Context(), (*api.TxnRequest)(countUnder("with no author")))
 	require.NoError(t, err)
 	require.Equal(t, api.Code_TOO_OLD, status("with no author").Error.GetCode())
-}
-
-func beforeItsUpgrade(cfg *server.Config) {
-	cfg.Protocol = protocol.Versions{Oldest: protocol.V5, Newest: protocol.V5}
-}
-
-func TestFirstPrefixesUseNoOwnIDUntilTheUpgradeEnds(t *testing.T) {
-	c, ctx := startCluster(t, 1, beforeItsUpgrade), t.Context()
-	limited := c.issue(team)
-	_, err := limited.db().Exec(ctx, countUnder("order"))
-	require.ErrorIs(t, err, waybill.ErrRefused)
-	_, err = limited.db().TxnStatus(ctx, "order")
-	require.ErrorIs(t, err, waybill.ErrRefused)
-	for path, body := range map[string]string{
-		"/v1/txn":        `{"id":"order","then":[{"add":{"key":"own/order","delta":1}}]}`,
-		"/v1/txn/status": `{"id":"order"}`,
-	} {
-		_, answer := limited.post(path, body)
-		require.Contains(t, answer, "finish the upgrade first")
-	}
-	result, err := limited.db().Exec(ctx, waybill.NewTxn().Add([]byte("own/order"), 1))
-	require.NoError(t, err)
-	require.Equal(t, "1", string(result.Counters[0].Value))
-}
-
-// The certificate goes to a new directory, so nothing shows that its name has had prefixes.
-func TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds(t *testing.T) {
-	if known.Issue(t, "An old node applies a repeat again if a name's prefixes have changed unseen", "an old node would have applied it") {
-		return
-	}
-	c := startCluster(t, 1, beforeItsUpgrade)
-	c.issue(team)
-	_, err := c.issue(wholeTeam).db().Exec(t.Context(), countUnder("order"))
-	require.Error(t, err, "an old node would have applied it")
 }
 
 // A node of protocol 5 stores no reference, and a restore as of an earlier time brings none.

@@ -82,7 +82,7 @@ var leaseBugs = []bug{
 	{
 		"R6", "search: a store goes on without its voucher",
 		[]edit{{"internal/ranges/liveness/stopped.go", "return t.Voucher() != 0 &&", "return false &&"}},
-		atDepthTwo + " -search-untold", oldDiskSearch + "well/^cut/^stop/gradual",
+		atDepthTwo, oldDiskSearch + "well/^cut/^stop/gradual",
 	},
 	{
 		"R6", "a replica that nobody vouches for acknowledges entries",

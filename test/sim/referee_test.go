@@ -155,7 +155,7 @@ func TestThreeClocksAheadOfSevenLeaveNothingBehindThoughNoneHasATableOfMembers(t
 
 // A founder of the last release keeps the cluster at its version.
 func TestThreeClocksAheadOfSevenLeaveNothingBehindDuringAnUpgrade(t *testing.T) {
-	old := func(s stage) { s.node(1).speaks = protocol.Versions{Oldest: protocol.V4, Newest: protocol.V5} }
+	old := func(s stage) { s.node(1).speaks = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Oldest} }
 	onPreparedStage(t, 3, old, func(s stage) {
 		s.addBareNodes(4)
 		s.jump(2*time.Hour, 20*time.Second, 1, 2, 3)

@@ -32,12 +32,12 @@ const (
 // their users' programs, and so are served for longer.
 const (
 	OldestClient = V3
-	Oldest       = V5
+	Oldest       = V6
 	Newest       = V7
 )
 
 // LastRelease is the only one from which a cluster is upgraded a node at a time.
-const LastRelease = "c0f6c2cb"
+const LastRelease = "7f87533c"
 
 // Versions is a range of versions, with both its ends.
 type Versions struct {

@@ -43,7 +43,7 @@ func TestEachNewFieldOfARequestSaysWhichVersionItNeeds(t *testing.T) {
 	text, err := os.ReadFile("testdata/released_fields.txt")
 	require.NoError(t, err)
 	released, all := strings.Fields(string(text)), orderFields()
-	require.GreaterOrEqual(t, len(all), len(released))
+	require.Contains(t, all, protoreflect.FullName("waybill.v1.ImportSpec.Input.streamed"))
 	for name := range all {
 		_, listed := requestFields[name]
 		assert.True(t, listed || slices.Contains(released, string(name)), "requestFields lacks %s", name)

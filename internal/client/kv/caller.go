@@ -29,11 +29,6 @@ func (db *DB) sign(ctx context.Context, txn *wire.Txn, ownID string) {
 // It returns the anchor that it has moved the ID from, if any.
 func (db *DB) claim(ctx context.Context, id *wire.TxnID) (shared []byte, err error) {
 	caller := db.caller(ctx)
-	if node := db.router.Node(); node != nil && id.Born == 0 {
-		if err := caller.CheckOwnIDs(node.Has); err != nil {
-			return nil, err
-		}
-	}
 	if id.Born == 0 && len(db.router.IDSpace())+len(caller.IDSpace()) > 0 {
 		shared = bytes.Clone(id.Anchor)
 		keys.InIDSpace(id.Anchor, db.router.IDSpace())

@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -24,11 +23,6 @@ func (r *run) includeOwnIDs(ctx context.Context, draft *chainpb.Manifest) error 
 			draft.Introduced = chainpb.Spans(chain.Union(introduced, ids))
 		}
 		return nil
-	}
-	if !hasAllKeys(draft) {
-		if has, err := r.Has(ctx, protocol.IDsInEveryBackup); !has {
-			return err
-		}
 	}
 	// A chain that takes over from one that cannot go on must start where that ends, and the next link brings them.
 	takesOver := r.saved.Reason != "" && r.published != nil && !chain.Overlaps(chainpb.Set(r.published.Scope), keys.Txns)

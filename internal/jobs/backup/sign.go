@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -55,9 +54,8 @@ func (r *run) beginSigned(ctx context.Context, draft *chainpb.Manifest, catalog 
 		return err
 	}
 	signer.Begin(draft, catalog)
-	signsMarkers, err := r.Has(ctx, protocol.SignedMarkers)
-	if !signsMarkers || draft.MarkersSignedFrom != 0 {
-		return err
+	if draft.MarkersSignedFrom != 0 {
+		return nil
 	}
 	// Earlier chains that have yet to expire will get signed markers too.
 	expired, err := archive.LastExpired(ctx, r.store)

@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -113,9 +112,6 @@ func (r *run) noteReverted(ctx context.Context, draft *chainpb.Manifest) error {
 
 // tellOfLoss has the ranges doubt all earlier times (S11). Those outside the backup lay on the same disks, and have no other witness.
 func (r *run) tellOfLoss(ctx context.Context, found hlc.Timestamp) error {
-	if has, err := r.Has(ctx, protocol.Eras); !has {
-		return err
-	}
 	err := r.DB.Router().Each(ctx, keys.Users, observeAtOnce, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, Witness: &wire.Witness{End: found, LossFound: true}}
 	}, func(span.Span, *wire.Response) error { return nil })

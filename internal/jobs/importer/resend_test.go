@@ -12,9 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/base/protocol"
-	"github.com/tallowmere/waybill/internal/jobs/importer/source"
-	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 type watchedConn struct {
@@ -60,14 +57,4 @@ func TestFileThatIsReadAgainMustBeTheSame(t *testing.T) {
 			require.Equal(t, map[string]string{"k": value}, e.state())
 		}
 	}
-}
-
-// U3.
-func TestLargeRevertWaitsForTheUpgrade(t *testing.T) {
-	e := start(t, 1, func(cfg *server.Config) { cfg.Protocol = protocol.Versions{Oldest: protocol.V5, Newest: protocol.V5} })
-	then := e.put("k", "old")
-	e.put("k", "new")
-	_, err := e.db.Revert(source.Force(e.ctx), waybill.Span{}, then)
-	require.ErrorIs(t, err, waybill.ErrRefused)
-	require.Equal(t, map[string]string{"k": "new"}, e.state())
 }

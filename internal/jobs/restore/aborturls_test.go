@@ -3,7 +3,6 @@ package restore_test
 import (
 	"context"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +10,6 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/base/protocol"
-	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -43,21 +40,6 @@ func TestAbortDuringAURLsFirstBackupOutlastsTheDisks(t *testing.T) {
 	c.putBack(saved)
 	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
 	require.Empty(t, c.scan("m/"))
-}
-
-func TestNodeOfAnEarlierReleaseConfirmsNoAbort(t *testing.T) {
-	t.Parallel()
-	storage, once := blobtest.NewMemory(), sync.Once{}
-	c := start(t, 3, blobtest.NewFaulty(storage.Open), func(cfg *server.Config) {
-		// This node meets no fault, and so answers as one that makes no check.
-		once.Do(func() {
-			cfg.Protocol, cfg.Blobs = protocol.Versions{Oldest: protocol.V4, Newest: protocol.V5}, storage.Open
-		})
-	})
-	c.backUp()
-	id := c.hold(state{"m": "v"})
-	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
-	require.ErrorIs(t, c.db.AbortImport(t.Context(), id), waybill.ErrOutcomeUnknown)
 }
 
 func TestReleaseOfAnUnreadableURLForgetsNoAbort(t *testing.T) {

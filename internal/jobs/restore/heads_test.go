@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,11 +9,8 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/chainpb"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/base/clusterid"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -104,26 +100,4 @@ func TestKeptHeadTellsAnExpiryFromADeletion(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(2), chain.Encode(&chainpb.Expired{})))
 	_, err = archive.Verify(t.Context(), store, head)
 	require.ErrorContains(t, err, chain.ExpiredName(2)+" is not signed")
-}
-
-func TestKeptHeadTellsTheDeletionOfAChainFromBeforeTheUpgrade(t *testing.T) {
-	var old atomic.Bool
-	c := seeded(t, 1, lastRelease(&old))
-	c.backUp()
-	c.expire(c.backUpInFull().End, true)
-	old.Store(false)
-	c.coldCopy()
-	c.eventually("the upgrade's end", func() bool {
-		id, err := clusterid.Parse(c.db.Cluster())
-		return err == nil && protocol.SignedMarkers.In(c.gossip(&wire.Gossip{Cluster: id}).Policy.GetClusterVersion())
-	})
-	store, unsigned := c.store(chainURL), chain.Encode(&chainpb.Expired{})
-	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(1), unsigned))
-	head, err := chain.ParseHead(c.backUpInFull().Head)
-	require.NoError(t, err)
-	require.NoError(t, failureOf(archive.Verify(t.Context(), store, head)))
-
-	c.remove(chain.ID{Chain: 2}.ManifestName(), chain.ID{Chain: 2}.HeadName())
-	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(2), unsigned))
-	require.ErrorContains(t, failureOf(archive.Verify(t.Context(), store, head)), chain.ExpiredName(2)+" is not signed")
 }

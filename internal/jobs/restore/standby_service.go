@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -32,9 +31,6 @@ func (s *Service) StartStandby(ctx context.Context, req *api.StartStandbyRequest
 	location, err := blob.ParseURL(req.Url)
 	if err != nil {
 		return nil, err
-	}
-	if has, err := s.cfg.Has(ctx, protocol.Eras); !has {
-		return nil, cmp.Or(err, error(api.Errorf(api.Code_REFUSED, "not all nodes of this cluster are upgraded: finish that before it becomes a standby")))
 	}
 	spec, err := req.MarshalVT()
 	if err != nil {

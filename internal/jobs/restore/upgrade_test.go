@@ -16,7 +16,7 @@ func lastRelease(old *atomic.Bool) func(*server.Config) {
 	old.Store(true)
 	return func(cfg *server.Config) {
 		if old.Load() {
-			cfg.Protocol = protocol.Versions{Oldest: protocol.V4, Newest: protocol.V5}
+			cfg.Protocol = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Oldest}
 		}
 	}
 }

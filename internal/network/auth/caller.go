@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc/credentials"
@@ -25,8 +24,6 @@ type Caller struct {
 	// Remit is nil unless the role holds only for some keys.
 	Remit  *Remit
 	Serial string
-	// moved says that the name may have outcomes in the other space of IDs.
-	moved bool
 }
 
 // CallerOn returns a server's caller. Without TLS nobody is told apart, and all may do anything.
@@ -44,7 +41,6 @@ func holderOf(cert *x509.Certificate) Caller {
 	role, limited := roleAndRemitIn(cert)
 	name := cmp.Or(cert.Subject.CommonName, role.String())
 	c := Caller{Name: strings.ToValidUTF8(name[:min(len(name), rows.MaxAuthorBytes)], ""), Role: role, Serial: serialOf(cert)}
-	c.moved = slices.Contains(cert.Subject.OrganizationalUnit, movedUnit)
 	if limited {
 		c.Remit = remitIn(cert, name)
 	}

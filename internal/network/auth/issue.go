@@ -72,9 +72,6 @@ func Issue(dir, out string, s Subject) (string, error) {
 	if len(template.URIs) > 0 {
 		template.Subject.OrganizationalUnit = []string{limitedUnit + s.Role.String()}
 	}
-	if s.mayMoveIDs(out) {
-		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, movedUnit)
-	}
 	switch s.Role {
 	case Node:
 		name, template.ExtKeyUsage = NodeName, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

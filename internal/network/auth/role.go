@@ -38,9 +38,12 @@ func roleIn(cert *x509.Certificate) Role {
 	return role
 }
 
+// spareUnit is a second organisational unit that release 7f87533c gave some certificates. It means nothing any more.
+const spareUnit = "protocol-6"
+
 // roleAndRemitIn finds no role in a certificate that is only half limited, since releases would differ on it.
 func roleAndRemitIn(cert *x509.Certificate) (_ Role, limited bool) {
-	units := slices.DeleteFunc(slices.Clone(cert.Subject.OrganizationalUnit), func(unit string) bool { return unit == movedUnit })
+	units := slices.DeleteFunc(slices.Clone(cert.Subject.OrganizationalUnit), func(unit string) bool { return unit == spareUnit })
 	if len(units) != 1 {
 		return Nobody, false
 	}

@@ -47,9 +47,6 @@ func (o Options) introduce(ctx context.Context) context.Context {
 }
 
 func (o Options) introduceCall(ctx context.Context, method string, req, resp any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	if err := checkNeed(ctx, conn, method, req); err != nil {
-		return err
-	}
 	var header metadata.MD
 	err := invoke(o.introduce(ctx), method, req, resp, conn, append(slices.Clip(options), grpc.Header(&header))...)
 	if err == nil && versioned(method) {
@@ -59,11 +56,7 @@ func (o Options) introduceCall(ctx context.Context, method string, req, resp any
 }
 
 func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	stream, err := open(o.introduce(ctx), desc, conn, method, options...)
-	if err != nil || !protocol.IsOrder(method) {
-		return stream, err
-	}
-	return &checkedStream{ClientStream: stream, check: func(request any) error { return checkNeed(ctx, conn, method, request) }}, nil
+	return open(o.introduce(ctx), desc, conn, method, options...)
 }
 
 // versionsOf returns those in which the server answers a method.

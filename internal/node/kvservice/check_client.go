@@ -24,9 +24,6 @@ func (st *stream) check(req *wire.Request) error {
 	if err == nil {
 		err = st.checkRemit(req)
 	}
-	if err == nil && keys.IsTxn(req.Key) && (req.Commit != nil || req.Settle != nil) {
-		err = st.caller.CheckOwnIDs(st.server.node.Has)
-	}
 	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req), st.checkInformed())
 }
 

@@ -40,7 +40,7 @@ func TestNewNodeDoesNotGetTheNumberOfALostOne(t *testing.T) {
 }
 
 func TestNumbersThatARecoveryPassedOverHoldUpNoUpgrade(t *testing.T) {
-	versions := protocol.Versions{Oldest: protocol.V5, Newest: protocol.Newest}
+	versions := protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Newest}
 	c := start(t, 3, func(cfg *server.Config) { cfg.Protocol = versions })
 	c.awaitHealth()
 	c.rescue(2, 3)

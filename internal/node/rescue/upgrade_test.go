@@ -21,7 +21,7 @@ import (
 func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, 3, func(cfg *server.Config) {
-		cfg.Protocol = protocol.Versions{Oldest: protocol.V4, Newest: protocol.V5}
+		cfg.Protocol = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Oldest}
 	})
 	for i := range 3 {
 		c.Stop(i)

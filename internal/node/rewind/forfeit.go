@@ -2,13 +2,11 @@ package rewind
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -25,9 +23,6 @@ func (r *reverter) forfeit(ctx context.Context) (err error) {
 	}
 	if period.After == 0 {
 		return nil
-	}
-	if !r.Members.Has(protocol.Forfeits) {
-		return errors.New("some nodes run an earlier release: start all of them with this program")
 	}
 	router := r.DB.Router()
 	if period.Until, err = router.Now(ctx); err != nil {

@@ -29,7 +29,7 @@ func (e *Env) lookForRows() {
 }
 
 func (h *core) noteEmptyRead(req *wire.Request, ts hlc.Timestamp) verdict {
-	if !h.env.mayReadEmpty(req) || h.state.Standby.GetComplete() != 0 || h.state.WasReadEmpty(ts) || !h.recordsEras() {
+	if !h.env.mayReadEmpty(req) || h.state.Standby.GetComplete() != 0 || h.state.WasReadEmpty(ts) {
 		return verdict{}
 	}
 	state := h.state.CloneVT()

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
@@ -36,8 +35,6 @@ var (
 		"name the cluster that gave the time, with --cluster, the header or metadata waybill-cluster, WithCluster, or an import's ReadIn")
 	errUnnamedStart = api.Errorf(api.Code_NOT_COVERED, besideAnother, "start from a cursor or, if this cluster gave the time, round it down to a millisecond")
 )
-
-func (h *core) recordsEras() bool { return h.env.Has == nil || h.env.Has(protocol.Eras) }
 
 // checkTimes fails if a request names a time that may be from another history than the range's (F2, I12, X1).
 func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {

@@ -107,8 +107,7 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 		imp.Cover(s)
 		if imp.Opened == 0 {
 			imp.OnExisting, imp.AsOf, imp.UnchangedSince = step.OnExisting, step.Timestamp, step.UnchangedSince
-			imp.KeepsOutcomes = step.KeepsOutcomes && h.recordsEras()
-			imp.SharedFrom = onlyIf(h.recordsEras(), step.SharedFrom)
+			imp.KeepsOutcomes, imp.SharedFrom = step.KeepsOutcomes, step.SharedFrom
 			imp.Enter(command.Import_OPEN, ts)
 		}
 	})})

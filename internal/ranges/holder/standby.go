@@ -101,10 +101,7 @@ func (h *importer) enlist(step *wire.ImportStep, phase command.Standby_Phase, no
 		return verdict{}, false
 	}
 	state := h.state.CloneVT()
-	state.Standby = &command.Standby{Job: step.Import, Created: step.Created, Phase: phase}
-	if h.recordsEras() {
-		state.Standby.EmptyUntil = h.highWater.Present(now)
-	}
+	state.Standby = &command.Standby{Job: step.Import, Created: step.Created, Phase: phase, EmptyUntil: h.highWater.Present(now)}
 	return h.change(&command.Command{State: state}), true
 }
 
@@ -239,7 +236,7 @@ func (h *importer) show(c *Call, _ hlc.Timestamp) verdict {
 		return h.refuseStep(step)
 	case s.Shown < step.Timestamp:
 		return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.Shown = step.Timestamp })})
-	case s.MirroredFrom < step.MirroredFrom && h.recordsEras():
+	case s.MirroredFrom < step.MirroredFrom:
 		told := step.CloneVT()
 		return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) { s.MirroredFrom, s.Widened = told.MirroredFrom, told.Widened })})
 	}
@@ -293,10 +290,8 @@ func (h *importer) release(c *Call, now hlc.Timestamp) verdict {
 		return waitFor(waitForClock(now, step.OwnFrom))
 	}
 	state := h.state.WithStandby(func(s *command.Standby) { s.Phase, s.OwnFrom = command.Standby_RELEASED, step.OwnFrom })
-	if h.recordsEras() {
-		told := step.CloneVT()
-		state.Standby.Mirrored, state.Standby.MirroredFrom, state.Standby.Widened = told.Mirrored, told.MirroredFrom, told.Widened
-	}
+	told := step.CloneVT()
+	state.Standby.Mirrored, state.Standby.MirroredFrom, state.Standby.Widened = told.Mirrored, told.MirroredFrom, told.Widened
 	return h.change(&command.Command{Timestamp: step.OwnFrom, State: state})
 }
 

@@ -29,14 +29,11 @@ func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 		response.Reached = h.env.Reached(h.state.Range)
 	}
 	cmd := &command.Command{Timestamp: link.End}
-	switch {
-	case !link.LossFound:
-		cmd.State = h.state.WithWitnessed(link, r.span)
-	case h.recordsEras():
+	if link.LossFound {
 		cmd.State = h.state.CloneVT()
 		cmd.State.LossFound = max(cmd.State.LossFound, link.End)
-	default:
-		return refuse(api.Errorf(api.Code_UNAVAILABLE, "this node has yet to hear that the upgrade is finished"))
+	} else {
+		cmd.State = h.state.WithWitnessed(link, r.span)
 	}
 	h.log.exclusive = &proposal{command: cmd, call: c, response: response}
 	return h.propose(h.log.exclusive)

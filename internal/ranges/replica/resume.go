@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 )
 
 // stopped returns what the stop that named the store's voucher said of this replica, or nil (R6).
@@ -15,10 +14,6 @@ func (r *Replica) stopped() *wire.StoppedReplica {
 func (r *Replica) awaitsVoucher() bool {
 	return !r.Vouched() && r.env.Liveness.AwaitsVoucher(r.stopped())
 }
-
-// holdersStandIn reports whether a holder's word will do without the voucher's. Its majority has stored this start, and
-// tells each later voter, so a copy of the stopped disk would find no partner in the range.
-func (r *Replica) holdersStandIn() bool { return r.env.Has == nil || r.env.Has(protocol.KnownStarts) }
 
 // AtStop returns what a stop says of a closed replica, or nil if no voucher may speak for it.
 func (r *Replica) AtStop() *wire.StoppedReplica {

@@ -123,7 +123,8 @@ func (r *Replica) yetToHear(store wire.StoreID, announced time.Duration) bool {
 func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 	switch {
 	case claim.Epoch == 0 || claim.Epoch != r.peer(leader.Store).Supported() || r.sure():
-	case r.awaitsVoucher() && (claim.Doubtful || !r.holdersStandIn()):
+	case r.awaitsVoucher() && claim.Doubtful:
+		// Only a sure holder's word does without the voucher's. Its majority has stored this start, and tells each later voter.
 	case claim.Doubtful:
 		followedInDoubt.Hit()
 		r.trust.term = max(r.trust.term, claim.Term)

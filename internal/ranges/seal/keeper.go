@@ -51,7 +51,7 @@ func (t *tickets) endorse(ticket uint64, party *wire.StoreRun) {
 }
 
 // speaksFor reports whether a request comes from a given incarnation of its sender, or from a descendant. If not, that one
-// may be a copy which runs beside the sender, and counts on the seal (R15). Protocol 5 sends no ancestry.
+// may be a copy which runs beside the sender, and counts on the seal (R15).
 func speaksFor(req *wire.SealRequest, known uint64) bool {
-	return known == 0 || len(req.Ancestry) == 0 || liveness.Ancestry(req.Ancestry).Has(known)
+	return known == 0 || liveness.Ancestry(req.Ancestry).Has(known)
 }

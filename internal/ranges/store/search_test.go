@@ -14,8 +14,6 @@ import (
 
 var searchDepth = flag.Int("search-depth", 1, "how many moves a history with an old disk has at most, where an interruption counts as one")
 
-var searchUntold = flag.Bool("search-untold", false, "the stores ignore the news of starts, as those of protocol 5 do")
-
 // R4, R6, R14 to R16. A history is an opening, some moves, and an ending that puts one disk back. One move may be interrupted:
 // what follows then begins at each of its messages and syncs in turn. journal/decisions/search.md says what that covers.
 func TestNoShortHistoryWithOneOldDiskLosesAWrite(t *testing.T) {
@@ -82,9 +80,6 @@ func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
 				c.T.Log("interrupted at moment", moment)
 			}
 		})
-		if *searchUntold {
-			tellOfNoStarts(c)
-		}
 		h.opening.make(c)
 		s := newStage(c, h.whereabouts.stores())
 		defer s.moving.Wait()

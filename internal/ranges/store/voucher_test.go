@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
@@ -45,24 +44,7 @@ func TestCleanRestartBesideADeadStoreOutlastsTheRestartsOfOthers(t *testing.T) {
 
 // R6: neither the voucher nor store 3 hears the first run after the stop, so both would pass a copy of the stopped disk.
 func TestOnlyAllOfARangesPeersStandInForTheVoucher(t *testing.T) {
-	t.Run("upgraded", func(t *testing.T) { runUnseenByTheVoucher(t, func(*Cluster) {}) })
-	t.Run("protocol 5", func(t *testing.T) { runUnseenByTheVoucher(t, tellOfNoStarts) })
-}
-
-// tellOfNoStarts has the stores ignore the news of starts, as those of protocol 5 do. The rules for vouchers then stand alone.
-func tellOfNoStarts(c *Cluster) {
-	c.Has = func(protocol.Feature) bool { return false }
-	c.SetHeartbeatFilter(func(_, _ wire.StoreID, h *wire.Heartbeat) bool {
-		if h.Request != nil {
-			h.Request.Starts = nil
-		}
-		return true
-	})
-}
-
-func runUnseenByTheVoucher(t *testing.T, prepare func(*Cluster)) {
 	withVoucher4(t, func(c *Cluster) {
-		prepare(c)
 		c.Transfer("k", 2)
 		c.Sever(1, 3, true)
 		c.Stop(1)

@@ -1,4 +1,0 @@
-package protocol
-
-// KnownStarts has stores keep, and pass on, the news of each other's starts (R6).
-const KnownStarts Feature = V6
