@@ -205,7 +205,9 @@ type CursorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// Zero is the present.
-	AsOf          uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The one that came with as_of.
+	Stamp         string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *CursorRequest) GetAsOf() uint64 {
 		return x.AsOf
 	}
 	return 0
+}
+
+func (x *CursorRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
 }
 
 // Step is the next thing that a transaction does: first its writes, and then at most one of keys, scan, name and commit.
@@ -392,7 +401,9 @@ type Answers struct {
 	LastPiece bool   `protobuf:"varint,7,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
 	// Only in the first message: how many stores recoveries have given up. A node that says less than another has missed a recovery.
 	// It serves a history that was given up, so use its stream no more.
-	GivenUp       uint32 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp uint32 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Only in the first message: the node gives and checks stamps. One before protocol 7 would ignore them.
+	Stamps        bool `protobuf:"varint,9,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +494,13 @@ func (x *Answers) GetGivenUp() uint32 {
 	return 0
 }
 
+func (x *Answers) GetStamps() bool {
+	if x != nil {
+		return x.Stamps
+	}
+	return false
+}
+
 // Beat is what a caller judges a node by. How long a call takes says nothing, since it may be waiting its turn.
 type Beat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +589,7 @@ type Answer struct {
 	Error     *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Rows      []*KeyValue            `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	Timestamp uint64                 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The keys that a scan has yet to pass. Scan them next, at any node, as of the timestamp.
+	// The keys that a scan has yet to pass. Scan them next, at any node, as of the timestamp and with the stamp.
 	Rest   *KeySpan           `protobuf:"bytes,5,opt,name=rest,proto3" json:"rest,omitempty"`
 	Count  uint64             `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	Txn    *TxnResponse       `protobuf:"bytes,7,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -580,8 +598,10 @@ type Answer struct {
 	// The ID under which this run of the transaction will commit.
 	TxnId string `protobuf:"bytes,10,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
 	// The run has had a conflict, and all its steps are forgotten. The transaction stays open for the next run.
-	Again         bool  `protobuf:"varint,11,opt,name=again,proto3" json:"again,omitempty"`
-	Hint          *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
+	Again bool  `protobuf:"varint,11,opt,name=again,proto3" json:"again,omitempty"`
+	Hint  *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
+	// Goes with the timestamp of a scan, a now or a cursor. A step needs none, since its transaction stays with this node.
+	Stamp         string `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +720,13 @@ func (x *Answer) GetHint() *Hint {
 	return nil
 }
 
+func (x *Answer) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 // Hint says which node serves some keys without a second hop. A wrong one costs only time.
 type Hint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -774,10 +801,11 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x03now\x18\t \x01(\v2\x16.waybill.v1.NowRequestR\x03now\x121\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\v2\x19.waybill.v1.CursorRequestR\x06cursor\x12$\n" +
-	"\x04step\x18\v \x01(\v2\x10.waybill.v1.StepR\x04step\"M\n" +
+	"\x04step\x18\v \x01(\v2\x10.waybill.v1.StepR\x04step\"c\n" +
 	"\rCursorRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"\xa1\x02\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"\xa1\x02\n" +
 	"\x04Step\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1b\n" +
 	"\tread_only\x18\x02 \x01(\bR\breadOnly\x124\n" +
@@ -788,7 +816,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12\x12\n" +
 	"\x04name\x18\a \x01(\fR\x04name\x12\x16\n" +
 	"\x06commit\x18\b \x01(\bR\x06commit\x12\x18\n" +
-	"\aabandon\x18\t \x01(\bR\aabandon\"\xf6\x01\n" +
+	"\aabandon\x18\t \x01(\bR\aabandon\"\x8e\x02\n" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -798,13 +826,14 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x05piece\x18\x06 \x01(\fR\x05piece\x12\x1d\n" +
 	"\n" +
 	"last_piece\x18\a \x01(\bR\tlastPiece\x12\x19\n" +
-	"\bgiven_up\x18\b \x01(\rR\agivenUp\"\x98\x01\n" +
+	"\bgiven_up\x18\b \x01(\rR\agivenUp\x12\x16\n" +
+	"\x06stamps\x18\t \x01(\bR\x06stamps\"\x98\x01\n" +
 	"\x04Beat\x12\x1b\n" +
 	"\tlast_call\x18\x01 \x01(\x04R\blastCall\x12\x1c\n" +
 	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\"\n" +
-	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\x95\x03\n" +
+	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\xab\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12(\n" +
@@ -818,7 +847,8 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x06txn_id\x18\n" +
 	" \x01(\tR\x05txnId\x12\x14\n" +
 	"\x05again\x18\v \x01(\bR\x05again\x12$\n" +
-	"\x04hint\x18\f \x01(\v2\x10.waybill.v1.HintR\x04hint\"C\n" +
+	"\x04hint\x18\f \x01(\v2\x10.waybill.v1.HintR\x04hint\x12\x14\n" +
+	"\x05stamp\x18\r \x01(\tR\x05stamp\"C\n" +
 	"\x04Hint\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node2=\n" +

@@ -257,7 +257,9 @@ type GetRequest struct {
 	// Zero reads the present.
 	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// In place of key: up to 10,000 keys, read from one snapshot. Their values may have 16 MiB in all.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The one that came with as_of.
+	Stamp         string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,12 +315,20 @@ func (x *GetRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *GetRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Row           *KeyValue              `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	ReadTimestamp uint64                 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// In place of row: one for each of the request's keys.
 	Rows          []*KeyValue `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Stamp         string      `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,11 +384,20 @@ func (x *GetResponse) GetRows() []*KeyValue {
 	return nil
 }
 
+func (x *GetResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type CountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// Zero reads the present.
-	AsOf          uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The one that came with as_of.
+	Stamp         string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +444,13 @@ func (x *CountRequest) GetAsOf() uint64 {
 		return x.AsOf
 	}
 	return 0
+}
+
+func (x *CountRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
 }
 
 type CountResponse struct {
@@ -482,7 +508,9 @@ type ScanRequest struct {
 	// End with a message that has a cursor. A node of an earlier release sends none.
 	WithCursor bool `protobuf:"varint,5,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
 	// The request goes on with a scan of the present, and as_of is only the time at which that began.
-	OfPresent     bool `protobuf:"varint,6,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
+	OfPresent bool `protobuf:"varint,6,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
+	// The one that came with as_of.
+	Stamp         string `protobuf:"bytes,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,13 +587,22 @@ func (x *ScanRequest) GetOfPresent() bool {
 	return false
 }
 
+func (x *ScanRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The same in every message.
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// Where the changes of the same span go on from the scan's rows.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The same in every message.
+	Stamp         string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +658,13 @@ func (x *ScanResponse) GetCursor() string {
 	return ""
 }
 
+func (x *ScanResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -635,8 +679,12 @@ type ChangesRequest struct {
 	// In place of since: go on exactly after a cursor of the same span and part.
 	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Give only the keys of one of several consumers, counted from 1. Both are zero for all keys.
-	Part          uint32 `protobuf:"varint,7,opt,name=part,proto3" json:"part,omitempty"`
-	Parts         uint32 `protobuf:"varint,8,opt,name=parts,proto3" json:"parts,omitempty"`
+	Part  uint32 `protobuf:"varint,7,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,8,opt,name=parts,proto3" json:"parts,omitempty"`
+	// The one that came with since. From another run, it fails with NOT_COVERED.
+	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Start at since though it may be from another history: from before a stop of all nodes, or from a cluster that this one has replaced.
+	Unproven      bool `protobuf:"varint,10,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +773,20 @@ func (x *ChangesRequest) GetParts() uint32 {
 		return x.Parts
 	}
 	return 0
+}
+
+func (x *ChangesRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 // ChangesResponse has versions or a resolved time.
@@ -904,7 +966,9 @@ type TxnRequest struct {
 	ReadKeys      [][]byte   `protobuf:"bytes,6,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	ReadSpans     []*KeySpan `protobuf:"bytes,7,rep,name=read_spans,json=readSpans,proto3" json:"read_spans,omitempty"`
 	// Set if the run has locks. A commit gives them up. It is no part of the content that an ID names.
-	LockOwner     *LockOwner `protobuf:"bytes,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	LockOwner *LockOwner `protobuf:"bytes,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	// The one that came with read_timestamp. It is no part of that content either.
+	Stamp         string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1059,13 @@ func (x *TxnRequest) GetLockOwner() *LockOwner {
 	return nil
 }
 
+func (x *TxnRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 // LockOwner is one run of a transaction.
 type LockOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1081,8 +1152,10 @@ type LockRequest struct {
 	ReadKeys  [][]byte   `protobuf:"bytes,5,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	ReadSpans []*KeySpan `protobuf:"bytes,6,rep,name=read_spans,json=readSpans,proto3" json:"read_spans,omitempty"`
 	// Locks, as LockResponse.held names them, that are to last anew or to end.
-	Renew         [][]byte `protobuf:"bytes,7,rep,name=renew,proto3" json:"renew,omitempty"`
-	Release       [][]byte `protobuf:"bytes,8,rep,name=release,proto3" json:"release,omitempty"`
+	Renew   [][]byte `protobuf:"bytes,7,rep,name=renew,proto3" json:"renew,omitempty"`
+	Release [][]byte `protobuf:"bytes,8,rep,name=release,proto3" json:"release,omitempty"`
+	// The one that came with read_timestamp.
+	Stamp         string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,12 +1246,20 @@ func (x *LockRequest) GetRelease() [][]byte {
 	return nil
 }
 
+func (x *LockRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type LockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A timestamp that shows the newest versions of what was locked: the request's, if that does.
 	ReadTimestamp uint64 `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// Names for the locks.
 	Held          [][]byte `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	Stamp         string   `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1308,13 @@ func (x *LockResponse) GetHeld() [][]byte {
 	return nil
 }
 
+func (x *LockResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 type TxnResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1235,6 +1323,7 @@ type TxnResponse struct {
 	Gets []*KeyValue `protobuf:"bytes,3,rep,name=gets,proto3" json:"gets,omitempty"`
 	// One for each ADD, with the new value.
 	Counters      []*KeyValue `protobuf:"bytes,4,rep,name=counters,proto3" json:"counters,omitempty"`
+	Stamp         string      `protobuf:"bytes,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1384,13 @@ func (x *TxnResponse) GetCounters() []*KeyValue {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *TxnResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
 }
 
 type TxnStatusRequest struct {
@@ -1444,6 +1540,7 @@ func (*NowRequest) Descriptor() ([]byte, []int) {
 type NowResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Stamp         string                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1580,13 @@ func (x *NowResponse) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *NowResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
 }
 
 // Condition requires a key to hold a value, or to be absent.
@@ -1628,21 +1732,24 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x06absent\x18\x04 \x01(\bR\x06absent\"-\n" +
 	"\aKeySpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\fR\x02to\"G\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\"]\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x86\x01\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\x9c\x01\n" +
 	"\vGetResponse\x12&\n" +
 	"\x03row\x18\x01 \x01(\v2\x14.waybill.v1.KeyValueR\x03row\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12(\n" +
-	"\x04rows\x18\x03 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\"L\n" +
+	"\x04rows\x18\x03 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"b\n" +
 	"\fCountRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\"#\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"#\n" +
 	"\rCountResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xbb\x01\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xd1\x01\n" +
 	"\vScanRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
@@ -1651,11 +1758,13 @@ const file_api_kv_proto_rawDesc = "" +
 	"\vwith_cursor\x18\x05 \x01(\bR\n" +
 	"withCursor\x12\x1d\n" +
 	"\n" +
-	"of_present\x18\x06 \x01(\bR\tofPresent\"w\n" +
+	"of_present\x18\x06 \x01(\bR\tofPresent\x12\x14\n" +
+	"\x05stamp\x18\a \x01(\tR\x05stamp\"\x8d\x01\n" +
 	"\fScanResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xdd\x01\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\x8f\x02\n" +
 	"\x0eChangesRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
@@ -1664,7 +1773,10 @@ const file_api_kv_proto_rawDesc = "" +
 	"\tresolving\x18\x05 \x01(\x06R\tresolving\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04part\x18\a \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\b \x01(\rR\x05parts\"\x94\x01\n" +
+	"\x05parts\x18\b \x01(\rR\x05parts\x12\x14\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\x12\x1a\n" +
+	"\bunproven\x18\n" +
+	" \x01(\bR\bunproven\"\x94\x01\n" +
 	"\x0fChangesResponse\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x06R\bresolved\x12\x1c\n" +
@@ -1676,7 +1788,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\x05 \x01(\x06R\x06import\x12\x16\n" +
-	"\x06author\x18\x06 \x01(\tR\x06author\"\xc8\x04\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\"\xde\x04\n" +
 	"\n" +
 	"TxnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12@\n" +
@@ -1690,7 +1802,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"read_spans\x18\a \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x124\n" +
 	"\n" +
-	"lock_owner\x18\b \x01(\v2\x15.waybill.v1.LockOwnerR\tlockOwner\x1aK\n" +
+	"lock_owner\x18\b \x01(\v2\x15.waybill.v1.LockOwnerR\tlockOwner\x12\x14\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\x1aK\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -1709,7 +1822,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x1c\n" +
 	"\tconflicts\x18\x03 \x01(\rR\tconflicts\x12\x18\n" +
-	"\aseveral\x18\x04 \x01(\bR\aseveral\"\xa3\x02\n" +
+	"\aseveral\x18\x04 \x01(\bR\aseveral\"\xb9\x02\n" +
 	"\vLockRequest\x12+\n" +
 	"\x05owner\x18\x01 \x01(\v2\x15.waybill.v1.LockOwnerR\x05owner\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12+\n" +
@@ -1719,15 +1832,18 @@ const file_api_kv_proto_rawDesc = "" +
 	"\n" +
 	"read_spans\x18\x06 \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x12\x14\n" +
 	"\x05renew\x18\a \x03(\fR\x05renew\x12\x18\n" +
-	"\arelease\x18\b \x03(\fR\arelease\"I\n" +
+	"\arelease\x18\b \x03(\fR\arelease\x12\x14\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\"_\n" +
 	"\fLockResponse\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12\x12\n" +
-	"\x04held\x18\x02 \x03(\fR\x04held\"\x97\x01\n" +
+	"\x04held\x18\x02 \x03(\fR\x04held\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"\xad\x01\n" +
 	"\vTxnResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12(\n" +
 	"\x04gets\x18\x03 \x03(\v2\x14.waybill.v1.KeyValueR\x04gets\x120\n" +
-	"\bcounters\x18\x04 \x03(\v2\x14.waybill.v1.KeyValueR\bcounters\"\"\n" +
+	"\bcounters\x18\x04 \x03(\v2\x14.waybill.v1.KeyValueR\bcounters\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\tR\x05stamp\"\"\n" +
 	"\x10TxnStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xd2\x01\n" +
 	"\x11TxnStatusResponse\x129\n" +
@@ -1741,9 +1857,10 @@ const file_api_kv_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aUNKNOWN\x10\x03\"\f\n" +
 	"\n" +
-	"NowRequest\"+\n" +
+	"NowRequest\"A\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xb5\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp2\xb5\x04\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12<\n" +

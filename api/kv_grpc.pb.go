@@ -40,6 +40,10 @@ const (
 // To run an interactive transaction, make the first read with no as_of, and all later ones as of its
 // read_timestamp. Then send Txn with that timestamp, what was read, and the writes. On CONFLICT,
 // start again. A transaction that keeps losing gets through with Lock.
+//
+// An answer that gives a time also gives a stamp, which is opaque and names the cluster and its present run. Send it back with
+// that time. The call then fails with CONFLICT if all nodes have stopped since, and with REFUSED in another cluster.
+// A node before protocol 7 gives no stamp, and ignores one.
 type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Scan streams one snapshot. It sends at least one message.
@@ -196,6 +200,10 @@ func (c *kVClient) Now(ctx context.Context, in *NowRequest, opts ...grpc.CallOpt
 // To run an interactive transaction, make the first read with no as_of, and all later ones as of its
 // read_timestamp. Then send Txn with that timestamp, what was read, and the writes. On CONFLICT,
 // start again. A transaction that keeps losing gets through with Lock.
+//
+// An answer that gives a time also gives a stamp, which is opaque and names the cluster and its present run. Send it back with
+// that time. The call then fails with CONFLICT if all nodes have stopped since, and with REFUSED in another cluster.
+// A node before protocol 7 gives no stamp, and ignores one.
 type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Scan streams one snapshot. It sends at least one message.

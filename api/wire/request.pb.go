@@ -397,6 +397,8 @@ type Request struct {
 	Begun bool `protobuf:"varint,41,opt,name=begun,proto3" json:"begun,omitempty"`
 	// With a Get or Scan: its timestamp is that of a transaction's earlier reads. A node before protocol 6 ignores it.
 	InTxn bool `protobuf:"varint,46,opt,name=in_txn,json=inTxn,proto3" json:"in_txn,omitempty"`
+	// If not zero, the run of the cluster that gave the request's times. It fails in any other. A node before protocol 7 ignores it.
+	Run uint64 `protobuf:"fixed64,47,opt,name=run,proto3" json:"run,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -509,6 +511,13 @@ func (x *Request) GetInTxn() bool {
 		return x.InTxn
 	}
 	return false
+}
+
+func (x *Request) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 func (x *Request) GetGet() *Get {
@@ -2908,6 +2917,8 @@ type Export struct {
 	BareStart bool `protobuf:"varint,23,opt,name=bare_start,json=bareStart,proto3" json:"bare_start,omitempty"`
 	// As in Txn, for start.
 	Unnamed bool `protobuf:"varint,34,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// With bare_start: the caller takes the risk that start is from another history, unless the range knows of a loss.
+	Unproven bool `protobuf:"varint,36,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// A caller has chosen end, and no holder.
 	ChosenEnd bool `protobuf:"varint,35,opt,name=chosen_end,json=chosenEnd,proto3" json:"chosen_end,omitempty"`
 	// The page is for a link that the range must have witnessed.
@@ -3014,6 +3025,13 @@ func (x *Export) GetBareStart() bool {
 func (x *Export) GetUnnamed() bool {
 	if x != nil {
 		return x.Unnamed
+	}
+	return false
+}
+
+func (x *Export) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return false
 }
@@ -3914,7 +3932,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x86\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x98\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -3926,7 +3944,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vfresh_range\x18( \x01(\bR\n" +
 	"freshRange\x12\x14\n" +
 	"\x05begun\x18) \x01(\bR\x05begun\x12\x15\n" +
-	"\x06in_txn\x18. \x01(\bR\x05inTxn\x12#\n" +
+	"\x06in_txn\x18. \x01(\bR\x05inTxn\x12\x10\n" +
+	"\x03run\x18/ \x01(\x06R\x03run\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +
@@ -4151,7 +4170,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06author\x18\x1f \x01(\fR\x06author\"L\n" +
 	"\aOutline\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.waybill.wire.RowR\x04rows\x12\x1a\n" +
-	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\xfa\x02\n" +
+	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\x96\x03\n" +
 	"\x06Export\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
@@ -4164,7 +4183,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\rwithin_period\x18\x16 \x01(\bR\fwithinPeriod\x12\x1d\n" +
 	"\n" +
 	"bare_start\x18\x17 \x01(\bR\tbareStart\x12\x18\n" +
-	"\aunnamed\x18\" \x01(\bR\aunnamed\x12\x1d\n" +
+	"\aunnamed\x18\" \x01(\bR\aunnamed\x12\x1a\n" +
+	"\bunproven\x18$ \x01(\bR\bunproven\x12\x1d\n" +
 	"\n" +
 	"chosen_end\x18# \x01(\bR\tchosenEnd\x12\x1c\n" +
 	"\twitnessed\x18\x0f \x01(\bR\twitnessed\x12\x18\n" +

@@ -32,6 +32,7 @@ func (m *Request) CloneVT() *Request {
 	r.FreshRange = m.FreshRange
 	r.Begun = m.Begun
 	r.InTxn = m.InTxn
+	r.Run = m.Run
 	r.Get = m.Get.CloneVT()
 	r.Scan = m.Scan.CloneVT()
 	r.Commit = m.Commit.CloneVT()
@@ -766,6 +767,7 @@ func (m *Export) CloneVT() *Export {
 	r.WithinPeriod = m.WithinPeriod
 	r.BareStart = m.BareStart
 	r.Unnamed = m.Unnamed
+	r.Unproven = m.Unproven
 	r.ChosenEnd = m.ChosenEnd
 	r.Witnessed = m.Witnessed
 	r.Authors = m.Authors
@@ -1061,6 +1063,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.InTxn {
 		i--
@@ -3509,6 +3519,18 @@ func (m *Export) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unproven {
+		i--
+		if m.Unproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ChosenEnd {
 		i--
 		if m.ChosenEnd {
@@ -4503,6 +4525,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.InTxn {
 		n += 3
 	}
+	if m.Run != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5323,6 +5348,9 @@ func (m *Export) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ChosenEnd {
+		n += 3
+	}
+	if m.Unproven {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6614,6 +6642,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InTxn = bool(v != 0)
+		case 47:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11516,6 +11554,26 @@ func (m *Export) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChosenEnd = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14025,6 +14083,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InTxn = bool(v != 0)
+		case 47:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18871,6 +18939,26 @@ func (m *Export) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChosenEnd = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

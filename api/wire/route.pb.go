@@ -137,6 +137,8 @@ type ResponseBatch struct {
 	Store   uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	// In a stream's first batch, how many stores recoveries have given up.
 	GivenUp uint32 `protobuf:"varint,30,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// The node's run, in a stream's first batch that has one and whenever it has changed. Nodes before protocol 7 give none.
+	Run uint64 `protobuf:"fixed64,31,opt,name=run,proto3" json:"run,omitempty"`
 	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
 	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
@@ -218,6 +220,13 @@ func (x *ResponseBatch) GetStore() uint32 {
 func (x *ResponseBatch) GetGivenUp() uint32 {
 	if x != nil {
 		return x.GivenUp
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -432,7 +441,9 @@ type NodesResponse struct {
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
 	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// These count for no age (T4). Nodes before protocol 6 give none.
-	Jumps         []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	Jumps []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	// The node's run. Nodes before protocol 7 give none.
+	Run           uint64 `protobuf:"fixed64,22,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +532,13 @@ func (x *NodesResponse) GetJumps() []*ClockJump {
 		return x.Jumps
 	}
 	return nil
+}
+
+func (x *NodesResponse) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 type NowRequest struct {
@@ -676,14 +694,15 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\xaf\x02\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\xc1\x02\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.waybill.wire.MoveR\x05moves\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x19\n" +
-	"\bgiven_up\x18\x1e \x01(\rR\agivenUp\x12\x14\n" +
+	"\bgiven_up\x18\x1e \x01(\rR\agivenUp\x12\x10\n" +
+	"\x03run\x18\x1f \x01(\x06R\x03run\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
 	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +
@@ -697,7 +716,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xe7\x02\n" +
+	"\fNodesRequest\"\xf9\x02\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -706,7 +725,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x12\x19\n" +
 	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x12-\n" +
-	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x1aJ\n" +
+	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12\x10\n" +
+	"\x03run\x18\x16 \x01(\x06R\x03run\x1aJ\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

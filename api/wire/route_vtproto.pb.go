@@ -73,6 +73,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Cluster = m.Cluster
 	r.Store = m.Store
 	r.GivenUp = m.GivenUp
+	r.Run = m.Run
 	r.Credit = m.Credit
 	r.GapUs = m.GapUs
 	r.Crowded = m.Crowded
@@ -204,6 +205,7 @@ func (m *NodesResponse) CloneVT() *NodesResponse {
 	r.Cluster = m.Cluster
 	r.Store = m.Store
 	r.Clock = m.Clock
+	r.Run = m.Run
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodesResponse_Node, len(rhs))
 		for k, v := range rhs {
@@ -407,6 +409,14 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.GivenUp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUp))
@@ -711,6 +721,14 @@ func (m *NodesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
+	}
 	if len(m.GivenUp) > 0 {
 		var pksize2 int
 		for _, num := range m.GivenUp {
@@ -954,6 +972,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.GivenUp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUp))
 	}
+	if m.Run != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1076,6 +1097,9 @@ func (m *NodesResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Run != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1601,6 +1625,16 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2357,6 +2391,16 @@ func (m *NodesResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
 			}
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2990,6 +3034,16 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3746,6 +3800,16 @@ func (m *NodesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
 			}
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
-// ReadChanges reads {"prefix", "from", "to", "since", "cursor", "until", "follow", "part"}.
+// ReadChanges reads {"prefix", "from", "to", "since", "cursor", "until", "follow", "part", "stamp", "unproven"}.
 func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
 	var in struct {
 		spanFields
@@ -19,9 +19,14 @@ func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
 		Cursor    *string `json:"cursor"`
 		Part      *string `json:"part"`
 		Resolving *string `json:"resolving"`
+		Stamp     string  `json:"stamp"`
+		Unproven  bool    `json:"unproven"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.ChangesRequest{Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow, Resolving: p.time(in.Resolving)}
+	req := &api.ChangesRequest{
+		Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow, Resolving: p.time(in.Resolving),
+		Stamp: in.Stamp, Unproven: in.Unproven,
+	}
 	if in.Cursor != nil {
 		// A consumer that has lost its cursor must not follow from the present in silence.
 		if *in.Cursor == "" {
@@ -64,6 +69,14 @@ func (o Object) Import(job uint64) Object {
 		return o
 	}
 	return o.With("import", strconv.FormatUint(job, 10))
+}
+
+// Stamp adds the stamp that goes with an answer's time, if it has one.
+func (o Object) Stamp(stamp string) Object {
+	if stamp == "" {
+		return o
+	}
+	return o.With("stamp", stamp)
 }
 
 // Author adds the name in the certificate that wrote something, if there was one.

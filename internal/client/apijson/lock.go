@@ -21,7 +21,7 @@ func (p *parser) lockOwner(o *lockOwner) *api.LockOwner {
 	return &api.LockOwner{Id: o.ID, Since: p.time(o.Since), Conflicts: o.Conflicts, Several: o.Several}
 }
 
-// ReadLock reads {"owner", "keys", "scan", "read_timestamp", "reads", "renew", "release"}, within a transaction's
+// ReadLock reads {"owner", "keys", "scan", "read_timestamp", "stamp", "reads", "renew", "release"}, within a transaction's
 // limits. It asks admit for room before it decodes all the rows.
 func ReadLock(r io.Reader, admit func(rows int) error) (*api.LockRequest, error) {
 	return readAdmitted(r, []string{"keys", "reads", "renew", "release"}, readLockPiece, lockSize, admit)
@@ -41,13 +41,14 @@ func readLockPiece(r io.Reader) (*api.LockRequest, error) {
 			Reverse bool   `json:"reverse"`
 		} `json:"scan"`
 		ReadTimestamp *string     `json:"read_timestamp"`
+		Stamp         string      `json:"stamp"`
 		Reads         []read      `json:"reads"`
 		Renew         []keyFields `json:"renew"`
 		Release       []keyFields `json:"release"`
 	}
 	p := parser{decode(r, &in)}
 	req := &api.LockRequest{
-		Owner: p.lockOwner(in.Owner), ReadTimestamp: p.time(in.ReadTimestamp),
+		Owner: p.lockOwner(in.Owner), ReadTimestamp: p.time(in.ReadTimestamp), Stamp: in.Stamp,
 		Keys: p.keys(in.Keys), Renew: p.keys(in.Renew), Release: p.keys(in.Release),
 	}
 	if in.Scan != nil {
@@ -66,5 +67,5 @@ func Locked(resp *api.LockResponse) Object {
 	for i, key := range resp.Held {
 		held[i] = Object{}.Bytes("key", key)
 	}
-	return Object{}.Time("read_timestamp", resp.ReadTimestamp).With("held", held)
+	return Object{}.Time("read_timestamp", resp.ReadTimestamp).Stamp(resp.Stamp).With("held", held)
 }

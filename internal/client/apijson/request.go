@@ -71,7 +71,7 @@ func (p *parser) span(f spanFields) *api.KeySpan {
 	return &api.KeySpan{From: prefix, To: keys.Bare(span.Prefix(keys.User(prefix)).End)}
 }
 
-// ReadGet reads {"key", "keys", "as_of"}. It asks admit for room before it decodes all the keys.
+// ReadGet reads {"key", "keys", "as_of", "stamp"}. It asks admit for room before it decodes all the keys.
 func ReadGet(r io.Reader, admit func(rows int) error) (*api.GetRequest, error) {
 	size := func(get *api.GetRequest) (rows, bytes int) { return txnSize(&api.TxnRequest{Gets: get.Keys}) }
 	req, err := readAdmitted(r, []string{"keys"}, readGetPiece, size, admit)
@@ -84,37 +84,42 @@ func ReadGet(r io.Reader, admit func(rows int) error) (*api.GetRequest, error) {
 func readGetPiece(r io.Reader) (*api.GetRequest, error) {
 	var in struct {
 		keyFields
-		Keys []keyFields `json:"keys"`
-		AsOf *string     `json:"as_of"`
+		Keys  []keyFields `json:"keys"`
+		AsOf  *string     `json:"as_of"`
+		Stamp string      `json:"stamp"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.GetRequest{Key: p.bytes("key", in.Key, in.KeyBase64), Keys: p.keys(in.Keys), AsOf: p.time(in.AsOf)}
+	req := &api.GetRequest{Key: p.bytes("key", in.Key, in.KeyBase64), Keys: p.keys(in.Keys), AsOf: p.time(in.AsOf), Stamp: in.Stamp}
 	return req, p.err
 }
 
-// ReadCount reads {"prefix", "from", "to", "as_of"}.
+// ReadCount reads {"prefix", "from", "to", "as_of", "stamp"}.
 func ReadCount(r io.Reader) (*api.CountRequest, error) {
 	var in struct {
 		spanFields
-		AsOf *string `json:"as_of"`
+		AsOf  *string `json:"as_of"`
+		Stamp string  `json:"stamp"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.CountRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf)}
+	req := &api.CountRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Stamp: in.Stamp}
 	return req, p.err
 }
 
-// ReadScan reads {"prefix", "from", "to", "as_of", "limit", "reverse", "with_cursor", "of_present"}.
+// ReadScan reads {"prefix", "from", "to", "as_of", "stamp", "limit", "reverse", "with_cursor", "of_present"}.
 func ReadScan(r io.Reader) (*api.ScanRequest, error) {
 	var in struct {
 		spanFields
 		AsOf    *string `json:"as_of"`
+		Stamp   string  `json:"stamp"`
 		Limit   uint32  `json:"limit"`
 		Reverse bool    `json:"reverse"`
 		Cursor  bool    `json:"with_cursor"`
 		Present bool    `json:"of_present"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.ScanRequest{Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Limit: in.Limit, Reverse: in.Reverse, WithCursor: in.Cursor, OfPresent: in.Present}
+	req := &api.ScanRequest{
+		Span: p.span(in.spanFields), AsOf: p.time(in.AsOf), Stamp: in.Stamp, Limit: in.Limit, Reverse: in.Reverse, WithCursor: in.Cursor, OfPresent: in.Present,
+	}
 	return req, p.err
 }
 

@@ -38,7 +38,7 @@ type read struct {
 	spanFields
 }
 
-// ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "reads", "lock_owner"}.
+// ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "stamp", "reads", "lock_owner"}.
 // It stops reading at the first mistake, or once the transaction is too large.
 func ReadTxn(r io.Reader) (*api.TxnRequest, error) {
 	return ReadAdmittedTxn(r, func(int) error { return nil })
@@ -116,11 +116,12 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 		Then          []write     `json:"then"`
 		Get           []keyFields `json:"get"`
 		ReadTimestamp *string     `json:"read_timestamp"`
+		Stamp         string      `json:"stamp"`
 		Reads         []read      `json:"reads"`
 		LockOwner     *lockOwner  `json:"lock_owner"`
 	}
 	p := parser{decode(r, &in)}
-	req := &api.TxnRequest{ReadTimestamp: p.time(in.ReadTimestamp), LockOwner: p.lockOwner(in.LockOwner)}
+	req := &api.TxnRequest{ReadTimestamp: p.time(in.ReadTimestamp), Stamp: in.Stamp, LockOwner: p.lockOwner(in.LockOwner)}
 	if in.ID != nil {
 		if req.Id = *in.ID; req.Id == "" {
 			p.fail(`"id" cannot be empty; leave it out to have one made`)
@@ -204,7 +205,7 @@ func Found(row *api.KeyValue) Object {
 
 // TxnResult is the answer to a transaction.
 func TxnResult(resp *api.TxnResponse) Object {
-	out := Object{}.With("id", resp.Id).Time("timestamp", resp.Timestamp)
+	out := Object{}.With("id", resp.Id).Time("timestamp", resp.Timestamp).Stamp(resp.Stamp)
 	var gets, counters []Object
 	for _, row := range resp.Gets {
 		gets = append(gets, Found(row))
