@@ -55,6 +55,8 @@ type BackupSchedule struct {
 	Overdue bool
 	// Err says why backups are failing, until one succeeds, and UpkeepErr the same of compactions and expiries.
 	Err, UpkeepErr error
+	// Damage says what is known to be wrong with the newest chain, or is empty.
+	Damage string
 }
 
 // SetBackupSchedule makes or replaces the schedule of a URL. Its first backup is due at once.
@@ -98,6 +100,7 @@ func newSchedule(s *api.BackupSchedule) BackupSchedule {
 	if schedule.Covered, schedule.Overdue = Timestamp(s.Covered), s.Overdue; s.Failure != nil {
 		schedule.Err = s.Failure
 	}
+	schedule.Damage = s.Damage
 	if s.UpkeepFailure != nil {
 		schedule.UpkeepErr = s.UpkeepFailure
 	}

@@ -44,6 +44,8 @@ type Restored struct {
 	Proven bool
 	// Setup is nil if the link is of a format before 4.
 	Setup *ClusterSetup
+	// Deleted counts the rows of a replaced span that the backup does not have. It is zero after a dry run.
+	Deleted uint64
 }
 
 // ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it: see
@@ -96,5 +98,5 @@ func (db *DB) WaitRestore(ctx context.Context, id JobID, watch func(Job)) (Resto
 	if err := db.jobResult(ctx, id, watch, &r); err != nil {
 		return Restored{Job: id}, err
 	}
-	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp), r.Proven, publicSetup(r.Setup)}, nil
+	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp), r.Proven, publicSetup(r.Setup), r.Deleted}, nil
 }

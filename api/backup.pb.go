@@ -1292,7 +1292,9 @@ type RestoreResult struct {
 	// The backup has a fingerprint of this very state, which the rows have matched.
 	Proven bool `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
 	// Not set if the link is of a format before 4.
-	Setup         *ClusterSetup `protobuf:"bytes,6,opt,name=setup,proto3" json:"setup,omitempty"`
+	Setup *ClusterSetup `protobuf:"bytes,6,opt,name=setup,proto3" json:"setup,omitempty"`
+	// The rows of a replaced span that the backup does not have. Zero after a dry run.
+	Deleted       uint64 `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *RestoreResult) GetSetup() *ClusterSetup {
 		return x.Setup
 	}
 	return nil
+}
+
+func (x *RestoreResult) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
 }
 
 // ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it.
@@ -1529,14 +1538,15 @@ const file_api_backup_proto_rawDesc = "" +
 	"intoPrefix\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06expect\x18\a \x03(\tR\x06expect\x12!\n" +
-	"\freplace_span\x18\x14 \x01(\bR\vreplaceSpan\"\xc0\x01\n" +
+	"\freplace_span\x18\x14 \x01(\bR\vreplaceSpan\"\xda\x01\n" +
 	"\rRestoreResult\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x16\n" +
 	"\x06proven\x18\x05 \x01(\bR\x06proven\x12.\n" +
-	"\x05setup\x18\x06 \x01(\v2\x18.waybill.v1.ClusterSetupR\x05setup\"\xc9\x01\n" +
+	"\x05setup\x18\x06 \x01(\v2\x18.waybill.v1.ClusterSetupR\x05setup\x12\x18\n" +
+	"\adeleted\x18\a \x01(\x04R\adeleted\"\xc9\x01\n" +
 	"\fClusterSetup\x12B\n" +
 	"\bsettings\x18\x01 \x03(\v2&.waybill.v1.ClusterSetup.SettingsEntryR\bsettings\x128\n" +
 	"\tschedules\x18\x02 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\x1a;\n" +

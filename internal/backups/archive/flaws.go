@@ -83,7 +83,7 @@ func Recheck(ctx context.Context, store blob.Store, c chain.Chain) error {
 		} else if err != nil {
 			return err
 		}
-		if err := withdrawFlaw(ctx, store, l); err != nil {
+		if err := withdrawFlaw(ctx, store, l.FlawName()); err != nil {
 			return err
 		}
 	}
@@ -91,11 +91,11 @@ func Recheck(ctx context.Context, store blob.Store, c chain.Chain) error {
 }
 
 // withdrawFlaw empties a note that it cannot delete, since backups need no right to delete.
-func withdrawFlaw(ctx context.Context, store blob.Store, l chain.Link) error {
-	if err := store.Delete(ctx, l.FlawName()); err == nil {
+func withdrawFlaw(ctx context.Context, store blob.Store, name string) error {
+	if err := store.Delete(ctx, name); err == nil {
 		return nil
 	}
-	return store.Put(ctx, l.FlawName(), nil)
+	return store.Put(ctx, name, nil)
 }
 
 // checkSpan reads what a link has of some keys.

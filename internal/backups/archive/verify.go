@@ -75,16 +75,35 @@ type verification struct {
 }
 
 func (v *verification) updateFlaws(ctx context.Context, store blob.Store, catalog chain.Catalog) error {
-	return inParallel(ctx, catalog.Links(), func(ctx context.Context, l chain.Link) error {
+	inLinks := inParallel(ctx, catalog.Links(), func(ctx context.Context, l chain.Link) error {
 		f, _ := chain.ParseName(l.Name())
 		if damage := v.damaged[f]; damage != nil {
 			return NoteFlaw(ctx, store, catalog, &LinkDamage{l, damage})
 		}
 		if _, passed := v.passed[l.Name()]; passed && catalog.Find(l.Chain).Flaws[l.Link] != nil {
-			return withdrawFlaw(ctx, store, l)
+			return withdrawFlaw(ctx, store, l.FlawName())
 		}
 		return nil
 	})
+	return errors.Join(inLinks, v.updateMergedFlaws(ctx, store, catalog))
+}
+
+func (v *verification) updateMergedFlaws(ctx context.Context, store blob.Store, catalog chain.Catalog) (err error) {
+	for _, c := range catalog {
+		for _, m := range c.Merged {
+			f, _ := chain.ParseName(chain.MergedName(m))
+			if damage := v.damaged[f]; damage != nil {
+				flaw := &chainpb.Flaw{Job: m.Job, Message: strings.ToValidUTF8(damage.Error(), "?")}
+				err = store.Put(ctx, chain.MergedFlawName(m), chain.Encode(flaw))
+			} else if _, passed := v.passed[f.Name()]; passed && len(c.MergedDamage) > 0 {
+				err = withdrawFlaw(ctx, store, chain.MergedFlawName(m))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (v *verification) run(ctx context.Context, store blob.Store, s inventory, expected [][]byte) (Report, error) {

@@ -29,9 +29,14 @@ type Findings struct {
 	Newest error
 	// Recent is what the chains just before it have lost since it began.
 	Recent error
-	// Older is any other damage. It lasts until it is mended, or its links expire.
-	Older error
-	// CostsTimes is [chain.Catalog.DamageCostsTimes].
+	// Older is all damage to the chains before the newest, with that which costs times first. It lasts until it is mended, or its links expire.
+	Older []Harm
+}
+
+// Harm is the first damage to one chain.
+type Harm struct {
+	Err error
+	// CostsTimes says that no other chain stands in for what is lost.
 	CostsTimes bool
 }
 
@@ -91,11 +96,16 @@ func (w *Watch) lookAtAll(ctx context.Context, store blob.Store, tips []*chainpb
 	}
 	view.forgetUnlisted()
 	catalog = catalog.Expect(tips...)
-	w.last = Findings{CostsTimes: catalog.DamageCostsTimes()}
+	var costly, covered []Harm
 	for _, c := range catalog {
-		if c.Number < tips[0].Chain {
-			w.last.Older = cmp.Or(w.last.Older, c.KnownDamage())
+		switch damage := c.KnownDamage(); {
+		case damage == nil || c.Number >= tips[0].Chain:
+		case catalog.LostTimesOf(c):
+			costly = append(costly, Harm{damage, true})
+		default:
+			covered = append(covered, Harm{damage, false})
 		}
 	}
+	w.last = Findings{Older: append(costly, covered...)}
 	return w.last
 }

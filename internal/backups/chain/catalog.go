@@ -55,6 +55,8 @@ type Chain struct {
 	Scope    span.Set
 	// Merged stand in for runs of Links. They change what a restore reads, and never what it gives.
 	Merged []*chainpb.Merged
+	// MergedDamage is what notes say of the objects of those. It costs no time, since readers then go back to Links.
+	MergedDamage []error
 	// Jobs wrote the chain's objects, those of links past the damage included.
 	Jobs []uint64
 	// Replaced is the writers of what the base has replaced, as far as its manifests are still there.

@@ -48,9 +48,12 @@ func (c Catalog) Cover(want span.Set, from, until hlc.Timestamp) (Cover, error) 
 }
 
 // DamageCostsTimes reports whether a link that is lost or spoilt may have had a time that no other has.
-func (c Catalog) DamageCostsTimes() bool {
-	cover, _ := c.Cover(nil, 0, hlc.Max)
-	return cover == Damaged
+func (c Catalog) DamageCostsTimes() bool { return slices.ContainsFunc(c, c.LostTimesOf) }
+
+// LostTimesOf is DamageCostsTimes for the links of one chain.
+func (c Catalog) LostTimesOf(of Chain) bool {
+	return of.KnownDamage() != nil &&
+		slices.ContainsFunc(holes(c.Windows(nil), 0, hlc.Max), func(h hole) bool { return c.mayHide(of, c.wanted(nil), h) })
 }
 
 // hole is a period outside all windows, with both its ends. It has no time at all where one history ends and another begins a nanosecond later.

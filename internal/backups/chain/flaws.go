@@ -12,6 +12,9 @@ import (
 // FlawName returns the name of the note of damage to l's objects.
 func (l Link) FlawName() string { return FlawsPrefix + l.Name() }
 
+// MergedFlawName is [Link.FlawName] for a merged link.
+func MergedFlawName(m *chainpb.Merged) string { return FlawsPrefix + MergedName(m) }
+
 // AddFlaws gives the chains the notes that are about their links. files is by name.
 func (c Catalog) AddFlaws(files map[string][]byte) {
 	for _, l := range slices.Backward(c.Links()) {
@@ -22,6 +25,14 @@ func (c Catalog) AddFlaws(files map[string][]byte) {
 			chain.refuseIncomplete(chain.index(l.Link))
 		default:
 			chain.AddFlaw(l.Link, &flaw)
+		}
+	}
+	for i := range c {
+		for _, m := range c[i].Merged {
+			var flaw chainpb.Flaw
+			if file := files[MergedFlawName(m)]; file != nil && Decode(file, &flaw) == nil && flaw.Job == m.Job {
+				c[i].MergedDamage = append(c[i].MergedDamage, damaged("the merged link %s is damaged: %s", MergedName(m), flaw.Message))
+			}
 		}
 	}
 }
@@ -48,6 +59,19 @@ func (c Chain) KnownDamage() error {
 		return FlawError(c.Links[i].ID(), c.Flaws[c.Links[i].Link])
 	}
 	return c.Damage
+}
+
+// AllDamage returns all that is known to be wrong with the chain's links, oldest first.
+func (c Chain) AllDamage() (all []error) {
+	for _, l := range c.Links {
+		if flaw := c.Flaws[l.Link]; flaw != nil {
+			all = append(all, FlawError(l.ID(), flaw))
+		}
+	}
+	if c.Damage != nil {
+		all = append(all, c.Damage)
+	}
+	return all
 }
 
 // FlawError says what a note does.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -56,7 +55,7 @@ func Describe(set span.Set) string {
 	set = UsersOf(set)
 	parts := make([]string, len(set))
 	for i, s := range set {
-		from, to := strconv.Quote(string(keys.Bare(s.Start))), strconv.Quote(string(keys.Bare(s.End)))
+		from, to := keys.Quote(keys.Bare(s.Start)), keys.Quote(keys.Bare(s.End))
 		switch {
 		case s.Equal(keys.Users):
 			parts[i] = "all keys"

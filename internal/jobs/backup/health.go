@@ -34,10 +34,9 @@ type Health struct {
 	Renewed string
 	// Damage is what is known to be wrong with the chain, and Unchecked why its storage could not be asked.
 	Damage, Unchecked error
-	// Earlier is what an earlier chain has lost since this one began, and Older is any other damage to those.
-	Earlier, Older error
-	// CostsTimes says that no other chain stands in for some of the damage.
-	CostsTimes bool
+	// Earlier is what an earlier chain has lost since this one began, and Older is all damage to those.
+	Earlier error
+	Older   []archive.Harm
 	// Without says which nodes the last backup had to do without, and why.
 	Without []string
 	// Promoted is the last standby of this backup that has taken over, or nil.
@@ -55,6 +54,10 @@ func (s *Service) Health(ctx context.Context) ([]*Health, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.healthOf(ctx, schedules)
+}
+
+func (s *Service) healthOf(ctx context.Context, schedules []*wire.ScheduleRow) ([]*Health, error) {
 	chains, err := Protections(ctx, s.cfg.DB)
 	if err != nil {
 		return nil, err
@@ -114,7 +117,7 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	}
 	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
 	found, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p), promoted)
-	h.Damage, h.Earlier, h.Older, h.CostsTimes = found.Newest, found.Recent, found.Older, found.CostsTimes
+	h.Damage, h.Earlier, h.Older = found.Newest, found.Recent, found.Older
 	if err == nil {
 		h.Promoted = archive.LastPromotion(ctx, store)
 	}

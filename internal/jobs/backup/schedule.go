@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -114,6 +115,16 @@ func (s *Service) RemoveSchedule(ctx context.Context, req *api.RemoveScheduleReq
 func (s *Service) ListSchedules(ctx context.Context, _ *api.ListSchedulesRequest) (*api.ListSchedulesResponse, error) {
 	rows, err := s.judgedSchedules(ctx)
 	resp := &api.ListSchedulesResponse{}
+	if len(rows) == 0 {
+		return resp, err
+	}
+	// Damage that a reader has met is noted only in the storage, until the next backup looks.
+	urls, err := s.healthOf(ctx, rows)
+	for _, h := range urls {
+		if h.Schedule != nil && h.Damage != nil {
+			h.Schedule.Damage = strings.ToValidUTF8(h.Damage.Error(), "?")
+		}
+	}
 	for _, row := range rows {
 		resp.Schedules = append(resp.Schedules, row.Schedule)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 )
@@ -81,9 +82,9 @@ func checkKeys(k *api.ImportSpec_Keys) error {
 
 func describeKeys(k *api.ImportSpec_Keys) string {
 	if len(k.GetEnd()) == 0 {
-		return fmt.Sprintf("the keys from %.100q on", k.GetStart())
+		return fmt.Sprintf("the keys from %s on", keys.Quote(k.GetStart()))
 	}
-	return fmt.Sprintf("the keys from %.100q to %.100q", k.Start, k.End)
+	return fmt.Sprintf("the keys from %s to %s", keys.Quote(k.Start), keys.Quote(k.End))
 }
 
 func checkInputs(spec *api.ImportSpec) error {

@@ -64,8 +64,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		if err := run.stageDeletions(ctx); err != nil {
 			return nil, err
 		}
+		result.Deleted = run.saved.GetDeletions()
 		h.Report(api.PhaseCommitting, 0, 0, "")
-		if err := r.Protocol.Staged(ctx, h.ID(), result.Rows+run.saved.GetDeletions()); err != nil {
+		if err := r.Protocol.Staged(ctx, h.ID(), result.Rows+result.Deleted); err != nil {
 			return nil, err
 		}
 		committed, err := r.Protocol.Commit(ctx, h.ID())

@@ -21,7 +21,9 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
@@ -92,7 +94,8 @@ func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest
 	if err != nil {
 		return nil, err
 	}
-	if _, err := chain.Wanted(req.Span); err != nil {
+	wanted, err := chain.Wanted(req.Span)
+	if err != nil {
 		return nil, err
 	}
 	if req.AsOf == 0 {
@@ -113,5 +116,19 @@ func (s *Service) StartRestore(ctx context.Context, req *api.StartRestoreRequest
 	if err != nil {
 		return nil, err
 	}
-	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: kind, Description: "from " + location.String(), Spec: spec})
+	return s.cfg.Jobs.Submit(ctx, job.Request{ID: req.Job, Kind: kind, Description: describe(req, location, wanted), Spec: spec})
+}
+
+func describe(req *api.StartRestoreRequest, from blob.Location, wanted span.Set) string {
+	text := "from " + from.String()
+	if req.ReplaceSpan {
+		return text + ", replacing " + chain.Describe(span.Set{target(chain.Hull(wanted), req.IntoPrefix)})
+	}
+	if len(req.Span.GetFrom())+len(req.Span.GetTo()) > 0 {
+		text += ", only " + chain.Describe(wanted)
+	}
+	if len(req.IntoPrefix) > 0 {
+		text += ", under the prefix " + keys.Quote(req.IntoPrefix)
+	}
+	return text
 }

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
@@ -39,14 +41,7 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	default:
 		r.note("The backup at %s is %v old.", b.URL, age)
 	}
-	switch {
-	case b.Earlier != nil && b.Damage == nil:
-		r.problem("An earlier chain at %s is damaged: %v. Put that back, or give its times up with 'waybill backup expire'.", b.URL, b.Earlier)
-	case b.Older != nil && b.CostsTimes:
-		r.note("An earlier chain at %s is damaged: %v. 'waybill backup windows' shows which times are left.", b.URL, b.Older)
-	case b.Older != nil:
-		r.note("An earlier chain at %s is damaged: %v. Other chains have all its times.", b.URL, b.Older)
-	}
+	judgeEarlierChains(r, b)
 	// That is no problem, since a drill looks the same.
 	if p := b.Promoted; p != nil {
 		r.note("Cluster %.16q, a standby of %s, was promoted as of %s, and gets no write that this one has taken since. Unless that was a drill, stop this cluster.",
@@ -57,6 +52,25 @@ func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
 	}
 	if b.Renewed != "" {
 		r.note("The chain at %s was started because %s.", b.URL, b.Renewed)
+	}
+}
+
+func judgeEarlierChains(r report, b *backup.Health) {
+	const mostNamed = 3
+	older := b.Older
+	if b.Earlier != nil && b.Damage == nil {
+		r.problem("An earlier chain at %s is damaged: %v. Put that back, or give its times up with 'waybill backup expire'.", b.URL, b.Earlier)
+		older = slices.DeleteFunc(slices.Clone(older), func(h archive.Harm) bool { return h.Err.Error() == b.Earlier.Error() })
+	}
+	for _, h := range older[:min(len(older), mostNamed)] {
+		if h.CostsTimes {
+			r.note("An earlier chain at %s is damaged: %v. 'waybill backup windows' shows which times are left.", b.URL, h.Err)
+		} else {
+			r.note("An earlier chain at %s is damaged: %v. Other chains have all its times.", b.URL, h.Err)
+		}
+	}
+	if more := len(older) - mostNamed; more > 0 {
+		r.note("More chains at %s are damaged, %d in all. 'waybill backup verify' names them.", b.URL, len(b.Older))
 	}
 }
 

@@ -102,9 +102,9 @@ func TestBusiestRangeIsFirstWhileLeasesMove(t *testing.T) {
 }
 
 func TestLongBoundsNeverLookAlike(t *testing.T) {
-	long := strings.Repeat("x", shownKeyBytes)
-	require.NotEqual(t, showKey(keys.User([]byte(long+"a"+long))), showKey(keys.User([]byte(long+"b"+long))))
-	require.Contains(t, showKey(keys.User([]byte(long+"/17"))), "/17")
+	long := strings.Repeat("x", keys.QuotedBytes)
+	require.NotEqual(t, showFrom(keys.User([]byte(long+"a"+long))), showFrom(keys.User([]byte(long+"b"+long))))
+	require.Contains(t, showFrom(keys.User([]byte(long+"/17"))), "/17")
 }
 
 func TestDryRunIsLabelledOnce(t *testing.T) {

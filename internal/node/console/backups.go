@@ -71,9 +71,7 @@ func (b *backup) draw(now hlc.Timestamp) {
 	b.Damaged = slices.ContainsFunc(b.Catalog.Value, func(ch chain.Chain) bool { return ch.KnownDamage() != nil })
 	b.CostsTimes = b.Catalog.Value.DamageCostsTimes()
 	for _, ch := range b.Catalog.Value[:b.Older] {
-		if damage := ch.KnownDamage(); damage != nil {
-			b.OlderDamage = append(b.OlderDamage, damage)
-		}
+		b.OlderDamage = slices.Concat(b.OlderDamage, ch.AllDamage(), ch.MergedDamage)
 	}
 	for _, ch := range b.drawn() {
 		b.addNarrower(ch.Sound())

@@ -34,6 +34,10 @@ type chart struct {
 	Series  []series
 	Grid    []tick
 	Minutes []tick
+	// IncompleteWidth is that of the oldest times, whose values leave some nodes out.
+	IncompleteWidth float64
+
+	periodWidth float64
 }
 
 // axis maps values to grid steps, and back.
@@ -77,11 +81,15 @@ func newChart(title string, fit func(highest float64) axis, label func(float64) 
 	for m := 1; m <= minutes; m++ {
 		c.Minutes = append(c.Minutes, tick{plotLeft + plotWidth*(1-float64(m)/float64(minutes)), fmt.Sprintf("−%dm", m)})
 	}
+	c.periodWidth = plotWidth * monitor.Period.Minutes() / float64(minutes)
 	for i := range all {
-		all[i].trace(plotWidth*monitor.Period.Minutes()/float64(minutes), vertical)
+		all[i].trace(c.periodWidth, vertical)
 	}
 	return c
 }
+
+// markIncomplete shades a period and all before it.
+func (c *chart) markIncomplete(age int) { c.IncompleteWidth = plotWidth - float64(age)*c.periodWidth }
 
 // roundStep returns the least of 1, 2, 5, 10, 20 and so on, or their fractions, that is at least x.
 func roundStep(x float64) float64 {

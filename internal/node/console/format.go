@@ -2,7 +2,6 @@ package console
 
 import (
 	"fmt"
-	"hash/crc32"
 	"html/template"
 	"math"
 	"slices"
@@ -18,10 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
-const (
-	shownKeyBytes  = 64
-	shownSpanCount = 3
-)
+const shownSpanCount = 3
 
 // formats are the templates' functions. All return plain strings, which the templates escape.
 func formats() template.FuncMap {
@@ -29,7 +25,7 @@ func formats() template.FuncMap {
 		"bytes": humanize.IBytes, "time": hlc.Format, "second": showSecond, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
 		"latency": showLatency, "age": showAge, "every": showInterval, "keys": showKeys,
 		"from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
-		"key": func(bare []byte) string { return showKey(keys.User(bare)) }, "replicas": showReplicas,
+		"key": keys.Quote, "text": showText, "replicas": showReplicas,
 		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
 		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
 	}
@@ -82,15 +78,8 @@ func showMillis(ms float64) string {
 	return strconv.FormatFloat(ms, 'g', 2, 64)
 }
 
-// showKey gives a tagged key as text. Whatever would not show, or would reorder the text, is escaped.
-func showKey(key []byte) string {
-	bare := keys.Bare(key)
-	if len(bare) <= shownKeyBytes {
-		return strconv.Quote(string(bare))
-	}
-	// Neighbouring bounds have a start in common. The checksum tells those apart that also end alike.
-	return fmt.Sprintf("%q…%q #%08x", bare[:shownKeyBytes/2], bare[len(bare)-shownKeyBytes/2:], crc32.ChecksumIEEE(bare))
-}
+// showText gives a message or a description, which may have keys and the names of files in it.
+func showText(v any) string { return keys.Unmask(fmt.Sprint(v)) }
 
 func showFrom(key []byte) string { return showBound(key, "start") }
 
@@ -105,7 +94,7 @@ func showBound(key []byte, unbounded string) string {
 	if len(keys.Bare(key)) == 0 {
 		return unbounded
 	}
-	return showKey(key)
+	return keys.Quote(keys.Bare(key))
 }
 
 func showSpans(spans []*chainpb.Span) string {

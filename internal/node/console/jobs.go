@@ -36,7 +36,7 @@ type jobRow struct {
 	// Took is the time so far, if the job has not finished.
 	Took   time.Duration
 	DryRun bool
-	// Deleted is how many of a committed import's rows are deletions.
+	// Deleted is how many of its rows are deletions.
 	Deleted uint64
 	// Outcome is what became of the rows of an import or a restore.
 	Outcome *chainpb.Outcome
@@ -51,12 +51,12 @@ func newJobRow(record *wire.JobRecord, now hlc.Timestamp) jobRow {
 		var spec api.ImportSpec
 		var result api.ImportResult
 		_, _ = spec.UnmarshalVT(record.Spec), result.UnmarshalVT(j.Result)
-		j.DryRun, j.Deleted, j.Outcome = spec.DryRun, result.Deleted, j.outcome(result.Rows, result.Timestamp)
+		j.DryRun, j.Deleted, j.Outcome = spec.DryRun, result.Deleted, j.outcome(result.Rows+result.Deleted, result.Timestamp)
 	case kindRestore:
 		var spec api.StartRestoreRequest
 		var result api.RestoreResult
 		_, _ = spec.UnmarshalVT(record.Spec), result.UnmarshalVT(j.Result)
-		j.DryRun, j.Outcome = spec.DryRun, j.outcome(result.Rows, result.Timestamp)
+		j.DryRun, j.Deleted, j.Outcome = spec.DryRun, result.Deleted, j.outcome(result.Rows+result.Deleted, result.Timestamp)
 	}
 	return j
 }
@@ -157,6 +157,41 @@ func (c *Console) imports(r *http.Request) any {
 		page.Jobs[i].Outcome = cmp.Or(outcomes[j.Id], j.Outcome)
 	}
 	return page
+}
+
+// DeletionsAre says what has become of the deletions.
+func (j jobRow) DeletionsAre() string {
+	switch {
+	case j.Outcome.Committed != 0:
+		return "deleted"
+	case j.Outcome.Decided() == 0:
+		return "to delete"
+	default:
+		return "not deleted"
+	}
+}
+
+// Condition returns the job's state, unless that is "running" and the job does not move.
+func (j jobRow) Condition() string {
+	switch {
+	case j.State != api.Job_RUNNING:
+	case j.Parked:
+		return "parked"
+	case j.Progress.GetStalledFor() > 0:
+		return "stalled"
+	}
+	return j.State.Name()
+}
+
+// Trouble says why a job does not move, or is empty.
+func (j jobRow) Trouble() string {
+	switch j.Condition() {
+	case "parked":
+		return j.ParkedNote()
+	case "stalled":
+		return j.StallNote()
+	}
+	return ""
 }
 
 // Subject returns the description without the mark of a dry run, which the page puts beside the kind.

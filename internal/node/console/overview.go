@@ -3,6 +3,7 @@ package console
 import (
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/waybill/api"
@@ -18,6 +19,8 @@ type overview struct {
 	Silent                 []uint32
 	Reads, Writes, Refused monitor.Flow
 	Charts                 []chart
+	// Lacks is how many nodes are missing from the charts' oldest times.
+	Lacks int
 }
 
 func (c *Console) overview(r *http.Request) any {
@@ -41,6 +44,12 @@ func (c *Console) overview(r *http.Request) any {
 			series{Name: "read p50", Class: "read faint", values: reads.quantiles(0.5)},
 			series{Name: "commit p99", Class: "write", values: writes.quantiles(0.99)},
 			series{Name: "commit p50", Class: "write faint", values: writes.quantiles(0.5)}),
+	}
+	if age := slices.IndexFunc(moments, func(m monitor.Moment) bool { return m.Lacks > 0 }); age >= 0 {
+		page.Lacks = moments[len(moments)-1].Lacks
+		for i := range page.Charts {
+			page.Charts[i].markIncomplete(age)
+		}
 	}
 	return page
 }

@@ -51,36 +51,6 @@ func gather[Q, A any](ctx context.Context, s *Service, req *Q, local func(contex
 	return answers, silent
 }
 
-// Flow is one class of requests over one period.
-type Flow struct {
-	PerSecond float64
-	Latency   Histogram
-}
-
-func (f *Flow) add(h Histogram, lengthMs uint32) {
-	f.PerSecond += 1000 * float64(h.Count()) / float64(max(lengthMs, 1))
-	f.Latency = f.Latency.Plus(h)
-}
-
-// Moment is the whole cluster's traffic over one period.
-type Moment struct{ Reads, Writes, Refused Flow }
-
-// ClusterTraffic returns the last periods, newest first, and the nodes that are missing from them.
-func (s *Service) ClusterTraffic(ctx context.Context) (moments []Moment, silent []uint32) {
-	answers, silent := gather(ctx, s, &wire.TrafficRequest{}, s.Traffic, wire.MonitorClient.Traffic)
-	for _, answer := range answers {
-		for age, p := range answer.Periods {
-			if age == len(moments) {
-				moments = append(moments, Moment{})
-			}
-			moments[age].Reads.add(p.Reads, p.LengthMs)
-			moments[age].Writes.add(p.Writes, p.LengthMs)
-			moments[age].Refused.add(p.Refused, p.LengthMs)
-		}
-	}
-	return moments, silent
-}
-
 // ClusterLeases returns the ranges that overlap a span, in key order, and the nodes that did not answer.
 // Each run of keys that no node claimed is one entry, with no ID and no holder.
 func (s *Service) ClusterLeases(ctx context.Context, within span.Span) (ranges []*wire.RangeLoad, silent []uint32) {

@@ -70,6 +70,9 @@ func scheduleListCommand(a *app) *cobra.Command {
 						last += "; the one before failed: " + s.Err.Error()
 					}
 				}
+				if s.Damage != "" {
+					last += "; " + s.Damage
+				}
 				if s.UpkeepErr != nil {
 					last += "; compaction or expiry failed: " + s.UpkeepErr.Error()
 				}
@@ -100,6 +103,9 @@ func scheduleOrders(s waybill.BackupSchedule) apijson.Object {
 
 func scheduleObject(s waybill.BackupSchedule) apijson.Object {
 	o := scheduleOrders(s).With("next", s.Next).With("overdue", s.Overdue)
+	if s.Damage != "" {
+		o = o.With("damage", s.Damage)
+	}
 	if s.Covered != 0 {
 		o = o.With("covered", s.Covered)
 	}

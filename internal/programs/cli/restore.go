@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +54,9 @@ The restore shows the settings and backup schedules that the cluster had. It app
 		}
 		object := apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum).With("proven", r.Proven)
 		object, lines := withSetup(object, r.Setup)
+		if r.Deleted > 0 {
+			object, lines = object.With("deleted", r.Deleted), fmt.Sprintf("; deleted %d other rows%s", r.Deleted, lines)
+		}
 		if err := a.print(object, "%s %d rows as of %s; fingerprint %s%s%s",
 			verb, r.Rows, showTime(r.AsOf), r.Sum, either(r.Proven, "; they match the cluster's own record", ""), lines); err != nil {
 			return err
