@@ -26,10 +26,28 @@ type StandbyStatus struct {
 	Lag time.Duration
 	// Problem is why the last try to go on failed, or nil. The standby keeps trying.
 	Problem error
+	// Fenced says that the promotion has left a fence, which stops the primary's writes.
+	Fenced bool
 }
 
-// PromoteOptions say where a standby may take over.
+// PromoteMode says what a promotion does about the primary.
+type PromoteMode int
+
+const (
+	// Takeover is refused while the primary shows that it lives. It leaves a fence in the backup, and the primary takes no
+	// write once it has seen that.
+	Takeover = PromoteMode(api.PromoteStandbyRequest_FENCE)
+	// Switch has the primary stop its writes and make a last link, so that nothing is lost. It leaves a fence too.
+	Switch = PromoteMode(api.PromoteStandbyRequest_SWITCH)
+	// Drill leaves the primary alone. Both clusters then take writes.
+	Drill = PromoteMode(api.PromoteStandbyRequest_DRILL)
+	// Unfenced is a takeover for storage that cannot be written. The caller must keep the primary from taking writes.
+	Unfenced = PromoteMode(api.PromoteStandbyRequest_UNFENCED)
+)
+
+// PromoteOptions say where and how a standby may take over.
 type PromoteOptions struct {
+	Mode PromoteMode
 	// Expect is the [Link.Head] of links that must have been applied.
 	Expect []string
 	// AsApplied takes over at the applied time, and gives up whatever the backup has beyond that.
@@ -72,7 +90,7 @@ func (db *DB) Standby(ctx context.Context) (StandbyStatus, error) {
 	if err != nil {
 		return StandbyStatus{}, err
 	}
-	status := StandbyStatus{Job: JobID(s.Job), URL: s.Url, State: strings.ToLower(s.State.String()), Applied: Timestamp(s.Applied), Lag: time.Duration(s.Lag)}
+	status := StandbyStatus{Job: JobID(s.Job), URL: s.Url, State: strings.ToLower(s.State.String()), Applied: Timestamp(s.Applied), Lag: time.Duration(s.Lag), Fenced: s.Fenced}
 	if s.Problem != nil {
 		status.Problem = s.Problem
 	}
@@ -80,12 +98,10 @@ func (db *DB) Standby(ctx context.Context) (StandbyStatus, error) {
 }
 
 // PromoteStandby applies the backup to its end, and returns once the cluster takes writes. The cluster is then exactly the
-// primary as of the time that is returned. It fails with [ErrRefused] if that end cannot be read, and the standby goes on.
-// After [ErrOutcomeUnknown] the order may stand. A repeat is safe, and gives the same time.
-//
-// Nothing stops the old primary from taking writes.
+// primary as of the time that is returned. It fails with [ErrRefused] if that end cannot be read, or the [PromoteMode] does not fit
+// the primary, and the standby goes on. After [ErrOutcomeUnknown] the order may stand. A repeat is safe, and gives the same time.
 func (db *DB) PromoteStandby(ctx context.Context, o PromoteOptions) (Timestamp, error) {
-	req := &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect}
+	req := &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect, Mode: api.PromoteStandbyRequest_Mode(o.Mode)}
 	for {
 		status, err := callStandby(ctx, db, api.StandbyClient.PromoteStandby, req)
 		switch {

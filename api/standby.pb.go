@@ -21,6 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What becomes of the primary.
+type PromoteStandbyRequest_Mode int32
+
+const (
+	// It must be silent, and gets a fence.
+	PromoteStandbyRequest_FENCE PromoteStandbyRequest_Mode = 0
+	// It stops its writes, makes a last link, and gets a fence.
+	PromoteStandbyRequest_SWITCH PromoteStandbyRequest_Mode = 1
+	// It is left alone, and hears nothing of the promotion.
+	PromoteStandbyRequest_DRILL PromoteStandbyRequest_Mode = 2
+	// The caller has seen to it that it takes no writes.
+	PromoteStandbyRequest_UNFENCED PromoteStandbyRequest_Mode = 3
+)
+
+// Enum value maps for PromoteStandbyRequest_Mode.
+var (
+	PromoteStandbyRequest_Mode_name = map[int32]string{
+		0: "FENCE",
+		1: "SWITCH",
+		2: "DRILL",
+		3: "UNFENCED",
+	}
+	PromoteStandbyRequest_Mode_value = map[string]int32{
+		"FENCE":    0,
+		"SWITCH":   1,
+		"DRILL":    2,
+		"UNFENCED": 3,
+	}
+)
+
+func (x PromoteStandbyRequest_Mode) Enum() *PromoteStandbyRequest_Mode {
+	p := new(PromoteStandbyRequest_Mode)
+	*p = x
+	return p
+}
+
+func (x PromoteStandbyRequest_Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PromoteStandbyRequest_Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_standby_proto_enumTypes[0].Descriptor()
+}
+
+func (PromoteStandbyRequest_Mode) Type() protoreflect.EnumType {
+	return &file_api_standby_proto_enumTypes[0]
+}
+
+func (x PromoteStandbyRequest_Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PromoteStandbyRequest_Mode.Descriptor instead.
+func (PromoteStandbyRequest_Mode) EnumDescriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type StandbyStatus_State int32
 
 const (
@@ -62,11 +119,11 @@ func (x StandbyStatus_State) String() string {
 }
 
 func (StandbyStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_standby_proto_enumTypes[0].Descriptor()
+	return file_api_standby_proto_enumTypes[1].Descriptor()
 }
 
 func (StandbyStatus_State) Type() protoreflect.EnumType {
-	return &file_api_standby_proto_enumTypes[0]
+	return &file_api_standby_proto_enumTypes[1]
 }
 
 func (x StandbyStatus_State) Number() protoreflect.EnumNumber {
@@ -75,7 +132,88 @@ func (x StandbyStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StandbyStatus_State.Descriptor instead.
 func (StandbyStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_standby_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type UnfenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfenceRequest) Reset() {
+	*x = UnfenceRequest{}
+	mi := &file_api_standby_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfenceRequest) ProtoMessage() {}
+
+func (x *UnfenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standby_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfenceRequest.ProtoReflect.Descriptor instead.
+func (*UnfenceRequest) Descriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{0}
+}
+
+type UnfenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its writes had been stopped.
+	Lifted        bool `protobuf:"varint,1,opt,name=lifted,proto3" json:"lifted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfenceResponse) Reset() {
+	*x = UnfenceResponse{}
+	mi := &file_api_standby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfenceResponse) ProtoMessage() {}
+
+func (x *UnfenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfenceResponse.ProtoReflect.Descriptor instead.
+func (*UnfenceResponse) Descriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnfenceResponse) GetLifted() bool {
+	if x != nil {
+		return x.Lifted
+	}
+	return false
 }
 
 type StartStandbyRequest struct {
@@ -89,7 +227,7 @@ type StartStandbyRequest struct {
 
 func (x *StartStandbyRequest) Reset() {
 	*x = StartStandbyRequest{}
-	mi := &file_api_standby_proto_msgTypes[0]
+	mi := &file_api_standby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +239,7 @@ func (x *StartStandbyRequest) String() string {
 func (*StartStandbyRequest) ProtoMessage() {}
 
 func (x *StartStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[0]
+	mi := &file_api_standby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +252,7 @@ func (x *StartStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartStandbyRequest.ProtoReflect.Descriptor instead.
 func (*StartStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{0}
+	return file_api_standby_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StartStandbyRequest) GetJob() uint64 {
@@ -139,7 +277,7 @@ type GetStandbyRequest struct {
 
 func (x *GetStandbyRequest) Reset() {
 	*x = GetStandbyRequest{}
-	mi := &file_api_standby_proto_msgTypes[1]
+	mi := &file_api_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +289,7 @@ func (x *GetStandbyRequest) String() string {
 func (*GetStandbyRequest) ProtoMessage() {}
 
 func (x *GetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[1]
+	mi := &file_api_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +302,7 @@ func (x *GetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*GetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{1}
+	return file_api_standby_proto_rawDescGZIP(), []int{3}
 }
 
 type PromoteStandbyRequest struct {
@@ -174,14 +312,15 @@ type PromoteStandbyRequest struct {
 	// Do not read the chain any further.
 	AsApplied bool `protobuf:"varint,2,opt,name=as_applied,json=asApplied,proto3" json:"as_applied,omitempty"`
 	// The heads of links that the backup must have.
-	Expect        []string `protobuf:"bytes,3,rep,name=expect,proto3" json:"expect,omitempty"`
+	Expect        []string                   `protobuf:"bytes,3,rep,name=expect,proto3" json:"expect,omitempty"`
+	Mode          PromoteStandbyRequest_Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=waybill.v1.PromoteStandbyRequest_Mode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromoteStandbyRequest) Reset() {
 	*x = PromoteStandbyRequest{}
-	mi := &file_api_standby_proto_msgTypes[2]
+	mi := &file_api_standby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +332,7 @@ func (x *PromoteStandbyRequest) String() string {
 func (*PromoteStandbyRequest) ProtoMessage() {}
 
 func (x *PromoteStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[2]
+	mi := &file_api_standby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +345,7 @@ func (x *PromoteStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteStandbyRequest.ProtoReflect.Descriptor instead.
 func (*PromoteStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{2}
+	return file_api_standby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PromoteStandbyRequest) GetOrder() uint64 {
@@ -230,6 +369,13 @@ func (x *PromoteStandbyRequest) GetExpect() []string {
 	return nil
 }
 
+func (x *PromoteStandbyRequest) GetMode() PromoteStandbyRequest_Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return PromoteStandbyRequest_FENCE
+}
+
 type StandbyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -240,14 +386,16 @@ type StandbyStatus struct {
 	// How many nanoseconds ago that was or, while it is zero, the job began. Zero once promoted.
 	Lag int64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	// Why the last try to go on failed. The standby keeps trying.
-	Problem       *Error `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem *Error `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Once promoted: the backup has a fence, which stops the primary's writes.
+	Fenced        bool `protobuf:"varint,7,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_standby_proto_msgTypes[3]
+	mi := &file_api_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +407,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[3]
+	mi := &file_api_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +420,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{3}
+	return file_api_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StandbyStatus) GetJob() uint64 {
@@ -317,28 +465,46 @@ func (x *StandbyStatus) GetProblem() *Error {
 	return nil
 }
 
+func (x *StandbyStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 var File_api_standby_proto protoreflect.FileDescriptor
 
 const file_api_standby_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/standby.proto\x12\n" +
-	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"9\n" +
+	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x10\n" +
+	"\x0eUnfenceRequest\")\n" +
+	"\x0fUnfenceResponse\x12\x16\n" +
+	"\x06lifted\x18\x01 \x01(\bR\x06lifted\"9\n" +
 	"\x13StartStandbyRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x13\n" +
-	"\x11GetStandbyRequest\"d\n" +
+	"\x11GetStandbyRequest\"\xd8\x01\n" +
 	"\x15PromoteStandbyRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x1d\n" +
 	"\n" +
 	"as_applied\x18\x02 \x01(\bR\tasApplied\x12\x16\n" +
-	"\x06expect\x18\x03 \x03(\tR\x06expect\"\x93\x02\n" +
+	"\x06expect\x18\x03 \x03(\tR\x06expect\x12:\n" +
+	"\x04mode\x18\x04 \x01(\x0e2&.waybill.v1.PromoteStandbyRequest.ModeR\x04mode\"6\n" +
+	"\x04Mode\x12\t\n" +
+	"\x05FENCE\x10\x00\x12\n" +
+	"\n" +
+	"\x06SWITCH\x10\x01\x12\t\n" +
+	"\x05DRILL\x10\x02\x12\f\n" +
+	"\bUNFENCED\x10\x03\"\xab\x02\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x125\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1f.waybill.v1.StandbyStatus.StateR\x05state\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x06R\aapplied\x12\x10\n" +
 	"\x03lag\x18\x05 \x01(\x03R\x03lag\x12+\n" +
-	"\aproblem\x18\x06 \x01(\v2\x11.waybill.v1.ErrorR\aproblem\"N\n" +
+	"\aproblem\x18\x06 \x01(\v2\x11.waybill.v1.ErrorR\aproblem\x12\x16\n" +
+	"\x06fenced\x18\a \x01(\bR\x06fenced\"N\n" +
 	"\x05State\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aLOADING\x10\x01\x12\r\n" +
@@ -349,7 +515,9 @@ const file_api_standby_proto_rawDesc = "" +
 	"\fStartStandby\x12\x1f.waybill.v1.StartStandbyRequest\x1a\x0f.waybill.v1.Job\x12F\n" +
 	"\n" +
 	"GetStandby\x12\x1d.waybill.v1.GetStandbyRequest\x1a\x19.waybill.v1.StandbyStatus\x12N\n" +
-	"\x0ePromoteStandby\x12!.waybill.v1.PromoteStandbyRequest\x1a\x19.waybill.v1.StandbyStatusB#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"\x0ePromoteStandby\x12!.waybill.v1.PromoteStandbyRequest\x1a\x19.waybill.v1.StandbyStatus2M\n" +
+	"\aPrimary\x12B\n" +
+	"\aUnfence\x12\x1a.waybill.v1.UnfenceRequest\x1a\x1b.waybill.v1.UnfenceResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_standby_proto_rawDescOnce sync.Once
@@ -363,31 +531,37 @@ func file_api_standby_proto_rawDescGZIP() []byte {
 	return file_api_standby_proto_rawDescData
 }
 
-var file_api_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_standby_proto_goTypes = []any{
-	(StandbyStatus_State)(0),      // 0: waybill.v1.StandbyStatus.State
-	(*StartStandbyRequest)(nil),   // 1: waybill.v1.StartStandbyRequest
-	(*GetStandbyRequest)(nil),     // 2: waybill.v1.GetStandbyRequest
-	(*PromoteStandbyRequest)(nil), // 3: waybill.v1.PromoteStandbyRequest
-	(*StandbyStatus)(nil),         // 4: waybill.v1.StandbyStatus
-	(*Error)(nil),                 // 5: waybill.v1.Error
-	(*Job)(nil),                   // 6: waybill.v1.Job
+	(PromoteStandbyRequest_Mode)(0), // 0: waybill.v1.PromoteStandbyRequest.Mode
+	(StandbyStatus_State)(0),        // 1: waybill.v1.StandbyStatus.State
+	(*UnfenceRequest)(nil),          // 2: waybill.v1.UnfenceRequest
+	(*UnfenceResponse)(nil),         // 3: waybill.v1.UnfenceResponse
+	(*StartStandbyRequest)(nil),     // 4: waybill.v1.StartStandbyRequest
+	(*GetStandbyRequest)(nil),       // 5: waybill.v1.GetStandbyRequest
+	(*PromoteStandbyRequest)(nil),   // 6: waybill.v1.PromoteStandbyRequest
+	(*StandbyStatus)(nil),           // 7: waybill.v1.StandbyStatus
+	(*Error)(nil),                   // 8: waybill.v1.Error
+	(*Job)(nil),                     // 9: waybill.v1.Job
 }
 var file_api_standby_proto_depIdxs = []int32{
-	0, // 0: waybill.v1.StandbyStatus.state:type_name -> waybill.v1.StandbyStatus.State
-	5, // 1: waybill.v1.StandbyStatus.problem:type_name -> waybill.v1.Error
-	1, // 2: waybill.v1.Standby.StartStandby:input_type -> waybill.v1.StartStandbyRequest
-	2, // 3: waybill.v1.Standby.GetStandby:input_type -> waybill.v1.GetStandbyRequest
-	3, // 4: waybill.v1.Standby.PromoteStandby:input_type -> waybill.v1.PromoteStandbyRequest
-	6, // 5: waybill.v1.Standby.StartStandby:output_type -> waybill.v1.Job
-	4, // 6: waybill.v1.Standby.GetStandby:output_type -> waybill.v1.StandbyStatus
-	4, // 7: waybill.v1.Standby.PromoteStandby:output_type -> waybill.v1.StandbyStatus
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 0: waybill.v1.PromoteStandbyRequest.mode:type_name -> waybill.v1.PromoteStandbyRequest.Mode
+	1, // 1: waybill.v1.StandbyStatus.state:type_name -> waybill.v1.StandbyStatus.State
+	8, // 2: waybill.v1.StandbyStatus.problem:type_name -> waybill.v1.Error
+	4, // 3: waybill.v1.Standby.StartStandby:input_type -> waybill.v1.StartStandbyRequest
+	5, // 4: waybill.v1.Standby.GetStandby:input_type -> waybill.v1.GetStandbyRequest
+	6, // 5: waybill.v1.Standby.PromoteStandby:input_type -> waybill.v1.PromoteStandbyRequest
+	2, // 6: waybill.v1.Primary.Unfence:input_type -> waybill.v1.UnfenceRequest
+	9, // 7: waybill.v1.Standby.StartStandby:output_type -> waybill.v1.Job
+	7, // 8: waybill.v1.Standby.GetStandby:output_type -> waybill.v1.StandbyStatus
+	7, // 9: waybill.v1.Standby.PromoteStandby:output_type -> waybill.v1.StandbyStatus
+	3, // 10: waybill.v1.Primary.Unfence:output_type -> waybill.v1.UnfenceResponse
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_standby_proto_init() }
@@ -402,10 +576,10 @@ func file_api_standby_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_standby_proto_rawDesc), len(file_api_standby_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   4,
+			NumEnums:      2,
+			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_api_standby_proto_goTypes,
 		DependencyIndexes: file_api_standby_proto_depIdxs,

@@ -207,3 +207,111 @@ var Standby_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "api/standby.proto",
 }
+
+const (
+	Primary_Unfence_FullMethodName = "/waybill.v1.Primary/Unfence"
+)
+
+// PrimaryClient is the client API for Primary service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Primary is the other side of Standby.
+type PrimaryClient interface {
+	// Unfence has a cluster that a switch or a fence has stopped take writes again.
+	Unfence(ctx context.Context, in *UnfenceRequest, opts ...grpc.CallOption) (*UnfenceResponse, error)
+}
+
+type primaryClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewPrimaryClient(cc grpc.ClientConnInterface) PrimaryClient {
+	return &primaryClient{cc}
+}
+
+func (c *primaryClient) Unfence(ctx context.Context, in *UnfenceRequest, opts ...grpc.CallOption) (*UnfenceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UnfenceResponse)
+	err := c.cc.Invoke(ctx, Primary_Unfence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PrimaryServer is the server API for Primary service.
+// All implementations must embed UnimplementedPrimaryServer
+// for forward compatibility.
+//
+// Primary is the other side of Standby.
+type PrimaryServer interface {
+	// Unfence has a cluster that a switch or a fence has stopped take writes again.
+	Unfence(context.Context, *UnfenceRequest) (*UnfenceResponse, error)
+	mustEmbedUnimplementedPrimaryServer()
+}
+
+// UnimplementedPrimaryServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedPrimaryServer struct{}
+
+func (UnimplementedPrimaryServer) Unfence(context.Context, *UnfenceRequest) (*UnfenceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Unfence not implemented")
+}
+func (UnimplementedPrimaryServer) mustEmbedUnimplementedPrimaryServer() {}
+func (UnimplementedPrimaryServer) testEmbeddedByValue()                 {}
+
+// UnsafePrimaryServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to PrimaryServer will
+// result in compilation errors.
+type UnsafePrimaryServer interface {
+	mustEmbedUnimplementedPrimaryServer()
+}
+
+func RegisterPrimaryServer(s grpc.ServiceRegistrar, srv PrimaryServer) {
+	// If the following call panics, it indicates UnimplementedPrimaryServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Primary_ServiceDesc, srv)
+}
+
+func _Primary_Unfence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnfenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PrimaryServer).Unfence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Primary_Unfence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PrimaryServer).Unfence(ctx, req.(*UnfenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Primary_ServiceDesc is the grpc.ServiceDesc for Primary service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Primary_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "waybill.v1.Primary",
+	HandlerType: (*PrimaryServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Unfence",
+			Handler:    _Primary_Unfence_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "api/standby.proto",
+}

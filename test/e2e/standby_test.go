@@ -122,7 +122,7 @@ func TestStandbyUnderTLS(t *testing.T) {
 	s.run("while waybill get invoice/1 --timeout 2s; do sleep 0.2; done", as(billing))
 
 	require.Contains(t, s.run("! waybill standby promote", as(clerk)), "permission_denied")
-	s.run("waybill standby promote", as(site))
+	s.run("waybill standby promote --drill", as(site))
 	require.Equal(t, d.run("waybill fingerprint", as(auditor)), s.run("waybill fingerprint", as(auditor)))
 	s.run("waybill put invoice/3 promoted", as(clerk))
 }

@@ -46,7 +46,7 @@ func TestConsumerThatHasNoLostVersionGoesOnAfterAPromotion(t *testing.T) {
 		primary.written("a")
 		primary.link(waybill.BackupOptions{})
 		period("lost/1", "lost/2")
-		promoted := site.promote(waybill.PromoteOptions{})
+		promoted := site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 
 		want := map[string]waybill.Timestamp{}
 		for row, err := range site.db.Scan(site.within(patience), everything) {

@@ -40,7 +40,7 @@ func TestStandbyPutsNoRowsBeneathReadsOfTheEmptyCluster(t *testing.T) {
 		site.awaitApplied(second.End)
 		require.Equal(t, primary.fingerprint(second.End), site.fingerprint(0))
 		last := primary.link(waybill.BackupOptions{}).End
-		site.promote(waybill.PromoteOptions{})
+		site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 
 		_, err = site.db.AsOf(empty).Get(site.within(patience), []byte("r/000"))
 		assert.ErrorIs(t, err, waybill.ErrNotCovered)
@@ -68,7 +68,7 @@ func TestPromotedStandbyTrustsNoEarlierReadOfKeysThatItsBackupLacked(t *testing.
 		primary.write(waybill.NewTxn().Delete([]byte("later")))
 		site.awaitApplied(primary.link(narrow).End)
 		primary.link(waybill.BackupOptions{Span: new(waybill.Prefix("later"))})
-		promoted := site.promote(waybill.PromoteOptions{})
+		promoted := site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 
 		assert.ErrorIs(t, site.commitAfterReading(promoted, "never"), waybill.ErrConflict)
 		assert.ErrorIs(t, site.commitAfterReading(early, "later"), waybill.ErrConflict)

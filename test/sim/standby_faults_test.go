@@ -34,7 +34,7 @@ func withStandbyBehind(t *testing.T, fault func(site stage), check func(site sta
 }
 
 func promotesAtOnce(site stage, link waybill.Link) {
-	at, err := site.db.PromoteStandby(site.within(20*time.Second), waybill.PromoteOptions{})
+	at, err := site.db.PromoteStandby(site.within(20*time.Second), waybill.PromoteOptions{Mode: waybill.Drill})
 	require.NoError(site.t, err)
 	require.Equal(site.t, link.End, at)
 }
@@ -51,7 +51,7 @@ func TestStandbyThatCannotReadObjectsSaysSoAndRefusesItsPromotion(t *testing.T) 
 	}, func(site stage, _ waybill.Link) {
 		time.Sleep(namedWithin)
 		require.Contains(site.t, strings.Join(site.status().Problems, " "), blobtest.Unreachable().Error())
-		_, err := site.db.PromoteStandby(site.within(namedWithin), waybill.PromoteOptions{})
+		_, err := site.db.PromoteStandby(site.within(namedWithin), waybill.PromoteOptions{Mode: waybill.Drill})
 		require.ErrorIs(site.t, err, waybill.ErrRefused)
 	})
 }
@@ -91,7 +91,7 @@ func TestStandbyWhoseStorageHangsRefusesItsPromotionSoon(t *testing.T) {
 		})
 	}, func(site stage, _ waybill.Link) {
 		promoted := aside(func() error {
-			_, err := site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{})
+			_, err := site.db.PromoteStandby(site.within(2*namedWithin), waybill.PromoteOptions{Mode: waybill.Drill})
 			return err
 		})
 		time.Sleep(namedWithin)

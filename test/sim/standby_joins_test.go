@@ -52,7 +52,7 @@ func TestStandbyGoesOnFromTheMiddleOfAJoinedLink(t *testing.T) {
 			require.Equal(t, primary.fingerprint(ends[link]), site.fingerprint(ends[link]), "link %d", link)
 		}
 		require.Equal(t, primary.versions(ends[0], last), site.versions(ends[0], last))
-		require.Equal(t, last, site.promote(waybill.PromoteOptions{}))
+		require.Equal(t, last, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 		site.requireTookOver(primary, last)
 	})
 }

@@ -50,7 +50,7 @@ func TestChainOfAnEmptyClusterDoesNotGoOnAfterItsPromotion(t *testing.T) {
 		primary.link(waybill.BackupOptions{})
 		site.ownLink()
 		site.follow()
-		site.promote(waybill.PromoteOptions{})
+		site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 		own := site.write(waybill.NewTxn().Put([]byte("own"), nil))
 
 		link := site.requireOwnBackupRestores(primary)
@@ -103,7 +103,7 @@ func TestStandbyReachesTheEndOfAnEarlierChain(t *testing.T) {
 				if !promoteAtOnce {
 					site.awaitApplied(last.End)
 				}
-				require.Equal(t, last.End, site.promote(waybill.PromoteOptions{}))
+				require.Equal(t, last.End, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 				site.requireTookOver(primary, last.End)
 			})
 		})
@@ -114,13 +114,13 @@ func TestOrderToAPromotedStandbySucceedsOnlyIfItsTermsAreMet(t *testing.T) {
 	for name, asApplied := range map[string]bool{"after a planned switch": false, "after a promotion as applied": true} {
 		t.Run(name, func(t *testing.T) {
 			onTwoSites(t, func(primary, site stage) {
-				expect := func(l waybill.Link) waybill.PromoteOptions { return waybill.PromoteOptions{Expect: []string{l.Head}} }
+				expect := func(l waybill.Link) waybill.PromoteOptions { return waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{l.Head}} }
 				early, applied := primary.link(waybill.BackupOptions{}), primary.link(waybill.BackupOptions{})
 				site.follow()
 				site.awaitApplied(applied.End)
 				order := expect(applied)
 				if asApplied {
-					order = waybill.PromoteOptions{AsApplied: true}
+					order = waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: true}
 				}
 				site.promote(order)
 				require.NoError(t, primary.put("late"))
@@ -129,7 +129,7 @@ func TestOrderToAPromotedStandbySucceedsOnlyIfItsTermsAreMet(t *testing.T) {
 				_, err := site.db.PromoteStandby(site.within(patience), expect(late))
 				require.ErrorIs(t, err, waybill.ErrRefused)
 				require.Equal(t, applied.End, site.promote(expect(early)))
-				_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{})
+				_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill})
 				require.Equal(t, asApplied, errors.Is(err, waybill.ErrRefused), err)
 
 				site.cutOffStorage()
@@ -152,9 +152,9 @@ func TestPromotionRefusesAnExpectedHeadOfLostHistory(t *testing.T) {
 		primary.link(waybill.BackupOptions{Full: true})
 		site.follow()
 
-		_, err := site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Expect: []string{lost.Head}})
+		_, err := site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{lost.Head}})
 		require.ErrorIs(t, err, waybill.ErrRefused)
-		site.promote(waybill.PromoteOptions{Expect: []string{kept.Head}})
+		site.promote(waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{kept.Head}})
 	})
 }
 
@@ -174,9 +174,9 @@ func TestPromotionLeavesOutNoKeysOfAChainThatEndsEarlier(t *testing.T) {
 		_, err = primary.db.WaitBackup(primary.within(patience), full, nil)
 		require.NoError(t, err)
 
-		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{})
+		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill})
 		require.ErrorIs(t, err, waybill.ErrRefused)
 		primary.link(waybill.BackupOptions{})
-		site.requireTookOver(primary, site.promote(waybill.PromoteOptions{}))
+		site.requireTookOver(primary, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 	})
 }

@@ -46,7 +46,7 @@ func TestPromotedStandbyTrustsNoTimeThatItLeftWithThePrimary(t *testing.T) {
 		primary.fillRows("lost")
 		lost, err := primary.db.Now(primary.within(patience))
 		require.NoError(t, err)
-		promoted := site.promote(waybill.PromoteOptions{})
+		promoted := site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 		want := primary.fingerprint(promoted)
 
 		require.ErrorIs(t, site.commitAfterReading(lost, "r/000"), waybill.ErrConflict)
@@ -85,7 +85,7 @@ func TestPromotedStandbysBackupCoversNoTimeThatItLeftWithThePrimary(t *testing.T
 		primary.link(waybill.BackupOptions{})
 		site.follow()
 		lost := primary.fillRows("lost")
-		site.promote(waybill.PromoteOptions{})
+		site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 		want := site.fingerprint(0)
 		own := site.fillRows("own")
 
@@ -134,7 +134,7 @@ func TestStandbysOwnTimesStayGoodThroughItsPromotion(t *testing.T) {
 			fed <- failure
 		}()
 		time.Sleep(time.Second)
-		site.promote(waybill.PromoteOptions{})
+		site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 		now, err := site.db.Now(site.within(patience))
 		require.NoError(t, err)
 		require.NoError(t, site.commitAfterReading(now, "own"))

@@ -63,7 +63,7 @@ func TestStandbyLeavesNoHalfOfAWiderLinkForANarrowOne(t *testing.T) {
 		_, err = site.db.Get(site.within(patience), []byte("a"))
 		require.ErrorIs(t, err, waybill.ErrNotFound)
 		mend()
-		require.Equal(t, wide, site.promote(waybill.PromoteOptions{}))
+		require.Equal(t, wide, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 		site.requireTookOver(primary, wide)
 	})
 }

@@ -145,10 +145,10 @@ func TestStandbyReadsItsPastRefusesWritesAndKnowsCallersIDs(t *testing.T) {
 		require.ErrorIs(t, err, waybill.ErrReadOnly)
 		require.Contains(t, strings.Join(site.status().Notes, " "), "is a standby of "+standbyURL)
 
-		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Expect: []string{strings.Repeat("0", 64)}})
+		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{strings.Repeat("0", 64)}})
 		require.ErrorIs(t, err, waybill.ErrDamaged)
-		require.Equal(t, last.End, site.promote(waybill.PromoteOptions{Expect: []string{last.Head}}))
-		require.Equal(t, last.End, site.promote(waybill.PromoteOptions{}), "a repeat")
+		require.Equal(t, last.End, site.promote(waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{last.Head}}))
+		require.Equal(t, last.End, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}), "a repeat")
 		require.Equal(t, loaded, site.write(counted("loaded")))
 		require.Equal(t, followed, site.write(counted("followed")))
 		outcome, err := site.db.TxnStatus(site.within(patience), "lost")
@@ -200,7 +200,7 @@ func TestPromotionLeavesNoHalfOfALinkAndNoUndecidedImport(t *testing.T) {
 		require.NoError(t, site.step(keys.Users, &wire.ImportStep{Step: wire.ImportStep_MIRROR, Timestamp: uint64(next.End), Block: half}))
 		time.Sleep(time.Second)
 		require.Equal(t, want, site.fingerprint(0))
-		require.Equal(t, applied, site.promote(waybill.PromoteOptions{AsApplied: true}))
+		require.Equal(t, applied, site.promote(waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: true}))
 		require.Positive(t, probe.Counts()["standby_removed_half_applied_versions"])
 		value, err := site.db.Get(site.within(patience), []byte("r/000"))
 		require.NoError(t, err)
@@ -302,7 +302,7 @@ func TestStandbyStopsAtDamageAndGoesOnThroughExpiries(t *testing.T) {
 				victim = max(victim, name)
 			}
 		}
-		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{})
+		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill})
 		require.ErrorIs(t, err, waybill.ErrRefused, "the end cannot be read")
 		content := primary.objects()[victim]
 		require.NoError(t, store.Put(primary.within(patience), victim, make([]byte, len(content))))
@@ -310,7 +310,7 @@ func TestStandbyStopsAtDamageAndGoesOnThroughExpiries(t *testing.T) {
 		status := site.awaitStandby(func(s waybill.StandbyStatus) bool { return api.HasCode(s.Problem, api.Code_DAMAGED) })
 		require.Equal(t, good, status.Applied)
 		site.requireProblem("The standby cannot go on")
-		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{})
+		_, err = site.db.PromoteStandby(site.within(patience), waybill.PromoteOptions{Mode: waybill.Drill})
 		require.ErrorIs(t, err, waybill.ErrRefused)
 		time.Sleep(30 * time.Second)
 		require.Equal(t, primary.fingerprint(good), site.fingerprint(good), "however far it lies behind the history")
@@ -327,7 +327,7 @@ func TestStandbyStopsAtDamageAndGoesOnThroughExpiries(t *testing.T) {
 		_, err = primary.db.ExpireBackup(primary.within(patience), standbyURL, waybill.ExpireOptions{Before: last, Apply: true})
 		require.NoError(t, err)
 		mend()
-		require.Equal(t, last, site.promote(waybill.PromoteOptions{}))
+		require.Equal(t, last, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 		site.requireTookOver(primary, last)
 		require.Empty(t, site.status().Problems)
 	})
@@ -367,7 +367,7 @@ func TestStandbyStopsWhereThePrimaryLostHistory(t *testing.T) {
 		primary.link(waybill.BackupOptions{Full: true})
 		status := site.awaitStandby(func(s waybill.StandbyStatus) bool { return s.Problem != nil })
 		require.ErrorContains(t, status.Problem, "lost writes")
-		require.Equal(t, lost, site.promote(waybill.PromoteOptions{AsApplied: true}))
+		require.Equal(t, lost, site.promote(waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: true}))
 		require.Equal(t, want, site.fingerprint(0))
 	})
 }

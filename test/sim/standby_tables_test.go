@@ -43,7 +43,7 @@ func TestStandbysTablesStayHiddenThroughCrashesAndGoAtThePromotion(t *testing.T)
 		crashAll()
 		require.Equal(t, primary.fingerprint(applied), site.fingerprint(0))
 
-		require.Equal(t, applied, site.promote(waybill.PromoteOptions{}))
+		require.Equal(t, applied, site.promote(waybill.PromoteOptions{Mode: waybill.Drill}))
 		crashAll() // The logs may bring the table back, and must then erase it again.
 		site.requireTookOver(primary, applied)
 		site.compareReplicas()

@@ -203,7 +203,7 @@ func TestStandbyShowsOnlyThePrimarysStatesUnderFaults(t *testing.T) {
 		})
 		time.Sleep(between(d, time.Second, 4*time.Second))
 		var at waybill.Timestamp
-		options := waybill.PromoteOptions{AsApplied: d.oneIn(2)}
+		options := waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: d.oneIn(2)}
 		require.NoError(t, await(func() (err error) {
 			at, err = site.db.PromoteStandby(site.within(patience), options)
 			return err

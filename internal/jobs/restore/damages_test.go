@@ -85,7 +85,7 @@ func loadAll(t *testing.T, blobs *blobtest.Faulty, times []waybill.Timestamp) ma
 	}
 	_, err := standby.db.StartStandby(t.Context(), chainURL)
 	if err == nil {
-		_, err = standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
+		_, err = standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})
 	}
 	if answers["a promotion"] = (answer{nil, err}); err == nil {
 		answers["a promotion"] = answer{standby.scan(""), nil}

@@ -21,7 +21,7 @@ import (
 
 func (c *cluster) takeOver(ctx context.Context) {
 	require.NoError(c.t, failureOf(c.db.StartStandby(ctx, chainURL)))
-	require.NoError(c.t, failureOf(c.db.PromoteStandby(ctx, waybill.PromoteOptions{})))
+	require.NoError(c.t, failureOf(c.db.PromoteStandby(ctx, waybill.PromoteOptions{Mode: waybill.Drill})))
 }
 
 func (c *cluster) declareAlone() {

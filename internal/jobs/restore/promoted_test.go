@@ -29,7 +29,7 @@ func takenAcross(t *testing.T) (primary, c *cluster, empty waybill.Link) {
 	require.NoError(t, err)
 	_, err = c.db.StartStandby(t.Context(), chainURL)
 	require.NoError(t, err)
-	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
+	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})
 	require.NoError(t, err)
 
 	store := c.store(acrossURL)
@@ -109,7 +109,7 @@ func TestPromotedStandbyTakesAReadTimestampOnlyWithItsClustersID(t *testing.T) {
 	}
 	_, err := c.db.StartStandby(t.Context(), chainURL)
 	require.NoError(t, err)
-	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
+	_, err = c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})
 	require.NoError(t, err)
 
 	status, theirs := commit(primary, primary.now("").at, "")
@@ -130,7 +130,7 @@ func TestImportTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
 	primary.backUp()
 	c := start(t, 1, primary.blobs)
 	require.NoError(t, failureOf(c.db.StartStandby(t.Context(), chainURL)))
-	require.NoError(t, failureOf(c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})))
+	require.NoError(t, failureOf(c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})))
 	c.write(state{"sum": "500"})
 	written := c.now("").at
 	var read waybill.Timestamp

@@ -46,7 +46,7 @@ func TestRepeatAfterSomeKeysCameFromABackupIsRefused(t *testing.T) {
 	promoted := start(t, 1, blobs)
 	_, err := promoted.db.StartStandby(t.Context(), chainURL)
 	require.NoError(t, err)
-	_, err = promoted.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})
+	_, err = promoted.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})
 	require.NoError(t, err)
 	requireRefusals(promoted)
 

@@ -37,7 +37,7 @@ func widenedStandby(t *testing.T) (*cluster, waybill.Timestamp) {
 
 func promotedAfterWidening(t *testing.T) (*cluster, waybill.Timestamp) {
 	standby, before := widenedStandby(t)
-	require.NoError(t, failureOf(standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{})))
+	require.NoError(t, failureOf(standby.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Drill})))
 	return standby, before
 }
 

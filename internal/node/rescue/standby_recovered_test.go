@@ -81,7 +81,7 @@ func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
 	}
 	down.Store(false)
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
-	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{AsApplied: true}))
+	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: true}))
 	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
 }
 
@@ -97,7 +97,7 @@ func TestRecoveredStandbyGoesOnFollowing(t *testing.T) {
 
 	must(p.Exec(c.ctx, payment(3)))
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
-	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill}))
 	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
 }
 
@@ -114,7 +114,7 @@ func TestStandbyThatLostAWholeRangeGoesOnFollowing(t *testing.T) {
 
 	must(p.Put(c.ctx, key(0), []byte("later")))
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
-	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill}))
 	require.Equal(t, must(p.Fingerprint(c.ctx, waybill.Span{})), c.sum())
 }
 

@@ -58,7 +58,7 @@ func TestSurvivorThatMissedAPromotionTakesWrites(t *testing.T) {
 			applied, behind := must(c.db.Standby(c.ctx)).Applied, c.CopyDisk(0)
 			must(p.Exec(c.ctx, payment(2)))
 			must(p.Backup(c.ctx, p.url, waybill.BackupOptions{}))
-			must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+			must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill}))
 
 			store := must(server.OpenStopped(behind, servertest.Dir))
 			heard := must(store.LoadMembers())
@@ -122,7 +122,7 @@ func TestWholeTimeIsOneThatAPromotedStandbyCanRead(t *testing.T) {
 	c.follow(p)
 	must(p.Put(c.ctx, []byte("late"), []byte("row")))
 	must(p.Backup(c.ctx, p.url, waybill.BackupOptions{Span: new(waybill.Prefix("late"))}))
-	promoted := must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{}))
+	promoted := must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill}))
 	c.put(key(2), "own")
 	c.lag(keys.User(key(3)), narrow.End)
 	require.ErrorContains(t, c.planFor(2, 3).ChooseWhole(), "no longer reaches back")

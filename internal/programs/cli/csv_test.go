@@ -116,7 +116,7 @@ func TestCSVHasEveryFieldThatJSONHas(t *testing.T) {
 	}
 	standby := clusterShell(t)
 	standby.ok("standby", "start", url)
-	standby.requireSameFields("standby", "promote")
+	standby.requireSameFields("standby", "promote", "--drill")
 	standby.requireSameFields("standby", "status")
 }
 

@@ -14,7 +14,7 @@ func TestPromotedStandbyTakesNoReadTimestampOfAnUnnamedCluster(t *testing.T) {
 	primary, standby := clusterShell(t), clusterShell(t)
 	primary.ok("backup", "create", url)
 	standby.ok("standby", "start", url)
-	standby.ok("standby", "promote")
+	standby.ok("standby", "promote", "--drill")
 
 	read := primary.fields("put", "k", "100")["timestamp"]
 	standby.stdin = `{"read_timestamp":"` + read + `","reads":[{"key":"k"}],"then":[{"put":{"key":"k","value":"50"}}]}`
@@ -27,7 +27,7 @@ func TestPromotedStandbyTakesNoUnchangedSinceOfAnUnnamedCluster(t *testing.T) {
 	primary, standby := clusterShell(t), clusterShell(t)
 	primary.ok("backup", "create", url)
 	standby.ok("standby", "start", url)
-	standby.ok("standby", "promote")
+	standby.ok("standby", "promote", "--drill")
 	standby.ok("put", "k", "500")
 
 	read := primary.fields("put", "k", "100")["timestamp"]

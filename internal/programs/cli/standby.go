@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -52,7 +53,7 @@ func standbyStatusCommand(a *app) *cobra.Command {
 			text := fmt.Sprintf("%s %s; applied up to %s, %v behind", s.State, s.URL, showTime(s.Applied), lag)
 			switch {
 			case s.State == "promoted":
-				text = "promoted as of " + showTime(s.Applied)
+				object, text = object.With("fenced", s.Fenced), describePromotion(s)
 			case s.Applied == 0:
 				text = fmt.Sprintf("%s %s for %v; nothing can be read yet", s.State, s.URL, lag)
 			}
@@ -69,22 +70,50 @@ func standbyPromoteCommand(a *app) *cobra.Command {
 		Use:   "promote",
 		Short: "Make the standby a primary",
 		Long: `Apply the backup to its end, and return once writes are taken. The cluster is then exactly the old primary as of the time
-that is printed. This cannot be undone, and it does not stop the old primary: keep clients away from that first.
+that is printed. This cannot be undone.
+
+With no option, the order is for a lost primary. It is refused while the primary shows that it lives, and leaves a fence in the
+backup. The primary takes no write once it has seen that. --switch is for a primary that lives, and loses nothing.
 
 If the backup's end cannot be read, the order is refused and the standby goes on, unless --as-applied is given.`,
-		Example: `  waybill standby promote
-  waybill standby promote --as-applied`,
+		Example: `  waybill standby promote --switch
+  waybill standby promote
+  waybill standby promote --as-applied --unfenced`,
 		Args: cobra.NoArgs,
 	}
 	expect := cmd.Flags().StringArray("expect", nil, "fail unless the link with this `HEAD` is applied")
 	asApplied := cmd.Flags().Bool("as-applied", false, "take over at the applied time, and read no more of the backup")
+	modes := map[waybill.PromoteMode]*bool{
+		waybill.Switch:   cmd.Flags().Bool("switch", false, "have the primary stop its writes and make a last link first"),
+		waybill.Drill:    cmd.Flags().Bool("drill", false, "leave the primary alone, so that both take writes"),
+		waybill.Unfenced: cmd.Flags().Bool("unfenced", false, "leave no fence, as when the storage cannot be written: stop the primary yourself"),
+	}
 	cmd.MarkFlagsMutuallyExclusive("expect", "as-applied")
+	cmd.MarkFlagsMutuallyExclusive("switch", "as-applied")
+	cmd.MarkFlagsMutuallyExclusive("switch", "drill", "unfenced")
 	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
-		at, err := db.PromoteStandby(ctx, waybill.PromoteOptions{Expect: *expect, AsApplied: *asApplied})
+		options := waybill.PromoteOptions{Expect: *expect, AsApplied: *asApplied}
+		for mode, given := range modes {
+			if *given {
+				options.Mode = mode
+			}
+		}
+		at, err := db.PromoteStandby(ctx, options)
 		if err != nil {
 			return err
 		}
-		return a.print(apijson.Object{}.Time("as_of", uint64(at)), "promoted as of %s; this cluster has no backups of its own yet", showTime(at))
+		s, err := db.Standby(ctx)
+		if err != nil {
+			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "promoted as of %s; 'waybill standby status' says whether the primary is fenced (%v)", showTime(at), err)
+		}
+		return a.print(apijson.Object{}.Time("as_of", uint64(at)).With("fenced", s.Fenced), "%s; this cluster has no backups of its own yet", describePromotion(s))
 	})
 	return cmd
+}
+
+func describePromotion(s waybill.StandbyStatus) string {
+	if s.Fenced {
+		return "promoted as of " + showTime(s.Applied) + ", and the old primary is fenced"
+	}
+	return "promoted as of " + showTime(s.Applied) + ", and nothing stops the old primary"
 }
