@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Stop_Phase int32
+
+const (
+	// It takes writes again.
+	Stop_LIFTED Stop_Phase = 0
+	// It is stopping for a switch, and may still give that up by itself.
+	Stop_STOPPING Stop_Phase = 1
+	// It may have told the standby of its last link.
+	Stop_OFFERED Stop_Phase = 2
+	// The standby has taken over.
+	Stop_FENCED Stop_Phase = 3
+)
+
+// Enum value maps for Stop_Phase.
+var (
+	Stop_Phase_name = map[int32]string{
+		0: "LIFTED",
+		1: "STOPPING",
+		2: "OFFERED",
+		3: "FENCED",
+	}
+	Stop_Phase_value = map[string]int32{
+		"LIFTED":   0,
+		"STOPPING": 1,
+		"OFFERED":  2,
+		"FENCED":   3,
+	}
+)
+
+func (x Stop_Phase) Enum() *Stop_Phase {
+	p := new(Stop_Phase)
+	*p = x
+	return p
+}
+
+func (x Stop_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stop_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_standby_proto_enumTypes[0].Descriptor()
+}
+
+func (Stop_Phase) Type() protoreflect.EnumType {
+	return &file_api_wire_standby_proto_enumTypes[0]
+}
+
+func (x Stop_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stop_Phase.Descriptor instead.
+func (Stop_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // StandbyPolicy names the job that last made the cluster a standby.
 type StandbyPolicy struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -37,7 +93,9 @@ type StandbyPolicy struct {
 	Order   *api.PromoteStandbyRequest `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
 	Refusal *api.Error                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Set with promoted, from protocol 6 on: the order whose terms were met.
-	Obeyed        *api.PromoteStandbyRequest `protobuf:"bytes,8,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
+	Obeyed *api.PromoteStandbyRequest `protobuf:"bytes,8,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
+	// Set with promoted: the fence that it has left, if any.
+	Fence         *chainpb.Word `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +186,120 @@ func (x *StandbyPolicy) GetObeyed() *api.PromoteStandbyRequest {
 	return nil
 }
 
+func (x *StandbyPolicy) GetFence() *chainpb.Word {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+// Stop is the latest time that a primary stopped its writes for a standby.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase Stop_Phase             `protobuf:"varint,1,opt,name=phase,proto3,enum=waybill.wire.Stop_Phase" json:"phase,omitempty"`
+	// When it began. Each stop's is later than the last one's.
+	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	// The stops that began up to this time are over.
+	Lifted uint64 `protobuf:"fixed64,3,opt,name=lifted,proto3" json:"lifted,omitempty"`
+	// The word that caused it, and where that lies.
+	Url  string        `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
+	Word *chainpb.Word `protobuf:"bytes,5,opt,name=word,proto3" json:"word,omitempty"`
+	// If not zero, all ranges have stored the stop, and no commit lies after this time.
+	LastCommit uint64 `protobuf:"fixed64,6,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
+	// Set with last_commit in a switch: the job that makes the last link.
+	Job uint64 `protobuf:"fixed64,7,opt,name=job,proto3" json:"job,omitempty"`
+	// Why the cluster gave the switch up.
+	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_api_wire_standby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_standby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stop) GetPhase() Stop_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Stop_LIFTED
+}
+
+func (x *Stop) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Stop) GetLifted() uint64 {
+	if x != nil {
+		return x.Lifted
+	}
+	return 0
+}
+
+func (x *Stop) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Stop) GetWord() *chainpb.Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+func (x *Stop) GetLastCommit() uint64 {
+	if x != nil {
+		return x.LastCommit
+	}
+	return 0
+}
+
+func (x *Stop) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Stop) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // StandbyCheckpoint is how far a standby has followed its chain.
 type StandbyCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -155,14 +327,18 @@ type StandbyCheckpoint struct {
 	// The keys by which scope has grown.
 	Widened []*chainpb.Span `protobuf:"bytes,22,rep,name=widened,proto3" json:"widened,omitempty"`
 	// When the job last went back because its ranges had lost history.
-	WentBackAt    uint64 `protobuf:"fixed64,23,opt,name=went_back_at,json=wentBackAt,proto3" json:"went_back_at,omitempty"`
+	WentBackAt uint64 `protobuf:"fixed64,23,opt,name=went_back_at,json=wentBackAt,proto3" json:"went_back_at,omitempty"`
+	// Some link has said that the primary looks for a fence.
+	HeedsFences bool `protobuf:"varint,24,opt,name=heeds_fences,json=heedsFences,proto3" json:"heeds_fences,omitempty"`
+	// Set with promoting: the fence that it has left, if any.
+	Fence         *chainpb.Word `protobuf:"bytes,25,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyCheckpoint) Reset() {
 	*x = StandbyCheckpoint{}
-	mi := &file_api_wire_standby_proto_msgTypes[1]
+	mi := &file_api_wire_standby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +350,7 @@ func (x *StandbyCheckpoint) String() string {
 func (*StandbyCheckpoint) ProtoMessage() {}
 
 func (x *StandbyCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_standby_proto_msgTypes[1]
+	mi := &file_api_wire_standby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +363,7 @@ func (x *StandbyCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyCheckpoint.ProtoReflect.Descriptor instead.
 func (*StandbyCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StandbyCheckpoint) GetComplete() uint64 {
@@ -295,6 +471,20 @@ func (x *StandbyCheckpoint) GetWentBackAt() uint64 {
 	return 0
 }
 
+func (x *StandbyCheckpoint) GetHeedsFences() bool {
+	if x != nil {
+		return x.HeedsFences
+	}
+	return false
+}
+
+func (x *StandbyCheckpoint) GetFence() *chainpb.Word {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +498,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_api_wire_standby_proto_msgTypes[2]
+	mi := &file_api_wire_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +510,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_standby_proto_msgTypes[2]
+	mi := &file_api_wire_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +523,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mirror) GetSince() uint64 {
@@ -354,7 +544,7 @@ var File_api_wire_standby_proto protoreflect.FileDescriptor
 
 const file_api_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xa0\x02\n" +
+	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x1aapi/chainpb/handover.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xcb\x02\n" +
 	"\rStandbyPolicy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x12\x10\n" +
@@ -363,7 +553,25 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bpromoted\x18\x05 \x01(\x06R\bpromoted\x127\n" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
 	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
-	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\"\x89\x04\n" +
+	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\x12)\n" +
+	"\x05fence\x18\t \x01(\v2\x13.waybill.chain.WordR\x05fence\"\xa6\x02\n" +
+	"\x04Stop\x12.\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x18.waybill.wire.Stop.PhaseR\x05phase\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x16\n" +
+	"\x06lifted\x18\x03 \x01(\x06R\x06lifted\x12\x10\n" +
+	"\x03url\x18\x04 \x01(\tR\x03url\x12'\n" +
+	"\x04word\x18\x05 \x01(\v2\x13.waybill.chain.WordR\x04word\x12\x1f\n" +
+	"\vlast_commit\x18\x06 \x01(\x06R\n" +
+	"lastCommit\x12\x10\n" +
+	"\x03job\x18\a \x01(\x06R\x03job\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\":\n" +
+	"\x05Phase\x12\n" +
+	"\n" +
+	"\x06LIFTED\x10\x00\x12\f\n" +
+	"\bSTOPPING\x10\x01\x12\v\n" +
+	"\aOFFERED\x10\x02\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x03\"\xd7\x04\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -382,7 +590,9 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"scope_from\x18\x15 \x01(\x06R\tscopeFrom\x12-\n" +
 	"\awidened\x18\x16 \x03(\v2\x13.waybill.chain.SpanR\awidened\x12 \n" +
 	"\fwent_back_at\x18\x17 \x01(\x06R\n" +
-	"wentBackAt\"S\n" +
+	"wentBackAt\x12!\n" +
+	"\fheeds_fences\x18\x18 \x01(\bR\vheedsFences\x12)\n" +
+	"\x05fence\x18\x19 \x01(\v2\x13.waybill.chain.WordR\x05fence\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +
@@ -401,32 +611,40 @@ func file_api_wire_standby_proto_rawDescGZIP() []byte {
 	return file_api_wire_standby_proto_rawDescData
 }
 
-var file_api_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_wire_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_wire_standby_proto_goTypes = []any{
-	(*StandbyPolicy)(nil),             // 0: waybill.wire.StandbyPolicy
-	(*StandbyCheckpoint)(nil),         // 1: waybill.wire.StandbyCheckpoint
-	(*Mirror)(nil),                    // 2: waybill.wire.Mirror
-	(*api.PromoteStandbyRequest)(nil), // 3: waybill.v1.PromoteStandbyRequest
-	(*api.Error)(nil),                 // 4: waybill.v1.Error
-	(*chainpb.Span)(nil),              // 5: waybill.chain.Span
-	(*chainpb.Tip)(nil),               // 6: waybill.chain.Tip
-	(*chainpb.Plan)(nil),              // 7: waybill.chain.Plan
+	(Stop_Phase)(0),                   // 0: waybill.wire.Stop.Phase
+	(*StandbyPolicy)(nil),             // 1: waybill.wire.StandbyPolicy
+	(*Stop)(nil),                      // 2: waybill.wire.Stop
+	(*StandbyCheckpoint)(nil),         // 3: waybill.wire.StandbyCheckpoint
+	(*Mirror)(nil),                    // 4: waybill.wire.Mirror
+	(*api.PromoteStandbyRequest)(nil), // 5: waybill.v1.PromoteStandbyRequest
+	(*api.Error)(nil),                 // 6: waybill.v1.Error
+	(*chainpb.Word)(nil),              // 7: waybill.chain.Word
+	(*chainpb.Span)(nil),              // 8: waybill.chain.Span
+	(*chainpb.Tip)(nil),               // 9: waybill.chain.Tip
+	(*chainpb.Plan)(nil),              // 10: waybill.chain.Plan
 }
 var file_api_wire_standby_proto_depIdxs = []int32{
-	3, // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
-	4, // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
-	3, // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	5, // 3: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
-	6, // 4: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
-	4, // 5: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
-	3, // 6: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	5, // 7: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
-	7, // 8: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
+	6,  // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
+	5,  // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	7,  // 3: waybill.wire.StandbyPolicy.fence:type_name -> waybill.chain.Word
+	0,  // 4: waybill.wire.Stop.phase:type_name -> waybill.wire.Stop.Phase
+	7,  // 5: waybill.wire.Stop.word:type_name -> waybill.chain.Word
+	8,  // 6: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
+	9,  // 7: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
+	6,  // 8: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
+	5,  // 9: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	8,  // 10: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
+	7,  // 11: waybill.wire.StandbyCheckpoint.fence:type_name -> waybill.chain.Word
+	10, // 12: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_standby_proto_init() }
@@ -439,13 +657,14 @@ func file_api_wire_standby_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_standby_proto_rawDesc), len(file_api_wire_standby_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_wire_standby_proto_goTypes,
 		DependencyIndexes: file_api_wire_standby_proto_depIdxs,
+		EnumInfos:         file_api_wire_standby_proto_enumTypes,
 		MessageInfos:      file_api_wire_standby_proto_msgTypes,
 	}.Build()
 	File_api_wire_standby_proto = out.File
