@@ -3,15 +3,10 @@ package waybill
 import (
 	"context"
 	"iter"
-	"os"
-	"slices"
-	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/input"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -65,8 +60,16 @@ type ImportOptions struct {
 	// saves was not measured. See journal/decisions/jobs.md.
 	Repeatable bool
 
+	// Rows, unless it is nil, fails the import unless its input has exactly that many rows, deletions and duplicates
+	// included. It shows that a pipe is whole. It cannot be used with s3:// URLs.
+	Rows *uint64
+	// TrustPipe takes the end of a pipe for the end of its rows. If the producer dies, the rows so far are committed.
+	TrustPipe bool
+
 	// KeyTemplate makes each key of [DB.ImportFiles] from a record's fields, as in "shipment/{id}",
 	// and the value is then the record as a JSON object. Without it, files have the fields key and value.
+	// A field that holds the key's separator fails the import, unless it is written {id:url}, to be escaped, or {id:raw}.
+	// {seq:08d} pads a number to 8 digits.
 	KeyTemplate string
 	// Format is "csv" or "jsonl", Delimiter is the character between CSV fields, and Encoding is a
 	// name such as "windows-1252". Files in UTF-8 seldom need any of them.
@@ -116,13 +119,14 @@ func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 // its key, whatever that rule says.
 //
 // The iterator runs on another goroutine. If it stops early for any reason but the end of ctx, it must yield an error.
+// One that reads a pipe cannot tell that by the pipe's end, so it should wait for the producer, or the caller set [ImportOptions.Rows].
 func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts ImportOptions) (ImportResult, error) {
 	const name = "rows"
 	if opts.DeleteIf != "" {
 		return ImportResult{}, api.Errorf(api.Code_INVALID, "DeleteIf is for files; set Deleted in the rows that delete their keys")
 	}
 	spec := opts.spec(&api.ImportSpec_Input{Name: name, Streamed: true})
-	return db.runImport(ctx, spec, opts, func(_ context.Context, emit emitRows) error {
+	return db.runImport(ctx, spec, opts, counted(opts.Rows, func(_ context.Context, emit emitRows) error {
 		batcher := source.NewBatcher(source.Input{Name: name, Emit: emit})
 		var number uint64
 		for row, err := range rows {
@@ -140,72 +144,7 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 			}
 		}
 		return batcher.Flush()
-	})
-}
-
-// ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or gzip. This program reads
-// local files, and the cluster reads those named by an s3:// URL, with its own credentials.
-// A file that changes before its last reading has ended fails the import. A pipe replaces a span only with [ImportOptions.Hold].
-func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
-	spec := opts.spec()
-	format, err := source.NewFormat(spec.Format)
-	if err != nil {
-		return ImportResult{}, err
-	}
-	var read produceRows
-	var pipes []os.FileInfo
-	found := map[string]os.FileInfo{}
-	opts.Repeatable = true
-	for _, name := range files {
-		local := !strings.Contains(name, "://")
-		spec.Inputs = append(spec.Inputs, &api.ImportSpec_Input{Name: strings.ToValidUTF8(name, "\uFFFD"), Streamed: local})
-		if !local {
-			continue
-		}
-		info, err := os.Stat(name)
-		if err != nil {
-			return ImportResult{}, api.Errorf(api.Code_INVALID, "%v", err)
-		}
-		found[name] = info
-		if mayBeCut(info, spec) && spec.ReplaceSpan != nil && !spec.DryRun {
-			return ImportResult{}, api.Errorf(api.Code_INVALID, "%s is a pipe, whose end does not show that its producer finished, so it replaces a span only with --hold; "+
-				"commit once the producer has succeeded, or import a file", name)
-		}
-		// A pipe cannot be read twice, and two readers would each get pieces of it.
-		if !info.Mode().IsRegular() || strings.HasPrefix(name, "/dev/") {
-			if slices.ContainsFunc(pipes, func(other os.FileInfo) bool { return os.SameFile(other, info) }) {
-				return ImportResult{}, api.Errorf(api.Code_INVALID, "%s is named twice, and can be read only once", name)
-			}
-			pipes, opts.Repeatable = append(pipes, info), false
-		}
-		read = func(ctx context.Context, emit emitRows) error {
-			return readFiles(ctx, files, found, spec, format, emit)
-		}
-	}
-	return db.runImport(ctx, spec, opts, read)
-}
-
-// mayBeCut reports whether an import would commit a file whose writer may have died. Whoever commits a held one vouches for that.
-func mayBeCut(file os.FileInfo, spec *api.ImportSpec) bool {
-	return !file.Mode().IsRegular() && !spec.Hold
-}
-
-// readFiles reads the local files, each of which must still be as it was found.
-func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo, spec *api.ImportSpec, format *source.Format, emit emitRows) error {
-	const filesAtOnce = 4
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(filesAtOnce)
-	for i, in := range spec.Inputs {
-		if !in.Streamed {
-			continue
-		}
-		group.Go(func() error {
-			file := input.OpenUnchanged(ctx, files[i], found[files[i]])
-			defer file.Close()
-			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit, MayBeCut: mayBeCut(found[files[i]], spec)}, file)
-		})
-	}
-	return group.Wait()
+	}))
 }
 
 // CommitImport commits a held import, and returns when its rows appeared. It does the same for one

@@ -10,7 +10,7 @@
 
 **What failed.** The first mark in CSV was a record with no key. A tester imported it as a row, with a key template. Another found that a file opened with `>>` cannot be overwritten, so its last byte is now cut off first.
 
-**Not chosen.** Refusing versions that no `resolved` line follows. They look like the output of `backup diff`, and like a user's own rows with a timestamp. Marking a pipe too, whose reader may take any line for a row. A pipe, or a command that is killed, is [K21](K21-pipe-whose-producer-died.md).
+**Not chosen.** Refusing versions that no `resolved` line follows. They look like the output of `backup diff`, and like a user's own rows with a timestamp. Marking a pipe too, whose reader may take any line for a row. A pipe, or a command that is killed, is [bug 2108](2108-pipe-whose-producer-died.md).
 
 **Test.** `TestFileOfAFailedExportIsNotImported`.
 

@@ -1,40 +1,35 @@
 package e2e
 
 import (
-	"os/exec"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tallowmere/waybill/test/known"
 )
 
-func TestRecipeForPipesCommitsOnlyIfTheProducerSucceeds(t *testing.T) {
+// Bug 2108.
+func TestProducerThatDiesBetweenLinesCommitsNothing(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("bash"); err != nil {
-		t.Skip("the recipe needs pipefail")
-	}
-	d := &drill{Cluster: startCluster(t), t: t, dir: t.TempDir(), steps: blocks(t, "docs/imports.md", "")}
-	recipe := d.steps[slices.IndexFunc(d.steps, func(block string) bool { return strings.Contains(block, "pipefail") })]
-	script := `SCRIPT=export-rows() { printf 'key,value\na,1\n'; $END; }; killed() { kill -9 $BASHPID; }` + "\n" + recipe
-	for _, end := range []string{"false", "killed"} {
-		d.run(`! bash -c "$SCRIPT"`, script, "END="+end)
-		require.Equal(t, "0\n", d.run("waybill count"))
-	}
-	d.run(`bash -c "$SCRIPT"`, script, "END=true")
-	require.Equal(t, "1\n", d.run("waybill get a"))
-}
-
-// K21.
-func TestUnheldPipeWhoseProducerDiesBetweenLines(t *testing.T) {
-	t.Parallel()
-	if known.Assumption(t, "A pipe that is imported without `--hold` has all its rows", "a part has been committed") {
-		return
-	}
 	d := &drill{Cluster: startCluster(t), t: t, dir: t.TempDir()}
-	const finished, killed = `sh -c 'echo key,value; echo a,1' | cat`, `sh -c 'echo key,value; echo a,1; exit 137; echo b,2' | cat`
-	require.Equal(t, d.run(finished), d.run(killed), "the reader gets the same bytes, from a writer that succeeds")
-	d.run(killed + " | waybill import run - || :")
-	require.Equal(t, "0\n", d.run("waybill count"), "a part has been committed")
+	const finished, killed = `sh -c 'echo key,value; echo a,1'`, `sh -c 'echo key,value; echo a,1; exit 137; echo b,2'`
+	for _, script := range []string{
+		killed + " | waybill import run -",
+		killed + " | waybill import run - --rows 2",
+		killed + " | waybill import run --from-command cat",
+		`waybill import run --from-command "` + killed + `"`,
+		`waybill import run --from-command "` + killed + ` | gzip"`,
+		`waybill import run --from-command "` + killed + `; echo c,3"`,
+	} {
+		require.Equal(t, "1\n", d.run("if "+script+" 2>said; then echo 0; else echo $?; fi"), script)
+		require.Equal(t, "0\n", d.run("waybill count"), script)
+	}
+	for _, script := range []string{
+		finished + " | waybill import run - --rows 1",
+		finished + " | waybill import run - --trust-pipe",
+		finished + " >rows; waybill import run - <rows",
+		`waybill import run --from-command "` + finished + `"`,
+	} {
+		d.run(script)
+		require.Equal(t, "1\n", d.run("waybill get a"), script)
+		d.run("waybill delete a")
+	}
 }

@@ -1,11 +1,13 @@
-// Package input reads a user's files and pipes, and reports their end only if it is that of the whole input.
+// Package input reads a user's files, pipes and commands, and reports their end only if it is that of the whole input.
 package input
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -43,6 +45,21 @@ func OpenUnchanged(ctx context.Context, name string, was os.FileInfo) io.ReadClo
 // From is [Open] for what is open already.
 func From(ctx context.Context, from io.Reader) io.ReadCloser {
 	return feed(ctx, func(to io.Writer) error { return copyWhole(ctx, to, from, nil) })
+}
+
+// Command starts a program and returns its output, which ends well only if the program does. The end of ctx kills it.
+func Command(ctx context.Context, cmd *exec.Cmd) io.ReadCloser {
+	return feed(ctx, func(to io.Writer) error {
+		cmd.Stdout = to
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })() // It may have ended.
+		if err := cmd.Wait(); err != nil {
+			return fmt.Errorf("the command failed: %w", err)
+		}
+		return nil
+	})
 }
 
 // feed leaves the work to a goroutine that nobody waits for, since opening or reading a pipe can block for ever.

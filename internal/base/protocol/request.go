@@ -45,6 +45,9 @@ func (n *Need) add(m protoreflect.Message) {
 	if len(m.GetUnknown()) > 0 {
 		n.raise(Newest+1, "an unknown field of "+string(m.Descriptor().Name()))
 	}
+	if spec, ok := m.Interface().(*api.ImportSpec); ok && nodesFormatKeys(spec) {
+		n.raise(uint32(KeyFormats), "a format in the key template of a URL")
+	}
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		n.raise(requestFields[field.FullName()], string(field.Name()))
 		switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 
@@ -47,12 +48,16 @@ func importCommands(a *app) []*cobra.Command {
 func importRunCommand(a *app) *cobra.Command {
 	var opts waybill.ImportOptions
 	var replaceSpan bool
+	var producer string
+	var rows uint64
 	var keys spanFlags
 	var unchangedSince *timeFlag
 	cmd := &cobra.Command{
 		Use:   "run FILE...",
 		Short: "Import CSV or JSON Lines files, plain or compressed, local or at s3:// URLs",
 		Long: `Import CSV or JSON Lines files, plain or in gzip, bzip2 or zstd, local or at s3:// URLs. The name - is standard input.
+A pipe ends alike whether its producer has finished or died, so it needs --rows, --hold or --trust-pipe.
+--from-command runs the producer itself, and commits only if that succeeds.
 
 Records have the fields key and value (or key_base64 and value_base64), in any order of keys.
 All rows appear at one timestamp, or none does. Reads, writes and other imports go on meanwhile,
@@ -62,9 +67,21 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
   waybill import run events.csv --key 'shipment/{id}/{seq}' --on-existing skip
   waybill import run night.csv --key 'shipment/{id}' --on-existing replace --delete-if op=CANCEL --unchanged-since -1h
   waybill import run rates.csv --replace-span --prefix rate/
-  waybill import run s3://drop/night.csv.gz --hold`,
-		Args: cobra.MinimumNArgs(1),
+  waybill import run s3://drop/night.csv.gz --hold
+  waybill import run --from-command 'ssh depot export-rows' --key 'by-depot/{depot:url}/{seq:08d}'`,
+		Args: func(cmd *cobra.Command, files []string) error {
+			if producer == "" {
+				return cobra.MinimumNArgs(1)(cmd, files)
+			}
+			if len(files) > 0 {
+				return usagef("give either files or --from-command, with its whole command in quotes")
+			}
+			return nil
+		},
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("rows") {
+				opts.Rows = &rows
+			}
 			if opts.Delimiter == `\t` || opts.Delimiter == "tab" {
 				opts.Delimiter = "\t"
 			}
@@ -95,7 +112,13 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 			}
 			watch, done := a.jobProgress()
 			opts.Watch = watch
-			result, err := db.ImportFiles(ctx, files, opts)
+			var result waybill.ImportResult
+			var err error
+			if producer != "" {
+				result, err = db.ImportCommand(ctx, a.strictShell(ctx, producer), opts)
+			} else {
+				result, err = db.ImportFiles(ctx, files, opts)
+			}
 			done()
 			if err != nil {
 				return jobFailure(err)
@@ -104,7 +127,10 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&opts.KeyTemplate, "key", "", "make keys from a `TEMPLATE` such as 'shipment/{id}', with each record as a JSON object for its value")
+	flags.StringVar(&opts.KeyTemplate, "key", "", "make keys from a `TEMPLATE` such as 'shipment/{id}', with each record as a JSON object for its value; {id:url} escapes a field, {id:raw} lets it hold the separator, and {seq:08d} pads it")
+	flags.StringVar(&producer, "from-command", "", "import the output of the shell command `CMD`, provided that it succeeds")
+	flags.Uint64Var(&rows, "rows", 0, "fail unless the input has exactly `N` rows, deletions and duplicates included")
+	flags.BoolVar(&opts.TrustPipe, "trust-pipe", false, "commit what a pipe gives, even if its producer has died")
 	flags.Var(choice[waybill.OnExisting]{&opts.OnExisting, []string{
 		waybill.FailExisting: "fail", waybill.SkipExisting: "skip", waybill.ReplaceExisting: "replace",
 	}}, "on-existing", "what to do about a key that has a live row")
@@ -126,6 +152,21 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 	flags.Uint32Var(&opts.HeaderLine, "header-line", 0, "the header of CSV files is their line `N` (default the only line that can be)")
 	flags.BoolVar(&opts.KeepMarks, "keep-marks", false, "store CSV cells such as '007 as they are (default: refuse them, as marks of --csv)")
 	flags.StringVar(&opts.Encoding, "encoding", "", "the files' encoding, by a `NAME` such as windows-1252 (default UTF-8, or UTF-16 by its byte-order mark)")
+	return cmd
+}
+
+// strictShell returns a command that fails if any step of a script does. It has no standard input, which could be a pipe
+// of unknown end. A shell that lacks pipefail fails at once, so only a script that may have a pipeline asks for it.
+func (a *app) strictShell(ctx context.Context, script string) *exec.Cmd {
+	shell, args := "bash", []string{"-e", "-c", script}
+	if _, err := exec.LookPath(shell); err != nil {
+		shell = "sh"
+	}
+	if strings.Contains(script, "|") {
+		args = append([]string{"-o", "pipefail"}, args...)
+	}
+	cmd := exec.CommandContext(ctx, shell, args...)
+	cmd.Stderr = a.stderr
 	return cmd
 }
 

@@ -25,5 +25,5 @@ func (e *ending) check(in Input) error {
 	if !in.MayBeCut || e.last == '\n' || e.last == '\r' {
 		return nil
 	}
-	return api.Errorf(api.Code_INVALID, "%s ends within a line, as when its producer has died; end the last line, or pass --hold and commit once the producer has succeeded", in.Name)
+	return api.Errorf(api.Code_INVALID, "%s ends within a line, as when its producer has died; end the last line, or use --from-command", in.Name)
 }

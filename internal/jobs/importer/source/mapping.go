@@ -21,8 +21,8 @@ type mapping struct {
 	// names are the fields that it reads. Without a template they are key, key_base64, value,
 	// value_base64, deleted, cursor and done. The column of deleteIf comes last.
 	names []string
-	// literals is the template's text before each name and after the last, or nil without one.
-	literals []string
+	// template is nil if keys come from the fields key and key_base64.
+	template *template
 	// deleteIf is nil unless a column's value marks the records that delete their keys.
 	deleteIf *condition
 	// keepMarks lets CSV cells pass that look marked for a spreadsheet.
@@ -32,45 +32,25 @@ type mapping struct {
 // The places among those names of the mark that feeds put on a deletion, of a feed's position, and of its end over HTTP.
 const deletedField, cursorField, doneField = 4, 5, 6
 
-func newMapping(template string) (mapping, error) {
-	if template == "" {
+func newMapping(keyTemplate string) (m mapping, err error) {
+	if keyTemplate == "" {
 		return mapping{names: []string{"key", "key_base64", "value", "value_base64", "deleted", "cursor", "done"}}, nil
 	}
-	var m mapping
-	var literal strings.Builder
-	for rest := template; rest != ""; {
-		switch {
-		case strings.HasPrefix(rest, "{{"), strings.HasPrefix(rest, "}}"):
-			literal.WriteByte(rest[0])
-			rest = rest[2:]
-		case rest[0] == '{' || rest[0] == '}':
-			name, after, closed := strings.Cut(rest[1:], "}")
-			if name = strings.TrimSpace(name); rest[0] == '}' || !closed || name == "" || strings.Contains(name, "{") {
-				return m, api.Errorf(api.Code_INVALID, "the key template %q has a stray brace; write {field} for a field, and {{ or }} for a brace", template)
-			}
-			m.names, m.literals, rest = append(m.names, name), append(m.literals, literal.String()), after
-			literal.Reset()
-		default:
-			literal.WriteByte(rest[0])
-			rest = rest[1:]
-		}
+	if m.template, err = parseTemplate(keyTemplate); err != nil {
+		return m, err
 	}
-	if len(m.names) == 0 {
-		return m, api.Errorf(api.Code_INVALID, "the key template %q names no field, so every row would have the same key; write it like shipment/{id}", template)
+	for _, s := range m.template.slots {
+		m.names = append(m.names, s.name)
 	}
-	m.literals = append(m.literals, literal.String())
 	return m, nil
 }
 
-func (m mapping) templated() bool { return m.literals != nil }
-
-// templateFields is how many of the names the template reads.
-func (m mapping) templateFields() int { return len(m.literals) - 1 }
+func (m mapping) templated() bool { return m.template != nil }
 
 // keyFields is how many of the names, from the first on, a key is made of.
 func (m mapping) keyFields() int {
 	if m.templated() {
-		return m.templateFields()
+		return len(m.template.slots)
 	}
 	return 2
 }
@@ -91,12 +71,12 @@ func (m mapping) check(fields []field) error {
 // checkKey is check for a deletion.
 func (m mapping) checkKey(fields []field) error {
 	if m.templated() {
-		for i, name := range m.names[:m.templateFields()] {
+		for i, name := range m.names[:m.keyFields()] {
 			if fields[i].null {
 				return fmt.Errorf("the field %q is null, and the key template needs it", name)
 			}
 			if !fields[i].present {
-				return fmt.Errorf("there is no field %q, which the key template needs", name)
+				return fmt.Errorf("there is no field %q, which the key template needs%s", name, formatHint(name))
 			}
 		}
 		return nil
@@ -158,26 +138,11 @@ func (r *rowMaker) makeKey() (err error) {
 		return err
 	}
 	if r.templated() {
-		return r.fillTemplate()
+		r.key, err = r.template.appendKey(r.key[:0], r.fields)
+	} else {
+		r.key, err = r.textOrBase64(r.key[:0], 0)
 	}
-	r.key, err = r.textOrBase64(r.key[:0], 0)
 	return err
-}
-
-func (r *rowMaker) fillTemplate() error {
-	r.key = r.key[:0]
-	for i, f := range r.fields[:r.templateFields()] {
-		if f.text == "" {
-			return fmt.Errorf("the field %q is empty, and the key template needs it", r.names[i])
-		}
-		// A template may name a field any number of times.
-		if len(r.key) > api.MaxValueBytes {
-			return fmt.Errorf("the key that starts %.40q is over the limit of %d bytes", r.key, api.MaxKeyBytes)
-		}
-		r.key = append(append(r.key, r.literals[i]...), f.text...)
-	}
-	r.key = append(r.key, r.literals[r.templateFields()]...)
-	return nil
 }
 
 // textOrBase64 appends field i, or the decoded field after it.

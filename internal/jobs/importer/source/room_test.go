@@ -50,7 +50,7 @@ func TestRecordThatWouldTakeTooMuchMemoryIsRefusedUnparsed(t *testing.T) {
 		"stray quotes":   {"key\tvalue\n\"k\"k\t\"" + strings.Repeat("\t", 7_000_000) + "\"", "too many cells", nil},
 		"members":        {`{"key":"k","value":"v"` + strings.Repeat(`,"":0`, 1_500_000) + "}", "too many cells or fields", nil},
 		"escapes":        {"id,text\n1," + strings.Repeat("\x01", 3_000_000), "the cells have 3000001 bytes", &api.ImportFormat{KeyTemplate: "{id}"}},
-		"template":       {"id\n" + strings.Repeat("k", 100_000), "is over the limit", &api.ImportFormat{KeyTemplate: strings.Repeat("{id}", 5000)}},
+		"template":       {"id\n" + strings.Repeat("k", 100_000), "is over the limit", &api.ImportFormat{KeyTemplate: strings.Repeat("{id}/", 5000)}},
 	} {
 		allocated := allocatedBy(func() {
 			_, err := read(strings.NewReader(test.file), test.format)

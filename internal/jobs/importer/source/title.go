@@ -45,7 +45,7 @@ func (h *header) makesRow(cells []string, m mapping) bool {
 	}
 	hasText := func(column int) bool { return column >= 0 && cells[column] != "" }
 	if m.templated() {
-		return !slices.ContainsFunc(h.columns[:m.templateFields()], func(column int) bool { return !hasText(column) })
+		return !slices.ContainsFunc(h.columns[:m.keyFields()], func(column int) bool { return !hasText(column) })
 	}
 	return slices.ContainsFunc(h.columns[:2], hasText)
 }
