@@ -1,6 +1,7 @@
 package waybill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,6 +24,8 @@ type Archive struct {
 	pathOf  func(name string) string
 	store   blob.Store
 	catalog chain.Catalog
+	// incomplete says why a chain was cut short whose files may all be sound.
+	incomplete error
 }
 
 // OpenArchive reads the manifests under an s3:// URL, or in the directory that a file:// URL names. It fails
@@ -52,6 +55,7 @@ func openArchive(ctx context.Context, url string, open blob.Opener) (*Archive, e
 	if err != nil {
 		return nil, err
 	}
+	a.incomplete = a.catalog.EndAtPromotion(blob.SaysNeverStandby(url))
 	return a, nil
 }
 
@@ -155,7 +159,7 @@ func (a *Archive) VerifyWith(ctx context.Context, o VerifyOptions) (Verified, er
 		store = &watchedStore{Store: store, watch: o.Watch}
 	}
 	r, err := archive.Verify(ctx, store, expected...)
-	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head, strings.Join(r.Unproven, " ")}, err
+	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head, strings.Join(r.Unproven, " ")}, cmp.Or(err, a.incomplete)
 }
 
 type watchedStore struct {

@@ -69,7 +69,7 @@ func (a *Archive) planFeed(s *Span, o FeedOptions) (*archiveFeed, error) {
 	if err = cmp.Or(err, o.of(Span{}).Validate()); err != nil {
 		return nil, err
 	}
-	end, err := a.catalog.Plan(uint64(cmp.Or(o.Until, Latest)), want)
+	end, err := a.catalog.PlanState(uint64(cmp.Or(o.Until, Latest)), want)
 	if err != nil {
 		return nil, err
 	}

@@ -193,8 +193,12 @@ type Manifest struct {
 	EventsUntil uint64   `protobuf:"fixed64,81,opt,name=events_until,json=eventsUntil,proto3" json:"events_until,omitempty"`
 	// If not zero, key also signs the marker of each expired chain from this number on.
 	MarkersSignedFrom uint32 `protobuf:"varint,82,opt,name=markers_signed_from,json=markersSignedFrom,proto3" json:"markers_signed_from,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When the cluster's own times begin, or 0 if it was never promoted. A chain that was begun before then lacks rows from then on.
+	OwnFrom *uint64 `protobuf:"fixed64,125,opt,name=own_from,json=ownFrom,proto3,oneof" json:"own_from,omitempty"`
+	// The cluster looks for a fence under this URL.
+	HeedsFences   bool `protobuf:"varint,130,opt,name=heeds_fences,json=heedsFences,proto3" json:"heeds_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -484,6 +488,20 @@ func (x *Manifest) GetMarkersSignedFrom() uint32 {
 		return x.MarkersSignedFrom
 	}
 	return 0
+}
+
+func (x *Manifest) GetOwnFrom() uint64 {
+	if x != nil && x.OwnFrom != nil {
+		return *x.OwnFrom
+	}
+	return 0
+}
+
+func (x *Manifest) GetHeedsFences() bool {
+	if x != nil {
+		return x.HeedsFences
+	}
+	return false
 }
 
 // Event is as `waybill events` shows it. Its timestamp and node tell it from all others.
@@ -2015,11 +2033,13 @@ func (x *Layer) GetRoot() []*Ref {
 	return nil
 }
 
-// Reverted is a period whose writes a recovery has undone. Neither of its two times lies in it.
+// Reverted is a period that has no state, since a recovery has undone its writes. Neither of its two times lies in it.
 type Reverted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
-	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The cluster stood empty instead, until a restore filled it with another's rows. The period may reach back into earlier links.
+	BeforeFill    bool `protobuf:"varint,3,opt,name=before_fill,json=beforeFill,proto3" json:"before_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2068,6 +2088,13 @@ func (x *Reverted) GetUntil() uint64 {
 	return 0
 }
 
+func (x *Reverted) GetBeforeFill() bool {
+	if x != nil {
+		return x.BeforeFill
+	}
+	return false
+}
+
 var File_api_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_api_chainpb_chain_proto_rawDesc = "" +
@@ -2075,7 +2102,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xc3\t\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x94\n" +
+	"\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -2120,7 +2148,10 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\brun_ends\x18? \x03(\v2\x15.waybill.chain.RunEndR\arunEnds\x12,\n" +
 	"\x06events\x18P \x03(\v2\x14.waybill.chain.EventR\x06events\x12!\n" +
 	"\fevents_until\x18Q \x01(\x06R\veventsUntil\x12.\n" +
-	"\x13markers_signed_from\x18R \x01(\rR\x11markersSignedFrom\"\x7f\n" +
+	"\x13markers_signed_from\x18R \x01(\rR\x11markersSignedFrom\x12\x1e\n" +
+	"\bown_from\x18} \x01(\x06H\x00R\aownFrom\x88\x01\x01\x12\"\n" +
+	"\fheeds_fences\x18\x82\x01 \x01(\bR\vheedsFencesB\v\n" +
+	"\t_own_from\"\x7f\n" +
 	"\x05Event\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2250,10 +2281,12 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x05Layer\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12&\n" +
-	"\x04root\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04root\"6\n" +
+	"\x04root\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04root\"W\n" +
 	"\bReverted\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x06R\x05untilB+Z)github.com/tallowmere/waybill/api/chainpbb\x06proto3"
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x1f\n" +
+	"\vbefore_fill\x18\x03 \x01(\bR\n" +
+	"beforeFillB+Z)github.com/tallowmere/waybill/api/chainpbb\x06proto3"
 
 var (
 	file_api_chainpb_chain_proto_rawDescOnce sync.Once
@@ -2335,6 +2368,7 @@ func file_api_chainpb_chain_proto_init() {
 	if File_api_chainpb_chain_proto != nil {
 		return
 	}
+	file_api_chainpb_chain_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_chainpb_chain_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

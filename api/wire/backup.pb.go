@@ -1030,6 +1030,8 @@ type RestoreCheckpoint struct {
 	Setup    *chainpb.Setup       `protobuf:"bytes,12,opt,name=setup,proto3" json:"setup,omitempty"`
 	// For a restore that replaces its target, how many deletions it has staged, once it has them all.
 	Deletions *uint64 `protobuf:"varint,20,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// For a restore of another cluster's rows: a period in which this one had none, up to the reservation.
+	Empty *chainpb.Reverted `protobuf:"bytes,50,opt,name=empty,proto3" json:"empty,omitempty"`
 	// For a standby, once its ranges have been found empty. The other fields are then of the stretch that it is at.
 	Standby       *StandbyCheckpoint `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1127,6 +1129,13 @@ func (x *RestoreCheckpoint) GetDeletions() uint64 {
 		return *x.Deletions
 	}
 	return 0
+}
+
+func (x *RestoreCheckpoint) GetEmpty() *chainpb.Reverted {
+	if x != nil {
+		return x.Empty
+	}
+	return nil
 }
 
 func (x *RestoreCheckpoint) GetStandby() *StandbyCheckpoint {
@@ -1534,7 +1543,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x03 \x01(\x06R\x03low\x126\n" +
-	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xb2\x03\n" +
+	"\boriginal\x18\x04 \x01(\v2\x1a.waybill.chain.FingerprintR\boriginal\"\xe1\x03\n" +
 	"\x11RestoreCheckpoint\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12)\n" +
 	"\x05spans\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\x05spans\x12\x12\n" +
@@ -1545,7 +1554,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	" \x01(\v2\x12.waybill.chain.PinR\x03pin\x126\n" +
 	"\bexpected\x18\v \x01(\v2\x1a.waybill.chain.FingerprintR\bexpected\x12*\n" +
 	"\x05setup\x18\f \x01(\v2\x14.waybill.chain.SetupR\x05setup\x12!\n" +
-	"\tdeletions\x18\x14 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x129\n" +
+	"\tdeletions\x18\x14 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12-\n" +
+	"\x05empty\x182 \x01(\v2\x17.waybill.chain.RevertedR\x05empty\x129\n" +
 	"\astandby\x18( \x01(\v2\x1f.waybill.wire.StandbyCheckpointR\astandbyB\f\n" +
 	"\n" +
 	"_deletions\"\x8c\x03\n" +
@@ -1631,8 +1641,9 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*Mirror)(nil),              // 28: waybill.wire.Mirror
 	(*chainpb.Pin)(nil),         // 29: waybill.chain.Pin
 	(*chainpb.Setup)(nil),       // 30: waybill.chain.Setup
-	(*StandbyCheckpoint)(nil),   // 31: waybill.wire.StandbyCheckpoint
-	(*chainpb.Tip)(nil),         // 32: waybill.chain.Tip
+	(*chainpb.Reverted)(nil),    // 31: waybill.chain.Reverted
+	(*StandbyCheckpoint)(nil),   // 32: waybill.wire.StandbyCheckpoint
+	(*chainpb.Tip)(nil),         // 33: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
@@ -1662,25 +1673,26 @@ var file_api_wire_backup_proto_depIdxs = []int32{
 	29, // 24: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
 	22, // 25: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
 	30, // 26: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
-	31, // 27: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
-	21, // 28: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	16, // 29: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	32, // 30: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	2,  // 31: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	7,  // 32: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	7,  // 33: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	0,  // 34: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
-	11, // 35: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	4,  // 36: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 37: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 38: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	1,  // 39: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
-	12, // 40: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	36, // [36:41] is the sub-list for method output_type
-	31, // [31:36] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	31, // 27: waybill.wire.RestoreCheckpoint.empty:type_name -> waybill.chain.Reverted
+	32, // 28: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
+	21, // 29: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	16, // 30: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	33, // 31: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 32: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 33: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 34: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 35: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	11, // 36: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 37: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 38: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 39: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 40: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	12, // 41: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	37, // [37:42] is the sub-list for method output_type
+	32, // [32:37] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }

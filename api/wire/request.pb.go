@@ -113,6 +113,8 @@ const (
 	ImportStep_RELEASE ImportStep_Step = 25
 	// Takes writes again. Without a timestamp, it undoes FOLLOW.
 	ImportStep_END ImportStep_Step = 26
+	// At any time, for a standby or a restore: the range gives no state of the periods in blanks.
+	ImportStep_BLANK ImportStep_Step = 30
 )
 
 // Enum value maps for ImportStep_Step.
@@ -135,6 +137,7 @@ var (
 		24: "REWIND",
 		25: "RELEASE",
 		26: "END",
+		30: "BLANK",
 	}
 	ImportStep_Step_value = map[string]int32{
 		"BEGIN":     0,
@@ -154,6 +157,7 @@ var (
 		"REWIND":    24,
 		"RELEASE":   25,
 		"END":       26,
+		"BLANK":     30,
 	}
 )
 
@@ -308,6 +312,58 @@ func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
 	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 2}
 }
 
+type Blank_Cause int32
+
+const (
+	// A recovery of the standby's primary has undone the period's writes.
+	Blank_REVERTED Blank_Cause = 0
+	// The cluster stood empty, and was then filled with rows that another had.
+	Blank_BEFORE_FILL Blank_Cause = 1
+	// Release c0f6c2cb ran the standby, and did not note which keys that got late.
+	Blank_UNNOTED Blank_Cause = 2
+)
+
+// Enum value maps for Blank_Cause.
+var (
+	Blank_Cause_name = map[int32]string{
+		0: "REVERTED",
+		1: "BEFORE_FILL",
+		2: "UNNOTED",
+	}
+	Blank_Cause_value = map[string]int32{
+		"REVERTED":    0,
+		"BEFORE_FILL": 1,
+		"UNNOTED":     2,
+	}
+)
+
+func (x Blank_Cause) Enum() *Blank_Cause {
+	p := new(Blank_Cause)
+	*p = x
+	return p
+}
+
+func (x Blank_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Blank_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_request_proto_enumTypes[4].Descriptor()
+}
+
+func (Blank_Cause) Type() protoreflect.EnumType {
+	return &file_api_wire_request_proto_enumTypes[4]
+}
+
+func (x Blank_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Blank_Cause.Descriptor instead.
+func (Blank_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28, 0}
+}
+
 type MergeStep_Step int32
 
 const (
@@ -358,11 +414,11 @@ func (x MergeStep_Step) String() string {
 }
 
 func (MergeStep_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_request_proto_enumTypes[4].Descriptor()
+	return file_api_wire_request_proto_enumTypes[5].Descriptor()
 }
 
 func (MergeStep_Step) Type() protoreflect.EnumType {
-	return &file_api_wire_request_proto_enumTypes[4]
+	return &file_api_wire_request_proto_enumTypes[5]
 }
 
 func (x MergeStep_Step) Number() protoreflect.EnumNumber {
@@ -371,7 +427,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -423,6 +479,7 @@ type Request struct {
 	Collect        *Collect        `protobuf:"bytes,23,opt,name=collect,proto3" json:"collect,omitempty"`
 	OwnIds         *OwnIDs         `protobuf:"bytes,30,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
 	Witness        *Witness        `protobuf:"bytes,28,opt,name=witness,proto3" json:"witness,omitempty"`
+	StopWrites     *StopWrites     `protobuf:"bytes,60,opt,name=stop_writes,json=stopWrites,proto3" json:"stop_writes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -670,6 +727,13 @@ func (x *Request) GetOwnIds() *OwnIDs {
 func (x *Request) GetWitness() *Witness {
 	if x != nil {
 		return x.Witness
+	}
+	return nil
+}
+
+func (x *Request) GetStopWrites() *StopWrites {
+	if x != nil {
+		return x.StopWrites
 	}
 	return nil
 }
@@ -3201,7 +3265,8 @@ type ImportStep struct {
 	Mirrored     []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
 	MirroredFrom uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	// For RELEASE: those of mirrored that the backup got after the first load.
-	Widened       []*Span `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
+	Widened       []*Span  `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
+	Blanks        []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3376,6 +3441,119 @@ func (x *ImportStep) GetWidened() []*Span {
 	return nil
 }
 
+func (x *ImportStep) GetBlanks() []*Blank {
+	if x != nil {
+		return x.Blanks
+	}
+	return nil
+}
+
+// StopWrites has a range refuse writes until the stop that began at since is lifted.
+type StopWrites struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopWrites) Reset() {
+	*x = StopWrites{}
+	mi := &file_api_wire_request_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopWrites) ProtoMessage() {}
+
+func (x *StopWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopWrites.ProtoReflect.Descriptor instead.
+func (*StopWrites) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *StopWrites) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// Blank is a period for which a range has versions of users' keys, but no state that it may show. Neither of its times lies in it.
+type Blank struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	Cause         Blank_Cause            `protobuf:"varint,3,opt,name=cause,proto3,enum=waybill.wire.Blank_Cause" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blank) Reset() {
+	*x = Blank{}
+	mi := &file_api_wire_request_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blank) ProtoMessage() {}
+
+func (x *Blank) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blank.ProtoReflect.Descriptor instead.
+func (*Blank) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Blank) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Blank) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Blank) GetCause() Blank_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Blank_REVERTED
+}
+
 // Offer names a block of rows that a store keeps ready.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3388,7 +3566,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3578,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3591,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -3453,7 +3631,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3643,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3656,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -3515,7 +3693,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3705,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3718,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -3570,7 +3748,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3760,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3773,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -3628,7 +3806,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3818,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3831,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -3674,7 +3852,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3864,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3877,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -3752,7 +3930,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3942,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3955,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -3817,7 +3995,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4007,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4020,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -3879,7 +4057,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_api_wire_request_proto_msgTypes[35]
+	mi := &file_api_wire_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4069,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[35]
+	mi := &file_api_wire_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4082,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{35}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Forfeit) GetAfter() uint64 {
@@ -3932,7 +4110,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x98\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\xd3\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -3970,7 +4148,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"merge_step\x18\x16 \x01(\v2\x17.waybill.wire.MergeStepR\tmergeStep\x12/\n" +
 	"\acollect\x18\x17 \x01(\v2\x15.waybill.wire.CollectR\acollect\x12-\n" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
-	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\"\"\n" +
+	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\x129\n" +
+	"\vstop_writes\x18< \x01(\v2\x18.waybill.wire.StopWritesR\n" +
+	"stopWrites\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\"\xfa\t\n" +
 	"\bResponse\x12\x0e\n" +
@@ -4197,7 +4377,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xb3\b\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xeb\b\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4223,7 +4403,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bown_from\x18* \x01(\x06R\aownFrom\x12.\n" +
 	"\bmirrored\x18+ \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
 	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\x12,\n" +
-	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\"\xd1\x01\n" +
+	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\x12+\n" +
+	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\"\xdc\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -4247,7 +4428,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06REWIND\x10\x18\x12\v\n" +
 	"\aRELEASE\x10\x19\x12\a\n" +
-	"\x03END\x10\x1a\"F\n" +
+	"\x03END\x10\x1a\x12\t\n" +
+	"\x05BLANK\x10\x1e\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\v\n" +
 	"\aSTAGING\x10\x01\x12\f\n" +
@@ -4262,7 +4444,18 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aREPLACE\x10\x02\x12\v\n" +
 	"\aRESERVE\x10\x03\x12\t\n" +
 	"\x05PURGE\x10\x04\x12\x10\n" +
-	"\fREPLACE_SPAN\x10\x05\"C\n" +
+	"\fREPLACE_SPAN\x10\x05\"\"\n" +
+	"\n" +
+	"StopWrites\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x06R\x05since\"\x99\x01\n" +
+	"\x05Blank\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12/\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x19.waybill.wire.Blank.CauseR\x05cause\"3\n" +
+	"\x05Cause\x12\f\n" +
+	"\bREVERTED\x10\x00\x12\x0f\n" +
+	"\vBEFORE_FILL\x10\x01\x12\v\n" +
+	"\aUNNOTED\x10\x02\"C\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -4324,121 +4517,127 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 	return file_api_wire_request_proto_rawDescData
 }
 
-var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
 	(ImportStep_Stage)(0),      // 2: waybill.wire.ImportStep.Stage
 	(ImportStep_OnExisting)(0), // 3: waybill.wire.ImportStep.OnExisting
-	(MergeStep_Step)(0),        // 4: waybill.wire.MergeStep.Step
-	(*Request)(nil),            // 5: waybill.wire.Request
-	(*Lookup)(nil),             // 6: waybill.wire.Lookup
-	(*Response)(nil),           // 7: waybill.wire.Response
-	(*Row)(nil),                // 8: waybill.wire.Row
-	(*Get)(nil),                // 9: waybill.wire.Get
-	(*Beside)(nil),             // 10: waybill.wire.Beside
-	(*Claim)(nil),              // 11: waybill.wire.Claim
-	(*Scan)(nil),               // 12: waybill.wire.Scan
-	(*Observe)(nil),            // 13: waybill.wire.Observe
-	(*Refresh)(nil),            // 14: waybill.wire.Refresh
-	(*Unlock)(nil),             // 15: waybill.wire.Unlock
-	(*History)(nil),            // 16: waybill.wire.History
-	(*TxnID)(nil),              // 17: waybill.wire.TxnID
-	(*Txn)(nil),                // 18: waybill.wire.Txn
-	(*Condition)(nil),          // 19: waybill.wire.Condition
-	(*Source)(nil),             // 20: waybill.wire.Source
-	(*Write)(nil),              // 21: waybill.wire.Write
-	(*Attempt)(nil),            // 22: waybill.wire.Attempt
-	(*Commit)(nil),             // 23: waybill.wire.Commit
-	(*Prepare)(nil),            // 24: waybill.wire.Prepare
-	(*Resolve)(nil),            // 25: waybill.wire.Resolve
-	(*Finish)(nil),             // 26: waybill.wire.Finish
-	(*Settle)(nil),             // 27: waybill.wire.Settle
-	(*Outline)(nil),            // 28: waybill.wire.Outline
-	(*Export)(nil),             // 29: waybill.wire.Export
-	(*Witness)(nil),            // 30: waybill.wire.Witness
-	(*ImportStep)(nil),         // 31: waybill.wire.ImportStep
-	(*Offer)(nil),              // 32: waybill.wire.Offer
-	(*Split)(nil),              // 33: waybill.wire.Split
-	(*TransferLease)(nil),      // 34: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 35: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 36: waybill.wire.Describe
-	(*MergeStep)(nil),          // 37: waybill.wire.MergeStep
-	(*Collect)(nil),            // 38: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 39: waybill.wire.OwnIDs
-	(*Forfeit)(nil),            // 40: waybill.wire.Forfeit
-	(*api.Error)(nil),          // 41: waybill.v1.Error
-	(*Route)(nil),              // 42: waybill.wire.Route
-	(*Reached)(nil),            // 43: waybill.wire.Reached
-	(*Span)(nil),               // 44: waybill.wire.Span
-	(*Descriptor)(nil),         // 45: waybill.wire.Descriptor
+	(Blank_Cause)(0),           // 4: waybill.wire.Blank.Cause
+	(MergeStep_Step)(0),        // 5: waybill.wire.MergeStep.Step
+	(*Request)(nil),            // 6: waybill.wire.Request
+	(*Lookup)(nil),             // 7: waybill.wire.Lookup
+	(*Response)(nil),           // 8: waybill.wire.Response
+	(*Row)(nil),                // 9: waybill.wire.Row
+	(*Get)(nil),                // 10: waybill.wire.Get
+	(*Beside)(nil),             // 11: waybill.wire.Beside
+	(*Claim)(nil),              // 12: waybill.wire.Claim
+	(*Scan)(nil),               // 13: waybill.wire.Scan
+	(*Observe)(nil),            // 14: waybill.wire.Observe
+	(*Refresh)(nil),            // 15: waybill.wire.Refresh
+	(*Unlock)(nil),             // 16: waybill.wire.Unlock
+	(*History)(nil),            // 17: waybill.wire.History
+	(*TxnID)(nil),              // 18: waybill.wire.TxnID
+	(*Txn)(nil),                // 19: waybill.wire.Txn
+	(*Condition)(nil),          // 20: waybill.wire.Condition
+	(*Source)(nil),             // 21: waybill.wire.Source
+	(*Write)(nil),              // 22: waybill.wire.Write
+	(*Attempt)(nil),            // 23: waybill.wire.Attempt
+	(*Commit)(nil),             // 24: waybill.wire.Commit
+	(*Prepare)(nil),            // 25: waybill.wire.Prepare
+	(*Resolve)(nil),            // 26: waybill.wire.Resolve
+	(*Finish)(nil),             // 27: waybill.wire.Finish
+	(*Settle)(nil),             // 28: waybill.wire.Settle
+	(*Outline)(nil),            // 29: waybill.wire.Outline
+	(*Export)(nil),             // 30: waybill.wire.Export
+	(*Witness)(nil),            // 31: waybill.wire.Witness
+	(*ImportStep)(nil),         // 32: waybill.wire.ImportStep
+	(*StopWrites)(nil),         // 33: waybill.wire.StopWrites
+	(*Blank)(nil),              // 34: waybill.wire.Blank
+	(*Offer)(nil),              // 35: waybill.wire.Offer
+	(*Split)(nil),              // 36: waybill.wire.Split
+	(*TransferLease)(nil),      // 37: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 38: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 39: waybill.wire.Describe
+	(*MergeStep)(nil),          // 40: waybill.wire.MergeStep
+	(*Collect)(nil),            // 41: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 42: waybill.wire.OwnIDs
+	(*Forfeit)(nil),            // 43: waybill.wire.Forfeit
+	(*api.Error)(nil),          // 44: waybill.v1.Error
+	(*Route)(nil),              // 45: waybill.wire.Route
+	(*Reached)(nil),            // 46: waybill.wire.Reached
+	(*Span)(nil),               // 47: waybill.wire.Span
+	(*Descriptor)(nil),         // 48: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
-	9,  // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	12, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	23, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	27, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	13, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	14, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	15, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	16, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
-	6,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
-	24, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	25, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	26, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	29, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	31, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	33, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	34, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	35, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	36, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	37, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	38, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	39, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	30, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	41, // 22: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	42, // 23: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	8,  // 24: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	43, // 25: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
-	2,  // 26: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	44, // 27: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	20, // 28: waybill.wire.Response.source:type_name -> waybill.wire.Source
-	11, // 29: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	10, // 30: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
-	11, // 31: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	11, // 32: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	44, // 33: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	19, // 34: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	21, // 35: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	11, // 36: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	20, // 37: waybill.wire.Condition.source:type_name -> waybill.wire.Source
-	0,  // 38: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	17, // 39: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	18, // 40: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	22, // 41: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	8,  // 42: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	17, // 43: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	22, // 44: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	18, // 45: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	17, // 46: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	22, // 47: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	17, // 48: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	22, // 49: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	8,  // 50: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
-	1,  // 51: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 52: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	32, // 53: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	44, // 54: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	44, // 55: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
-	4,  // 56: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	45, // 57: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	40, // 58: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	10, // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
+	13, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	24, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	28, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	14, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	15, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	16, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	17, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	7,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
+	25, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	26, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	27, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	30, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	32, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	36, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	37, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	38, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	39, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	40, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	41, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	42, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	31, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	33, // 22: waybill.wire.Request.stop_writes:type_name -> waybill.wire.StopWrites
+	44, // 23: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	45, // 24: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	9,  // 25: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	46, // 26: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	2,  // 27: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
+	47, // 28: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	21, // 29: waybill.wire.Response.source:type_name -> waybill.wire.Source
+	12, // 30: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	11, // 31: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
+	12, // 32: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	12, // 33: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	47, // 34: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	20, // 35: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	22, // 36: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	12, // 37: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	21, // 38: waybill.wire.Condition.source:type_name -> waybill.wire.Source
+	0,  // 39: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	18, // 40: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	19, // 41: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	23, // 42: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	9,  // 43: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	18, // 44: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	23, // 45: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	19, // 46: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	18, // 47: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	23, // 48: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	18, // 49: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	23, // 50: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	9,  // 51: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
+	1,  // 52: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 53: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	35, // 54: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	47, // 55: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	47, // 56: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	34, // 57: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
+	4,  // 58: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
+	5,  // 59: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	48, // 60: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	43, // 61: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -4453,8 +4652,8 @@ func file_api_wire_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   36,
+			NumEnums:      6,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,11 +21,15 @@ import (
 func IsDirectory(raw string) bool { return strings.HasPrefix(strings.ToLower(raw), "file:") }
 
 // OpenDirectory returns a store that only reads the files under file:///ABSOLUTE/PATH or file://RELATIVE/PATH, and
-// whether the URL ends in ?encrypt=true. No [Opener] takes such a URL, since a caller must not name a node's files.
+// whether the URL has encrypt=true. No [Opener] takes such a URL, since a caller must not name a node's files.
 func OpenDirectory(raw string) (store Store, encrypted bool, err error) {
-	rest, encrypted := strings.CutSuffix(raw[len("file:"):], "?encrypt=true")
-	if strings.Contains(rest, "?") {
-		return nil, false, badURL("the only option of file:// is encrypt=true")
+	rest, query, hasOptions := strings.Cut(raw[len("file:"):], "?")
+	for option := range strings.SplitSeq(query, "&") {
+		if option == "encrypt=true" {
+			encrypted = true
+		} else if hasOptions && option != neverStandby+"=true" {
+			return nil, false, badURL("the only options of file:// are encrypt=true and never_standby=true")
+		}
 	}
 	dir := strings.TrimPrefix(rest, "//")
 	if after, ok := strings.CutPrefix(dir, "localhost/"); ok {

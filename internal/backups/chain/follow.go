@@ -35,6 +35,8 @@ type Stretch struct {
 	Introduced *chainpb.Plan
 	// Link covers the plan's time.
 	Link Link
+	// Reverted is the periods without a state that the chain names up to there.
+	Reverted []*chainpb.Reverted
 }
 
 // FirstStretch returns the latest state, of all chains' keys.
@@ -114,6 +116,14 @@ func (p Part) Continue(f Follower, maxLinks int) (*Stretch, error) {
 		s.Introduced = chain.plan(Run{0, links[0].Link}, f.At+1, anew)
 	}
 	s.Link = links[slices.IndexFunc(links, func(l Link) bool { return l.End >= s.Plan.AsOf })]
+	for _, l := range chain.In(Run{0, s.Link.Link}) {
+		s.Reverted = append(s.Reverted, l.Reverted...)
+	}
+	for _, period := range s.Link.Reverted {
+		if err := checkOutside(period, s.Plan.AsOf); err != nil && !period.BeforeFill {
+			return nil, err // The standby would show that time as its present.
+		}
+	}
 	return s, nil
 }
 

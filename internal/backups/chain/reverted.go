@@ -8,6 +8,7 @@ import (
 )
 
 // A link keeps the versions that a recovery has reverted, for audits. They may be parts of transactions, so they make no state (P7).
+// Nor has a cluster a state while it waits to be filled by a restore, since the rows that it then gets did exist.
 
 func (c Catalog) reverted(yield func(*chainpb.Reverted) bool) {
 	for _, l := range c.Links() {
@@ -22,12 +23,25 @@ func (c Catalog) reverted(yield func(*chainpb.Reverted) bool) {
 // PlanState is [Catalog.Plan] for whoever takes the result for a state that the cluster had.
 func (c Catalog) PlanState(asOf hlc.Timestamp, want span.Set) (*chainpb.Plan, error) {
 	for period := range c.reverted {
-		if period.After < asOf && asOf < period.Until {
-			return nil, api.Errorf(api.Code_NOT_COVERED, "the backup does not cover the time %s: a recovery gave up the history between %s and %s",
-				describeTime(asOf), describeTime(period.After), describeTime(period.Until))
+		if err := checkOutside(period, asOf); err != nil {
+			err.Windows = c.Restorable(want)
+			return nil, err
 		}
 	}
 	return c.Plan(asOf, want)
+}
+
+func checkOutside(period *chainpb.Reverted, at hlc.Timestamp) *api.Error {
+	switch {
+	case at <= period.After || period.Until <= at:
+		return nil
+	case period.BeforeFill:
+		return api.Errorf(api.Code_NOT_COVERED, "the backup does not cover the time %s: its cluster was filled by a restore, which brings no past. "+
+			"Name a time from %s on, or read the backup that was restored", describeTime(at), describeTime(period.Until))
+	default:
+		return api.Errorf(api.Code_NOT_COVERED, "the backup does not cover the time %s: a recovery gave up the history between %s and %s",
+			describeTime(at), describeTime(period.After), describeTime(period.Until))
+	}
 }
 
 // Restorable is [Catalog.Windows] without the times that PlanState refuses.
@@ -36,7 +50,7 @@ func (c Catalog) Restorable(want span.Set) []*api.Window {
 	for period := range c.reverted {
 		var left []*api.Window
 		for _, w := range windows {
-			if w.Start <= period.After {
+			if period.After != 0 && w.Start <= period.After {
 				left = append(left, &api.Window{Start: w.Start, End: min(w.End, period.After)})
 			}
 			if w.End >= period.Until {

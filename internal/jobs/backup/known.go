@@ -13,7 +13,7 @@ import (
 func (s *Service) LoadAsKnown(ctx context.Context, store blob.Store, url string) (chain.Catalog, error) {
 	catalog, err := Load(ctx, s.cfg.DB, store, url)
 	if err == nil {
-		err = EndAtPromotion(ctx, s.cfg.DB, s.cfg.ReadPolicy, catalog)
+		err = EndAtPromotion(ctx, s.cfg.DB, s.cfg.ReadPolicy, url, catalog)
 	}
 	if err != nil {
 		return nil, err

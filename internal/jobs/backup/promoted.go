@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -29,13 +31,15 @@ func OwnFrom(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*
 	return resp.GetOwnFrom(), err
 }
 
-// EndAtPromotion cuts short the cluster's own chains that cross its promotion.
-func EndAtPromotion(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error), catalog chain.Catalog) error {
+// EndAtPromotion cuts short the chains at a URL that cross a promotion. The cluster knows of its own, and reads another's as anybody does.
+func EndAtPromotion(ctx context.Context, db *kv.DB, readPolicy func(context.Context) (*wire.Policy, error), url string, catalog chain.Catalog) error {
+	if !slices.ContainsFunc(catalog.Links(), func(l chain.Link) bool { return l.Cluster == db.Router().Node().Cluster }) {
+		_ = catalog.EndAtPromotion(blob.SaysNeverStandby(url)) // A plan that needs such a link gives the reason.
+		return nil
+	}
 	promoted, err := OwnFrom(ctx, db, readPolicy)
-	for i, c := range catalog {
-		if len(c.Links) > 0 && c.Last().Cluster == db.Router().Node().Cluster {
-			catalog[i].EndBefore(promoted)
-		}
+	for i := range catalog {
+		catalog[i].EndBefore(promoted)
 	}
 	return err
 }

@@ -34,10 +34,10 @@ func (r *run) catchUp(ctx context.Context, draft *chainpb.Manifest) error {
 		return nil
 	}
 	held := max(draft.Start, r.published.End)
-	if oldest, err := r.oldest(ctx, added); err != nil || oldest <= held {
+	if oldest, err := Oldest(ctx, r.DB, added); err != nil || oldest <= held {
 		return err
 	}
-	if oldest, err := r.oldest(ctx, kept); err != nil || oldest > held {
+	if oldest, err := Oldest(ctx, r.DB, kept); err != nil || oldest > held {
 		return err
 	}
 	r.catchUps++

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -33,7 +34,7 @@ func errUnwitnessed() error {
 }
 
 // chooseTimes gives a draft an end that all its ranges have witnessed, and raises a full link's start to the
-// oldest time that every range has.
+// Oldest time that every range has.
 func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainpb.Manifest) error {
 	// A link that ended during a recovery would lack the rest of its revert, and its refusals of repeats (R20, X7).
 	if err := r.AwaitRecovery(ctx); err != nil {
@@ -42,7 +43,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 	scope := chainpb.Set(draft.Scope)
 	parentEnd, parentScope := draft.Start, chain.Minus(scope, chainpb.Set(draft.Introduced))
 	if draft.Link == 0 {
-		oldest, err := r.oldest(ctx, scope)
+		oldest, err := Oldest(ctx, r.DB, scope)
 		if err != nil {
 			return err
 		}
@@ -91,23 +92,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 	if draft.End, draft.LostFrom, draft.LostUntil = end, 0, 0; lost > draft.Start {
 		draft.LostFrom, draft.LostUntil = draft.Start, lost
 	}
-	return r.noteReverted(ctx, draft)
-}
-
-// noteReverted names the link's own times that have no state. The links before it are from before the loss, or name theirs.
-func (r *run) noteReverted(ctx context.Context, draft *chainpb.Manifest) error {
-	periods, err := r.Reverted(ctx, r.DB)
-	before := draft.Start
-	if draft.Link == 0 {
-		before = max(before, 1) - 1
-	}
-	draft.Reverted = nil
-	for _, p := range periods {
-		if p.Until > draft.Start {
-			draft.Reverted = append(draft.Reverted, &chainpb.Reverted{After: max(p.After, before), Until: min(p.Until, draft.End)})
-		}
-	}
-	return err
+	return r.noteStateless(ctx, catalog, draft)
 }
 
 // tellOfLoss has the ranges doubt all earlier times (S11). Those outside the backup lay on the same disks, and have no other witness.
@@ -157,11 +142,11 @@ func (r *run) prove(ctx context.Context, end hlc.Timestamp, proofs []proof) (lac
 	return lacking, nil
 }
 
-// oldest returns the time from which all ranges of a scope have every state. A link has no holes, so on a promoted
+// Oldest returns the time from which all ranges of a scope have every state. A link has no holes, so on a promoted
 // standby that is the end of the period that it left with the primary (S8).
-func (r *run) oldest(ctx context.Context, scope span.Set) (oldest hlc.Timestamp, err error) {
+func Oldest(ctx context.Context, db *kv.DB, scope span.Set) (oldest hlc.Timestamp, err error) {
 	for _, s := range scope {
-		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+		err := db.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
 		}, func(_ span.Span, resp *wire.Response) error {
 			oldest = max(oldest, resp.Oldest, resp.OwnFrom)

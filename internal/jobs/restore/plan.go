@@ -46,7 +46,7 @@ func (r *run) pinnedPlan(ctx context.Context, store blob.Store) (plan *chainpb.P
 func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.Plan, stopRenewing func(), err error) {
 	catalog, err := backup.Load(ctx, r.DB, store, r.req.Url)
 	if err == nil {
-		err = backup.EndAtPromotion(ctx, r.DB, r.ReadPolicy, catalog)
+		err = backup.EndAtPromotion(ctx, r.DB, r.ReadPolicy, r.req.Url, catalog)
 	}
 	if err != nil {
 		return nil, nil, err

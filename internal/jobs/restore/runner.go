@@ -33,6 +33,8 @@ type run struct {
 	usedIDs *chainpb.Plan
 	// stretch is set in a standby.
 	stretch *chain.Stretch
+	// toldBlanks is how many of its chain's periods without a state this owner has told the ranges of.
+	toldBlanks int
 }
 
 func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
@@ -71,6 +73,9 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		}
 		committed, err := r.Protocol.Commit(ctx, h.ID())
 		if err != nil {
+			return nil, err
+		}
+		if err := run.closeEmpty(ctx, committed.At); err != nil {
 			return nil, err
 		}
 		if result.Timestamp = committed.At; run.restoresOwnIDs() {
@@ -137,6 +142,9 @@ func (r *run) ingest(ctx context.Context) (err error) {
 	defer func() { archive.TraceFlaws(ctx, store, plan.Chain, err) }()
 	// First of all, since readers are told that the rows do not exist until then.
 	if err := r.reserve(ctx, plan); err != nil {
+		return err
+	}
+	if err := r.noteEmpty(ctx, plan); err != nil {
 		return err
 	}
 	sections, err := archive.Sections(ctx, store, plan, r.unitBytes(plan, archive.Weight(plan.Layers)))

@@ -30,7 +30,9 @@ func (c Config) readWhole(ctx context.Context, url string) (chain.Catalog, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, listWithin)
 	defer cancel()
-	return archive.Load(ctx, store)
+	catalog, err := archive.Load(ctx, store)
+	_ = catalog.EndAtPromotion(blob.SaysNeverStandby(url)) // A stretch that needs such a link gives the reason.
+	return catalog, err
 }
 
 // nextStretch gives no stretch and no error only at the backup's end. It returns the chains that it has read even if it fails.

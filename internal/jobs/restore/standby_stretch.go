@@ -126,6 +126,9 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 	} else if !pace.Sleep(ctx, max(ahead, 0)) {
 		return ctx.Err()
 	}
+	if err := s.passOnBlanks(ctx, next); err != nil {
+		return err
+	}
 	if err := s.aimAt(ctx, next); err != nil {
 		return err
 	}

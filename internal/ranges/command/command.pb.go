@@ -178,7 +178,11 @@ type State struct {
 	// Set once a restore has brought another cluster's rows under their own keys.
 	Shared *Shared `protobuf:"bytes,55,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The times that callers chose to read while the holder's store had no rows. MostReadEmpty of them stand for all.
-	ReadEmpty     []uint64 `protobuf:"fixed64,56,rep,packed,name=read_empty,json=readEmpty,proto3" json:"read_empty,omitempty"`
+	ReadEmpty []uint64 `protobuf:"fixed64,56,rep,packed,name=read_empty,json=readEmpty,proto3" json:"read_empty,omitempty"`
+	// When the latest stop of writes for a standby began. See wire.Stop.
+	Stopped uint64 `protobuf:"fixed64,60,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// In order of their ends.
+	Blanks        []*wire.Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +346,20 @@ func (x *State) GetShared() *Shared {
 func (x *State) GetReadEmpty() []uint64 {
 	if x != nil {
 		return x.ReadEmpty
+	}
+	return nil
+}
+
+func (x *State) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
+func (x *State) GetBlanks() []*wire.Blank {
+	if x != nil {
+		return x.Blanks
 	}
 	return nil
 }
@@ -1931,7 +1949,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe6\x05\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xad\x06\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1956,7 +1974,9 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\x12/\n" +
 	"\x06shared\x187 \x01(\v2\x17.waybill.command.SharedR\x06shared\x12\x1d\n" +
 	"\n" +
-	"read_empty\x188 \x03(\x06R\treadEmpty\"Z\n" +
+	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
+	"\astopped\x18< \x01(\x06R\astopped\x12+\n" +
+	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\"Z\n" +
 	"\x06Shared\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -2145,12 +2165,13 @@ var file_internal_ranges_command_command_proto_goTypes = []any{
 	(*Part)(nil),                    // 19: waybill.command.Part
 	(*wire.Descriptor)(nil),         // 20: waybill.wire.Descriptor
 	(*wire.Forfeit)(nil),            // 21: waybill.wire.Forfeit
-	(*wire.Span)(nil),               // 22: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 23: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 24: waybill.v1.Error
-	(*wire.Row)(nil),                // 25: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 26: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 27: waybill.wire.Attempt
+	(*wire.Blank)(nil),              // 22: waybill.wire.Blank
+	(*wire.Span)(nil),               // 23: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 24: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 25: waybill.v1.Error
+	(*wire.Row)(nil),                // 26: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 27: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 28: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	20, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
@@ -2161,43 +2182,44 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	5,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
 	4,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
 	3,  // 7: waybill.command.State.shared:type_name -> waybill.command.Shared
-	22, // 8: waybill.command.Shared.span:type_name -> waybill.wire.Span
-	0,  // 9: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	22, // 10: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	22, // 11: waybill.command.Standby.widened:type_name -> waybill.wire.Span
-	22, // 12: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	22, // 13: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	20, // 14: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 15: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	22, // 16: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	22, // 17: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	23, // 18: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	11, // 19: waybill.command.Command.writes:type_name -> waybill.command.Version
-	12, // 20: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 21: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 22: waybill.command.Command.right:type_name -> waybill.command.State
-	13, // 23: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	14, // 24: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	17, // 25: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	15, // 26: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	22, // 27: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	22, // 28: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	22, // 29: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	16, // 30: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	22, // 31: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	24, // 32: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	25, // 33: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	26, // 34: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	27, // 35: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	22, // 36: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	11, // 37: waybill.command.Part.writes:type_name -> waybill.command.Version
-	25, // 38: waybill.command.Part.results:type_name -> waybill.wire.Row
-	11, // 39: waybill.command.Part.adds:type_name -> waybill.command.Version
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 8: waybill.command.State.blanks:type_name -> waybill.wire.Blank
+	23, // 9: waybill.command.Shared.span:type_name -> waybill.wire.Span
+	0,  // 10: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	23, // 11: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	23, // 12: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	23, // 13: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	23, // 14: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	20, // 15: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 16: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	23, // 17: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	23, // 18: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	24, // 19: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	11, // 20: waybill.command.Command.writes:type_name -> waybill.command.Version
+	12, // 21: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 22: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 23: waybill.command.Command.right:type_name -> waybill.command.State
+	13, // 24: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	14, // 25: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	17, // 26: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	15, // 27: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	23, // 28: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	23, // 29: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	23, // 30: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	16, // 31: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	23, // 32: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	25, // 33: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	26, // 34: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	27, // 35: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	28, // 36: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	23, // 37: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	11, // 38: waybill.command.Part.writes:type_name -> waybill.command.Version
+	26, // 39: waybill.command.Part.results:type_name -> waybill.wire.Row
+	11, // 40: waybill.command.Part.adds:type_name -> waybill.command.Version
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

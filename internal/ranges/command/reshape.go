@@ -26,6 +26,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.absorbEras(right)
 	next.Forfeits = JoinForfeits(next.Forfeits, right.Forfeits)
+	next.Blanks = JoinBlanks(next.Blanks, right.Blanks)
 	next.ImportsForgotten = max(s.ImportsForgotten, right.ImportsForgotten)
 	next.Witnessed = joinWitnessed(next.Witnessed, right.Witnessed)
 	next.Born = max(s.Born, right.Born)

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -67,6 +68,8 @@ func (h *importer) standbyStep(c *Call) Wait {
 		return h.locked(c, h.release)
 	case wire.ImportStep_END:
 		return h.locked(c, h.endStandby)
+	case wire.ImportStep_BLANK:
+		return h.locked(c, h.blank)
 	default:
 		return c.fail(api.Errorf(api.Code_INVALID, "unknown import step %d", step))
 	}
@@ -222,6 +225,9 @@ func (h *importer) complete(c *Call, now hlc.Timestamp) verdict {
 	if step.Timestamp <= s.EmptyUntil {
 		state.Standby.CompletedEarly = append(state.Standby.CompletedEarly, step.Timestamp)
 	}
+	if h.env.Has == nil || h.env.Has(protocol.Blanks) {
+		state.Blanks = command.JoinBlanks(state.Blanks, h.state.Unnoted())
+	}
 	if s.Complete == 0 {
 		state.Oldest, state.Collected, state.Deeper = step.Timestamp, step.Timestamp, nil
 	}
@@ -317,4 +323,15 @@ func (h *importer) endStandby(c *Call, now hlc.Timestamp) verdict {
 		noteRestore(state, ts)
 	}
 	return h.change(&command.Command{Timestamp: ts, State: state})
+}
+
+// blank records periods that have no state (S11).
+func (h *importer) blank(c *Call, _ hlc.Timestamp) verdict {
+	blanks := command.JoinBlanks(h.state.Blanks, c.Request.ImportStep.CloneVT().Blanks)
+	if len(blanks) == len(h.state.Blanks) {
+		return h.stepTaken(c)
+	}
+	state := h.state.CloneVT()
+	state.Blanks = blanks
+	return h.change(&command.Command{State: state})
 }
