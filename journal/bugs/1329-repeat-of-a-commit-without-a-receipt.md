@@ -10,7 +10,6 @@
 the whole time is its floor, and `--keep-partial` needs `--allow-repeats`.
 
 **Limit.** Release `c0f6c2cb` did not note that first start. A store that heard of version 5 under it, and whose own IDs never caught up afterwards, is not recognised.
-That is open: `TestRecoveryRisksNoRepeatAfterTheLastReleaseRaisedTheVersion` is expected to fail.
 Doubting every store of protocol 5 would lower the whole time to the own IDs' floor, which is old wherever those are seldom used, and so lose more than it saves.
 
 **What failed.** That step is a version of the policy's row, so a fix took its time from there, and doubted only survivors whose own IDs had an earlier floor. It passed the test.
@@ -21,8 +20,6 @@ A second attempt only refused `--keep-partial`. On upgraded real nodes with idle
 Its advice, `--whole`, would still let the repeat apply: without receipts nothing names the doubtful IDs, and an own ID carries no time. It was not kept.
 
 **The first fix has the same fault.** With a survivor still of protocol 4 and idle own IDs, `--whole` left none of 17 rows on real nodes, where release `c0f6c2cb` left all. Once the nodes had run this release, or that one, it left 15 and 16.
-That is open: `TestIdleOwnIDsOfProtocol4CostAWholeRecoveryNothing` is expected to fail.
+[2103](2103-whole-recovery-of-an-older-store.md) has replaced this fix.
 
 A survey takes a members file without a policy for one of protocol 4. But a store is created with its table: none of 18 stores that were killed as soon as their new cluster was healthy passed for that.
-
-**Test.** `TestRecoveryRisksNoRepeatOfACommitFromBeforeReceipts`.

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
-// Rows that come from a backup, or from before protocol 5, have no receipts. If the own IDs' survivor lacks their outcomes, nothing says which repeats
+// Rows that come from a backup have no receipts. If the own IDs' survivor lacks their outcomes, nothing says which repeats
 // to refuse. So the whole time is before those rows, and keeping them takes the operator's word (X7).
 
 // ChoosePartial refuses to keep all that has survived if repeats could then apply twice, unless the operator allows that.
@@ -21,7 +21,7 @@ func (p *Plan) ChoosePartial(allowRepeats bool) error {
 	if !p.unmarked || allowRepeats {
 		return nil
 	}
-	return refuse("rows from a backup, or from before an upgrade or a revert, would lack their outcomes under callers' own IDs, so repeats could apply twice: " +
+	return refuse("rows from a backup, or from before a revert, would lack their outcomes under callers' own IDs, so repeats could apply twice: " +
 		"choose --whole, or restore a backup into a new cluster, or add --allow-repeats if no caller will repeat an ID from before the loss")
 }
 
@@ -56,10 +56,6 @@ func (p *Plan) doubtRestored(pieces []Change) {
 			continue
 		}
 		p.unmarked = p.unmarked || p.leavesEmpty() // Those keys are to be restored.
-		if s := p.surveys[c.Store]; s != nil && c.From.Floor < s.ReceiptsFrom {
-			p.unmarked = true
-			p.lowerWhole(max(c.From.Floor, 1))
-		}
 		if p.missedPromotion(c.From) && c.From.Standby.Complete < p.standbyEnd.Complete {
 			p.lowerWhole(max(c.From.Standby.Complete, 1))
 		}

@@ -18,7 +18,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
@@ -28,7 +27,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
-const surveyVersion = 3
+const surveyVersion = 4
 
 // Survey is what one store holds. Its JSON travels between machines.
 type Survey struct {
@@ -41,8 +40,8 @@ type Survey struct {
 	Retired bool `json:",omitempty"`
 	// ClusterVersion is the highest that it has heard of.
 	ClusterVersion uint32
-	// ReceiptsFrom, unless zero, is a time before which its cluster may have run a release that stored no receipts.
-	ReceiptsFrom hlc.Timestamp `json:",string"`
+	// OlderUntil, unless zero, is a time until which its cluster may have run a release that stored no receipts.
+	OlderUntil hlc.Timestamp `json:",string"`
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes. Recoveries have given up those in GivenUp.
 	Members, Removed, GivenUp []wire.StoreID
 	// Addresses are where it last knew the members to be, by number.
@@ -139,9 +138,9 @@ func take(store share.Store) (*Survey, error) {
 		return nil, err
 	}
 	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
-	s.ReceiptsFrom, s.GivenUp = store.Identity.ReceiptsFrom, known.GivenUp
-	if known.Policy.GetClusterVersion() < protocol.V5 {
-		s.ReceiptsFrom = hlc.Max
+	s.GivenUp = known.GivenUp
+	if s.OlderUntil, err = olderUntil(store, known.Policy); err != nil {
+		return nil, err
 	}
 	if s.Loss, err = loadLoss(store); err != nil {
 		return nil, err

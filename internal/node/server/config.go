@@ -94,6 +94,8 @@ type Limits struct {
 	// SteadyTime, if set, is when a jump of the clocks counts as time that has passed, so that tests can skip days.
 	// OutcomeTime goes to the store.
 	SteadyTime, OutcomeTime time.Duration
+	// WayBack is how long all members must have had a newer protocol version before the cluster takes it by itself, by default a day.
+	WayBack time.Duration
 	// NoLevelling keeps the node from moving replicas for the sake of their counts, so that they stay where a test has put them.
 	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.
 	NoLevelling bool

@@ -48,7 +48,7 @@ func (n *Node) upgrade(identity *wire.Identity) error {
 				"release %s; the store is unchanged", err, protocol.LastRelease)
 		}
 	}
-	if version < protocol.V5 && len(saved.Members) > 0 {
+	if version < protocol.V6 && len(saved.Members) > 0 {
 		identity.ReceiptsFrom = n.clock.Wall()
 		if err := n.dir.Amend(identity); err != nil {
 			return err

@@ -76,10 +76,9 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 	yes := cmd.Flags().Bool("yes", false, "leave the plan in the store, and do not only preview")
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
 	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
-	repeats := cmd.Flags().Bool("allow-repeats", false, "with --keep-partial, go on though repeats under callers' own IDs could apply twice")
+	repeats := cmd.Flags().Bool("allow-repeats", false, "go on though repeats under callers' own IDs could apply twice")
 	oddRows := cmd.Flags().String("odd-rows", "", "`drop` or keep the rows of a survivor that a comparison has found to differ from a majority's")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
-	cmd.MarkFlagsMutuallyExclusive("whole", "allow-repeats")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
 		if *yes && !*whole && !*partial {
@@ -89,6 +88,9 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		plan, err := readPlan(files, *lost, *lostAt)
 		if err == nil {
 			err = chooseOddRows(plan, *oddRows)
+		}
+		if err == nil && (*whole || *partial) && !*repeats {
+			err = plan.CheckOlderCommits()
 		}
 		if err == nil && *whole {
 			err = plan.ChooseWhole()

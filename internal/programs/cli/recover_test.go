@@ -18,7 +18,7 @@ import (
 func TestRecoveryRisksRepeatsOnlyIfAllowed(t *testing.T) {
 	own := &wire.Descriptor{Id: 1, Generation: 1, Start: keys.All.Start, End: keys.Users.Start, Replicas: []*wire.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}
 	survey, err := json.Marshal(&rescue.Survey{
-		Version: 3, Store: 1, Members: []wire.StoreID{1, 2, 3}, Replicas: []*rescue.Replica{{Store: 1, Descriptors: []*wire.Descriptor{own}}},
+		Version: 4, Store: 1, Members: []wire.StoreID{1, 2, 3}, Replicas: []*rescue.Replica{{Store: 1, Descriptors: []*wire.Descriptor{own}}},
 	})
 	require.NoError(t, err)
 	file := filepath.Join(t.TempDir(), "survey.json")
@@ -32,8 +32,6 @@ func TestRecoveryRisksRepeatsOnlyIfAllowed(t *testing.T) {
 	require.Contains(t, s.fails(1, "refused", preview("--keep-partial")...), "--allow-repeats")
 	_, said := s.run(0, preview("--keep-partial", "--allow-repeats")...)
 	require.Contains(t, said, "nothing was changed")
-	_, said = s.run(2, preview("--whole", "--allow-repeats")...)
-	require.Contains(t, said, "allow-repeats")
 }
 
 // hangingUp returns an address with no program behind it.
