@@ -72,7 +72,7 @@ var leaseBugs = []bug{
 	{
 		"R6", "one of a range's peers stands in for the voucher",
 		[]edit{{"internal/ranges/liveness/stopped.go", "slices.ContainsFunc(peers, t.YetToCheck)", "slices.ContainsFunc(peers[:1], t.YetToCheck)"}},
-		storeTests, "TestOnlyAllOfARangesPeersStandInForTheVoucher",
+		"./internal/ranges/liveness", "TestReplicaAwaitsTheVoucherUntilAllItsPeersHaveChecked",
 	},
 	{
 		"R6", "the voucher alone resumes a replica",
@@ -80,9 +80,9 @@ var leaseBugs = []bug{
 		storeTests, "TestVoucherAloneResumesNoReplica",
 	},
 	{
-		"R6", "search: a store goes on without its voucher",
+		"R6", "a store goes on without its voucher",
 		[]edit{{"internal/ranges/liveness/stopped.go", "return t.Voucher() != 0 &&", "return false &&"}},
-		atDepthTwo, oldDiskSearch + "well/^cut/^stop/gradual",
+		"./internal/ranges/liveness", "TestReplicaAwaitsTheVoucherUntilAllItsPeersHaveChecked",
 	},
 	{
 		"R6", "a replica that nobody vouches for acknowledges entries",

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 	"time"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -100,4 +104,35 @@ func TestKeptHeadTellsAnExpiryFromADeletion(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(2), chain.Encode(&chainpb.Expired{})))
 	_, err = archive.Verify(t.Context(), store, head)
 	require.ErrorContains(t, err, chain.ExpiredName(2)+" is not signed")
+}
+
+// withoutSignedMarkers writes the last link again as release c0f6c2cb signed it, with no promise about markers.
+func (c *cluster) withoutSignedMarkers() {
+	row, err := c.KV(0).Get(c.t.Context(), keys.System("signing", nil), 0)
+	key, err := systable.Decode[wire.SigningKey](row, err, 1)
+	require.NoError(c.t, err)
+	links := c.catalog().Links()
+	last := links[len(links)-1]
+	m := last.CloneVT()
+	m.MarkersSignedFrom = 0
+	chain.Signer(ed25519.NewKeyFromSeed(key.Seed)).Sign(m)
+	c.remove(last.ID().ManifestName(), last.ID().HeadName())
+	_, err = archive.Publish(c.t.Context(), c.store(chainURL), m)
+	require.NoError(c.t, err)
+}
+
+func TestKeptHeadTellsTheDeletionOfAChainFromBeforeTheUpgrade(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	c.expire(c.backUpInFull().End, true)
+	c.withoutSignedMarkers()
+	store, unsigned := c.store(chainURL), chain.Encode(&chainpb.Expired{})
+	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(1), unsigned))
+	head, err := chain.ParseHead(c.backUpInFull().Head)
+	require.NoError(t, err)
+	require.NoError(t, failureOf(archive.Verify(t.Context(), store, head)))
+
+	c.remove(chain.ID{Chain: 2}.ManifestName(), chain.ID{Chain: 2}.HeadName())
+	require.NoError(t, store.Put(t.Context(), chain.ExpiredName(2), unsigned))
+	require.ErrorContains(t, failureOf(archive.Verify(t.Context(), store, head)), chain.ExpiredName(2)+" is not signed")
 }
