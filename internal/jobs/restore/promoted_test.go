@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/known"
 )
@@ -87,7 +87,7 @@ func TestPromotedStandbyTakesAReadTimestampOnlyWithItsClustersID(t *testing.T) {
 	var last string
 	withHTTP := func(cfg *server.Config) {
 		var err error
-		cfg.HTTP, err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		cfg.HTTP, err = socket.Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		last = cfg.HTTP.Addr().String()
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 // MaxMessageBytes bounds one message. It leaves room for a transaction of the largest size
@@ -88,8 +89,8 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		grpc.WithChainUnaryInterceptor(o.introduceCall),
 		grpc.WithChainStreamInterceptor(o.introduceStream),
 	}
-	if o.Dial != nil {
-		options = append(options, grpc.WithContextDialer(o.Dial))
+	if o.Dial != nil || socket.Simulated != nil {
+		options = append(options, grpc.WithContextDialer(o.dial))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addr, options...)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/reactor"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 // Kind says what a stream carries.
@@ -89,7 +90,7 @@ func (o Options) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if o.Dial != nil {
 		return o.Dial(ctx, addr)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	return socket.Dial(ctx, addr)
 }
 
 func broken(err error) error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 const (
@@ -86,7 +86,9 @@ func (p *Plan) checkAddress(ctx context.Context, address string) error {
 // knock reports whether a program is behind an address, even one that is paused or that this one cannot talk to. A node
 // answers a TLS greeting with something, whether or not it has TLS. A proxy with nothing behind it just hangs up.
 func knock(ctx context.Context, address string) bool {
-	conn, err := (&net.Dialer{Timeout: knockTime}).DialContext(ctx, "tcp", address)
+	dialling, stop := context.WithTimeout(ctx, knockTime)
+	defer stop()
+	conn, err := socket.Dial(dialling, address)
 	if err != nil {
 		return false
 	}

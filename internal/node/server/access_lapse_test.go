@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobserver"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -40,7 +41,7 @@ func startListeners(t *testing.T, nodes int) *listeners {
 	l := &listeners{t: t, authority: t.TempDir(), servers: t.TempDir(), caller: t.TempDir()}
 	l.issue(l.authority, l.servers, time.Hour)
 	listen := func() (net.Listener, string) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := socket.Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		return listener, listener.Addr().String()
 	}
@@ -120,7 +121,7 @@ func (l *listeners) connect() map[string]func(context.Context) error {
 }
 
 func (l *listeners) request(config *tls.Config, method, url string) func(context.Context) error {
-	transport := &http.Transport{DialTLSContext: auth.TLSDialer(new(net.Dialer).DialContext, config)}
+	transport := &http.Transport{DialTLSContext: auth.TLSDialer(http.DefaultTransport.(*http.Transport).DialContext, config)}
 	l.t.Cleanup(transport.CloseIdleConnections)
 	return func(ctx context.Context) error {
 		req, _ := http.NewRequestWithContext(ctx, method, "https://"+url, strings.NewReader(`{"then":[{"put":{"key":"http","value":"v"}}]}`))

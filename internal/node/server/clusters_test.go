@@ -3,7 +3,6 @@ package server_test
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/crashfs"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -158,7 +158,7 @@ func TestJoinListOfTwoClustersJoinsOnlyTheOneThatIsNamed(t *testing.T) {
 
 func TestHTTPAndGRPCCallersNameTheirCluster(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	c := connect(t, servertest.Start(t, 1, func(cfg *server.Config) { cfg.HTTP = listener }))
 	own, other := c.db.Cluster(), clusterid.Name(2)
@@ -177,7 +177,7 @@ func TestHTTPAndGRPCCallersNameTheirCluster(t *testing.T) {
 		require.NoError(t, err)
 		return resp.StatusCode, string(body)
 	}
-	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(socket.Dial), grpc.WithNoProxy())
 	require.NoError(t, err)
 	defer conn.Close()
 	expecting := func(id string) context.Context { return metadata.AppendToOutgoingContext(c.ctx, "waybill-cluster", id) }

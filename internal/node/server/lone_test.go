@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -105,7 +106,7 @@ func TestClusterOfOneAdmitsNobodyOnASilentAddress(t *testing.T) {
 			if unresolved.Load() && strings.HasPrefix(address, "localhost") {
 				return nil, errors.New("no such host")
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return socket.Dial(ctx, address)
 		}
 	})
 	unresolved.Store(true)

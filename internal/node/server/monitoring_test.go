@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -22,6 +21,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -35,7 +35,7 @@ type watched struct {
 
 func startWatched(t *testing.T) watched {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	w := watched{address: listener.Addr().String(), blobs: blobtest.NewMemory()}
 	w.cluster = connect(t, servertest.Start(t, 3, func(cfg *server.Config) {
@@ -128,7 +128,7 @@ func TestGRPCHealthAndReflection(t *testing.T) {
 	c := servertest.New(t, 1)
 	c.Launch(0)
 	dial := func() *grpc.ClientConn {
-		conn, err := grpc.NewClient("passthrough:///"+c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+		conn, err := grpc.NewClient("passthrough:///"+c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(socket.Dial))
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		return conn

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -170,7 +171,7 @@ func TestListenersBeyondLoopbackNeedInsecure(t *testing.T) {
 
 func TestHTTPBeforeAndAfterInit(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	c := servertest.New(t, 1, func(cfg *server.Config) { cfg.HTTP = listener })
 	expect := func(method, path, body string, status int, want string) {

@@ -4,13 +4,13 @@ package s3test
 
 import (
 	"log/slog"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/backups/blob/blobserver"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/network/socket/sockettest"
 )
 
 // Stride is how far a test that makes requests for each byte of a file should step.
@@ -25,7 +25,7 @@ func Serve(t testing.TB) (endpoint, dir string) {
 	dir = t.TempDir()
 	blobs, err := blobserver.Open(dir, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	server := httptest.NewServer(blobs)
+	server := sockettest.NewServer(t, blobs)
 	t.Cleanup(func() {
 		server.Close()
 		blobs.Close()

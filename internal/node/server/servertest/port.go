@@ -1,12 +1,14 @@
 package servertest
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 // port keeps a node's address across its restarts, so that no other test can take it meanwhile.
@@ -28,7 +30,7 @@ func newPort(listener net.Listener) *port {
 // They would bring the new node calls from nodes that have stopped since. The queue is in order, so one more marks its end.
 func (p *port) open() net.Listener {
 	p.current.Load().Close()
-	if last, err := net.Dial("tcp", p.listener.Addr().String()); err == nil {
+	if last, err := socket.Dial(context.Background(), p.listener.Addr().String()); err == nil {
 		_, _ = io.Copy(io.Discard, last)
 		last.Close()
 	}

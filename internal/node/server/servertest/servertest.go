@@ -1,4 +1,5 @@
 // Package servertest runs a cluster inside a test's process, on loopback and in-memory disks.
+// Under test/simulate, its time and network are simulated too.
 // Nodes are named by index; the node at index i has the number i+1.
 package servertest
 
@@ -6,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -62,6 +63,9 @@ func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 // New returns n nodes with empty disks, none of them running.
 func New(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short leaves out tests of whole clusters")
+	}
 	c := &Cluster{t: t, options: options}
 	for range n {
 		c.Add()
@@ -77,7 +81,7 @@ func New(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 // Add makes room for one more node, which is not running, and returns its index.
 func (c *Cluster) Add() int {
 	c.t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(c.t, err)
 	n := &node{port: newPort(listener), disk: crashfs.New()}
 	c.t.Cleanup(n.port.close)
@@ -106,6 +110,9 @@ func (c *Cluster) Config(i int) server.Config {
 		FS: c.nodes[i].disk, Dir: Dir, Listener: c.nodes[i].port.open(), Join: c.Endpoints(),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("index", i),
 		Limits: server.Limits{CacheBytes: 8 << 20, MemTableBytes: 4 << 20, SegmentBytes: 1 << 20},
+	}
+	if socket.Simulated != nil {
+		cfg.Wall = newTickingClock()
 	}
 	for _, option := range c.options {
 		option(&cfg)

@@ -1,0 +1,28 @@
+package restore_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/simulate"
+)
+
+func TestMain(m *testing.M) {
+	simulate.Main(m,
+		// These use real sockets.
+		"TestImportThatTheRangesShowIsNotHeldAfterARecovery",
+		"TestPlanNamesATimeBeforeAnyWriteThatItMayRevive",
+		"TestRecoveryRevivesNoWriteThatWasCalledAborted",
+		"TestLinkListsNoRevivedDecision",
+		"TestRevivedDecisionWaitsForABackupThatCannotBeRead",
+		"TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort",
+		"TestBackupRightAfterARecoveryKeepsAListedAbort",
+		"TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten",
+		"TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook",
+		"TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows",
+		"TestScanThatBeganDuringARestoreDoesNotPassOverItsRows",
+		"TestImportThatWaitsForABackupIsAProblemAndEndsWithItsTrueCause",
+		"TestNoNodeIsReadyWhileAllKeysAreRestored",
+		// This one waits under a lock.
+		"TestVerifyGoesOnWithWhatHasReplacedTheLinksThatItBeganWith",
+	)
+}

@@ -1,0 +1,15 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/simulate"
+)
+
+func TestMain(m *testing.M) {
+	simulate.Main(m,
+		// These use real sockets.
+		"TestOrderWithAFieldThatTheNodeDoesNotKnowIsRefused",
+		"TestRequestOfManyHeadersIsRefusedBeforeItEnds",
+	)
+}
