@@ -146,6 +146,14 @@ public final class Driver {
               .forEach(v -> say("item", List.of(v.key(), v.value(), v.timestamp())));
         }
       }
+      case "now" -> {
+        return List.of(db.now());
+      }
+      case "since" -> {
+        Changes changes = Changes.of(Span.prefix("")).since(Long.parseLong(a[0]));
+        return db.changes(a[1].equals("unproven") ? changes.unproven() : changes)
+            .filter(Change.Version.class::isInstance).map(change -> ((Change.Version) change).key()).toList();
+      }
       case "put" -> {
         return List.of(db.put(unhex(a[0]), unhex(a[1])));
       }

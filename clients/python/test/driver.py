@@ -114,6 +114,11 @@ class Talk:
                         self.say("item", change.key, change.value, change.timestamp)
                         if (left := left - 1) == 0:
                             break
+            case "now", _:
+                return [await done(db.now())]
+            case "since", (since, proof):
+                feed = db.changes(waybill.Span.prefix(""), since=int(since), unproven=proof == "unproven")
+                return [change.key async for change in each(feed) if isinstance(change, waybill.Version)]
             case "put", (key, value):
                 return [await done(db.put(unhex(key), unhex(value)))]
             case "add", (txn_id, key, absent, value):

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import ctypes
 import itertools
 import multiprocessing
+import os
 import signal
 import sys
 import threading
@@ -48,6 +50,29 @@ def in_child(inherited: Client | None = None) -> int | None:
     process.start()
     process.join()
     return process.exitcode
+
+
+def fork_from_c() -> None:
+    """Bug 2117: such a fork runs none of Python's hooks."""
+
+    def refused(call: Callable[[], object]) -> bool:
+        try:
+            call()
+        except WaybillError as error:
+            return error.code is Code.INVALID and "fork" in error.message
+        return False
+
+    with Client(timeout=5) as db:
+        db.put(PREFIX + "parent", "before")
+        if (child := ctypes.PyDLL(None).fork()) == 0:
+            signal.alarm(20)
+            calls: list[Callable[[], object]] = [lambda: db.get(PREFIX), lambda: db.put(PREFIX + "child", ""), Client]
+            all_refused = all(map(refused, calls))
+            db.close()
+            os._exit(0 if all_refused else 1)
+        assert os.waitpid(child, 0)[1] == 0
+        db.put(PREFIX + "parent", "after")
+    print("done")
 
 
 def fork() -> None:

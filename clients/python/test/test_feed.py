@@ -13,7 +13,7 @@ def versions(*keys: bytes) -> kv_pb2.ChangesResponse:
 
 class CutPeriod(unittest.TestCase):
     def setUp(self) -> None:
-        self.position = _Position(kv_pb2.ChangesRequest(since=1, follow=True), 0)
+        self.position = _Position(kv_pb2.ChangesRequest(since=1, follow=True))
         self.position.take(versions(b"a", b"b"))
         self.assertEqual(self.position.resume(), kv_pb2.ChangesRequest(since=1, resolving=7))
 

@@ -1,7 +1,7 @@
 import { createHash, type Hash } from "node:crypto";
 import { type Bounds, type Json, type Row, rowOf, type Timestamp, toBytes } from "./data.js";
 import { Deadline } from "./deadline.js";
-import { NoAnswer, WaybillError } from "./error.js";
+import { invalid, NoAnswer, WaybillError } from "./error.js";
 import type { CallOptions, Line, Transport } from "./transport.js";
 
 export interface ChangesOptions extends CallOptions {
@@ -9,6 +9,8 @@ export interface ChangesOptions extends CallOptions {
   cursor?: string;
   /** In place of `cursor`, they start after this time. With `follow` both may be left out, for the present. */
   since?: string;
+  /** Lets `since` lie before a stop of all nodes, though only a cursor shows whether writes were lost there. */
+  unproven?: boolean;
   /** They end with this time, by default the present. */
   until?: string;
   follow?: boolean;
@@ -18,14 +20,15 @@ export interface ChangesOptions extends CallOptions {
 
 /**
  * A committed version, or word that all up to a time have been given. A deletion's row has an empty value.
- * A cursor is where to go on after the change. At least every 100,000th version has one, and so has each resolved time unless
- * its node is yet to be upgraded.
+ * A cursor is where to go on after the change. At least every 100,000th version has one, and so has each resolved time.
  */
 export type Change = ({ row: Row; deleted: boolean; import?: string; author?: string } | { resolved: Timestamp }) & { cursor?: string };
 
 /** If its node fails, a feed goes on at another, with no gap and no repeat. */
 export async function* changes(transport: Transport, bounds: Bounds, options: ChangesOptions): AsyncGenerator<Change> {
-  let { cursor, since, until, follow, part, ...call } = options;
+  let { cursor, since, unproven, until, follow, part, ...call } = options;
+  if (unproven && !since) throw invalid("unproven goes only with since");
+  const stamp = transport.stamps.of(since);
   // A period comes in key order. If it is cut short, all was given up to its last row, and what came since the cursor is read again.
   let cut: { last: Pick<Row, "keyBytes" | "timestamp">; newest: Timestamp; sum: Hash; resolving?: Timestamp } | undefined;
   // Rows that are only skipped are no progress. Once it has begun, a follower waits out any outage.
@@ -36,7 +39,8 @@ export async function* changes(transport: Transport, bounds: Bounds, options: Ch
     const end = !cut || (until && !until.startsWith("-")) ? undefined : (cut.resolving ?? cut.newest);
     const whole = !end || (end === cut?.resolving && !follow);
     const period = !end ? { until, follow } : cursor || cut?.resolving ? { resolving: end } : { until: end };
-    const request = { ...bounds.json(), part, cursor, since, ...period };
+    const proof = cursor !== undefined ? {} : unproven ? { unproven } : { stamp };
+    const request = { ...bounds.json(), part, cursor, since, ...proof, ...period };
     try {
       let [done, first] = [false, true];
       let resolving: Timestamp | undefined;
@@ -57,9 +61,7 @@ export async function* changes(transport: Transport, bounds: Bounds, options: Ch
         skipped = undefined;
         if (change.cursor) {
           [cursor, since, cut] = [change.cursor, undefined, undefined];
-        } else if ("resolved" in change) {
-          [cursor, since, cut] = [undefined, change.resolved, undefined];
-        } else {
+        } else if ("row" in change) {
           const { keyBytes, timestamp } = change.row;
           const newest = cut && BigInt(cut.newest) > BigInt(timestamp!) ? cut.newest : timestamp!;
           const sum = (cut?.sum ?? createHash("sha256")).update(version(change.row));

@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { type Change, changes, type ChangesOptions } from "./changes.js";
 import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type Row, rowOf, rowsOf, type ScanOptions, type Span, type Timestamp } from "./data.js";
 import type { Deadline } from "./deadline.js";
-import { hasCode, invalid, NoAnswer, passes, WaybillError } from "./error.js";
+import { hasCode, invalid, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
 import { Contention, newOwner, type Locks } from "./locks.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
@@ -73,7 +73,7 @@ export class Client {
     checkFields("the options", options, "asOf", "signal");
     const { asOf, ...call } = options;
     checkTimes(asOf);
-    return (await this.transport.ask("/v1/count", { ...Bounds.of(span).json(), as_of: asOf }, this.transport.deadline(call))).rows as number;
+    return (await this.transport.ask("/v1/count", { ...Bounds.of(span).json(), ...new Snapshot(this.transport, asOf).moment }, this.transport.deadline(call))).rows as number;
   }
 
   /** Streams the rows of one snapshot. */
@@ -96,7 +96,7 @@ export class Client {
 
   /** Streams every version of a span after a cursor or a time, each key's oldest first, with the cursors to resume from. */
   async *changes(span: Span, options: ChangesOptions): AsyncGenerator<Change> {
-    checkFields("the options", options, "cursor", "since", "until", "follow", "part", "signal");
+    checkFields("the options", options, "cursor", "since", "unproven", "until", "follow", "part", "signal");
     checkTimes(options.since, options.until);
     yield* changes(this.transport, Bounds.of(span), options);
   }
@@ -112,7 +112,7 @@ export class Client {
   /** Applies the writes if every condition holds, and otherwise fails with `condition_failed`. */
   async txn(txn: Txn, options: CallOptions = {}): Promise<Result> {
     checkFields("a transaction", txn, "id", "if", "writes", "get");
-    // An older node would make an ID of its own for each copy that is sent.
+    // An empty one is a slip, and would not make repeats apply once.
     if (txn.id === "") throw invalid("a transaction ID cannot be empty; leave it out for a random one");
     const request = {
       if: txn.if?.map(conditionJson),
@@ -138,9 +138,11 @@ export class Client {
     }
   }
 
-  /** Returns a timestamp at or above every acknowledged commit. */
+  /** Returns a timestamp at or above every acknowledged commit. Reads as of it fail with `conflict` once all nodes have stopped. */
   async now(options: CallOptions = {}): Promise<Timestamp> {
-    return (await this.transport.ask("/v1/now", {}, this.transport.deadline(options))).timestamp as Timestamp;
+    const answer = await this.transport.ask("/v1/now", {}, this.transport.deadline(options));
+    this.transport.stamps.keep(answer.timestamp as Timestamp, answer.stamp as string | undefined);
+    return answer.timestamp as Timestamp;
   }
 
   /** Says what became of a transaction. One that is `not_committed` may yet commit. */
@@ -177,9 +179,9 @@ export class Client {
 
   /** A snapshot may lack an acknowledged commit until its reads are checked, so a function's error may rest on old rows. */
   private async overtaken(attempt: Attempt, deadline: Deadline, cause: unknown): Promise<boolean> {
-    const { reads, read_timestamp } = attempt.end() ?? {};
+    const { reads, read_timestamp, stamp } = attempt.end() ?? {};
     if (!reads) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp }, deadline).then(() => false, (error: unknown) => {
+    return this.transport.ask("/v1/txn", { reads, read_timestamp, stamp }, deadline).then(() => false, (error: unknown) => {
       if (!(error instanceof WaybillError)) throw error;
       if (hasCode(error, "conflict", "not_covered")) return true;
       // The check writes nothing, so it leaves no doubt.
@@ -193,17 +195,13 @@ export class Client {
     const id = ownId ?? randomUUID();
     let idSpace = await this.transport.idSpace(ownId !== undefined, deadline);
     const began = `${Date.now()}000000`;
-    for (let doubt = false, ownersKnown = true; ; ) {
+    for (let doubt = false; ; ) {
       try {
         return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline, idSpace));
       } catch (error) {
+        const unchecked = doubt && error instanceof Unchecked;
         // Every other copy of the request gets these answers too, so they end any doubt.
-        if (hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
-        // An older node does not know the field, which is no part of what the ID names.
-        if (lock_owner && hasCode(error, "invalid")) {
-          [lock_owner, ownersKnown] = [undefined, false];
-          continue;
-        }
+        if (!unchecked && hasCode(error, "conflict", "condition_failed", "id_reused", "aborted")) throw error;
         // The certificate has changed. An ID that nobody else knows, and that no node can have acted on, may move with it.
         if (!doubt && hasCode(error, "refused")) {
           const present = await this.transport.idSpace(ownId !== undefined, deadline);
@@ -214,8 +212,8 @@ export class Client {
         }
         doubt ||= error instanceof NoAnswer || hasCode(error, "outcome_unknown");
         // It may have been waiting its turn, and would otherwise go to the back of the queue.
-        if (doubt && ownersKnown) lock_owner ??= newOwner(began, 0);
-        if (passes(error) && (await deadline.backOff())) continue;
+        if (doubt) lock_owner ??= newOwner(began, 0);
+        if ((unchecked || passes(error)) && (await deadline.backOff())) continue;
         if (!doubt) throw deadline.blame(error);
         const message = `transaction ${id} may or may not have committed: ${(error as Error).message}`;
         throw deadline.blame(new WaybillError({ code: "outcome_unknown", id, message }));

@@ -55,3 +55,10 @@ export class NoAnswer extends WaybillError {
 export function passes(error: unknown): boolean {
   return hasCode(error, "unavailable", "overloaded", "outcome_unknown");
 }
+
+/** No node that answers can check a stamp, so a snapshot cannot go on. That says nothing of earlier copies of the request. */
+export class Unchecked extends WaybillError {
+  constructor() {
+    super({ code: "conflict", message: "only nodes that are yet to be upgraded answer, and they cannot go on with this snapshot" });
+  }
+}

@@ -47,7 +47,7 @@ export class Contention {
   }
 }
 
-/** One run's locks. They only save retries, so a run that cannot have them, as at an older node, goes on without. */
+/** One run's locks. They only save retries, so a run that cannot have them goes on without. */
 export class Locks {
   /** The keys that have been wanted, in base64, and those of them that have not been asked for yet. */
   private readonly known = new Set<string>();
@@ -81,13 +81,13 @@ export class Locks {
     return this.only ? undefined : () => ({ scan });
   }
 
-  /** Returns a timestamp that shows the newest of what it has locked, or nothing if that failed. */
-  async take(request: Json): Promise<Timestamp | undefined> {
+  /** Returns the answer, whose timestamp shows the newest of what it has locked, or nothing if that failed. */
+  async take(request: Json): Promise<Json | undefined> {
     if (this.stopped) return undefined;
     const answer = await this.send(request, this.deadline);
     for (const lock of (answer?.held ?? []) as Json[]) this.held.set(JSON.stringify(lock), lock);
     this.stopped ||= !answer;
-    return answer?.read_timestamp as Timestamp | undefined;
+    return answer;
   }
 
   ownerForCommit(): Json | undefined {

@@ -8,6 +8,8 @@ const grudgeMs = 10_000;
 export class Node {
   /** It last answered for another cluster. */
   stray = false;
+  /** It last answered as a node before protocol 7, which refuses stamps. */
+  old = false;
   /** Since when it is passed over. */
   lostAt?: number;
   /** Since when it has owed a sign of life. */
@@ -36,8 +38,13 @@ export class Nodes {
     return this.current;
   }
 
-  heard(node: Node): void {
+  heard(node: Node, checksStamps: boolean): void {
     node.askedAt = node.lostAt = undefined;
+    node.old = !checksStamps;
+  }
+
+  get onlyOldOnesAnswer(): boolean {
+    return this.all.every((node) => node.old || node.lostAt !== undefined);
   }
 
   /**

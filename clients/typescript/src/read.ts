@@ -1,6 +1,6 @@
-import { type Bounds, type Bytes, checkLimit, entryJson, type Row, rowOf, rowsOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
+import { type Bounds, type Bytes, checkLimit, entryJson, type Json, type Row, rowOf, rowsOf, type ScanOptions, type Timestamp, toBytes } from "./data.js";
 import type { Deadline } from "./deadline.js";
-import { invalid, NoAnswer, WaybillError } from "./error.js";
+import { invalid, NoAnswer } from "./error.js";
 import type { CallOptions, Transport } from "./transport.js";
 
 const maxKeyBytes = 4096;
@@ -8,26 +8,45 @@ const maxKeyBytes = 4096;
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
 export class Snapshot {
   /** Set if the caller named no time. Scans say so, since they must not pass over the rows of a restore that was under way. */
-  private ofPresent: true | undefined;
+  private readonly ofPresent: true | undefined;
+  /** That of its time or else of its first answer, so that all its reads are of one history. */
+  stamp?: string;
 
   constructor(
     private readonly transport: Transport,
     public at?: Timestamp,
   ) {
     this.ofPresent = at === undefined || undefined;
+    this.stamp = transport.stamps.of(at);
+  }
+
+  /** Takes the time that an answer gives. */
+  note(time: unknown, stamp: unknown): void {
+    this.at = (time as Timestamp | null | undefined) ?? this.at;
+    // A stamp goes only with a timestamp.
+    if (this.fixed) this.stamp ??= (stamp as string | null | undefined) || undefined;
+  }
+
+  /** The fields by which a read names its time. */
+  get moment(): Json {
+    return { as_of: this.at, stamp: this.stamp };
+  }
+
+  private get fixed(): boolean {
+    return /^\d+$/.test(this.at ?? "");
   }
 
   async get(key: Bytes, deadline: Deadline): Promise<Row | undefined> {
-    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), as_of: this.at }, deadline);
-    this.at = answer.read_timestamp as Timestamp;
+    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), ...this.moment }, deadline);
+    this.note(answer.read_timestamp, answer.stamp);
     return answer.error ? undefined : rowOf(answer);
   }
 
   async getMany(keys: Bytes[], deadline: Deadline): Promise<(Row | undefined)[]> {
     if (!Array.isArray(keys)) throw invalid("the keys must be an array");
     if (keys.length === 0) return [];
-    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), as_of: this.at }, deadline);
-    this.at = answer.read_timestamp as Timestamp;
+    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), ...this.moment }, deadline);
+    this.note(answer.read_timestamp, answer.stamp);
     return rowsOf(answer.rows);
   }
 
@@ -37,12 +56,12 @@ export class Snapshot {
     requests: for (let deadline = whole ?? this.transport.deadline(call); limit !== 0; ) {
       let last: Uint8Array | undefined;
       try {
-        const request = { ...rest.json(), as_of: this.at, of_present: this.at ? this.ofPresent : undefined, limit, reverse };
+        const request = { ...rest.json(), ...this.moment, of_present: this.at ? this.ofPresent : undefined, limit, reverse };
         for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined)) {
-          this.at = (line.read_timestamp as Timestamp | undefined) ?? headers.get("Waybill-Read-Timestamp") ?? this.at;
+          this.note(line.read_timestamp ?? headers.get("Waybill-Read-Timestamp"), line.stamp ?? headers.get("Waybill-Stamp"));
           if (line.read_timestamp) continue;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.
-          if (!/^\d+$/.test(this.at ?? "")) {
+          if (!this.fixed) {
             await this.fix(rest, deadline);
             continue requests;
           }
@@ -54,10 +73,6 @@ export class Snapshot {
         }
         throw new NoAnswer("the scan was cut short");
       } catch (error) {
-        if (this.ofPresent && error instanceof WaybillError && error.message.includes('unknown field "of_present"')) {
-          this.ofPresent = undefined; // The node is yet to be upgraded.
-          continue;
-        }
         if (last) [rest, deadline] = [rest.cut(last, reverse).rest, whole ?? this.transport.deadline(call)];
         await deadline.retryAfter(error);
       }
@@ -67,8 +82,8 @@ export class Snapshot {
   /** Fixes the timestamp, and returns the cursor that a scan of some keys ends with. */
   async cursor(bounds: Bounds, call: CallOptions): Promise<string> {
     const deadline = this.transport.deadline(call);
-    if (!/^\d+$/.test(this.at ?? "")) await this.fix(bounds, deadline);
-    for (const request = { ...bounds.json(), as_of: this.at, limit: 1, with_cursor: true }; ; ) {
+    if (!this.fixed) await this.fix(bounds, deadline);
+    for (const request = { ...bounds.json(), ...this.moment, limit: 1, with_cursor: true }; ; ) {
       try {
         for await (const { line } of this.transport.lines("/v1/scan", request, deadline)) if (line.cursor) return line.cursor as string;
         throw new NoAnswer("the scan was cut short");
@@ -80,7 +95,11 @@ export class Snapshot {
 
   /** Turns the present, or a time such as "-5m", into a timestamp. It reads within the span, since the caller may be allowed no other keys. */
   private async fix({ from }: Bounds, deadline: Deadline): Promise<void> {
-    if (this.at) await this.get(from.length > 0 ? from.subarray(0, maxKeyBytes) : "\0", deadline);
-    else this.at = (await this.transport.ask("/v1/now", {}, deadline)).timestamp as Timestamp;
+    if (this.at) {
+      await this.get(from.length > 0 ? from.subarray(0, maxKeyBytes) : "\0", deadline);
+    } else {
+      const { timestamp, stamp } = await this.transport.ask("/v1/now", {}, deadline);
+      this.note(timestamp, stamp);
+    }
   }
 }

@@ -53,10 +53,10 @@ export class Attempt implements Transaction {
     if (this.calls > 0) throw invalid("the transaction's function returned while one of its calls was under way; await everything inside it");
   }
 
-  /** The refusal of a read whose range does not cover the snapshot's time, as when that came from a clock far ahead. A new snapshot may do. */
+  /** The refusal of a read for the snapshot's time, which came from a clock far ahead, or before a stop of all nodes. A new snapshot may do. */
   get uncovered(): Error | undefined {
     const error = this.failure?.error;
-    return this.snapshot.at && hasCode(error, "not_covered") ? (error as Error) : undefined;
+    return this.snapshot.at && hasCode(error, "not_covered", "conflict") ? (error as Error) : undefined;
   }
 
   /** Goes around all of each call that the function makes, from the checks of its arguments on. */
@@ -119,8 +119,12 @@ export class Attempt implements Transaction {
     this.ended = true;
     const then = [...this.writes.values()].map((w) => ({ [w.value ? "put" : "delete"]: entryJson(w.key, w.value) }));
     // A copy, since a read that was not awaited may yet end, and every copy of a commit must be the same.
-    if (this.reads.length > 0) return { then, reads: [...this.reads], read_timestamp: this.snapshot.at };
+    if (this.reads.length > 0) return { then, reads: [...this.reads], ...this.readAt };
     return then.length > 0 ? { then } : undefined;
+  }
+
+  private get readAt(): Json {
+    return { read_timestamp: this.snapshot.at, stamp: this.snapshot.stamp };
   }
 
   /** The keys written, in base64. */
@@ -149,10 +153,10 @@ export class Attempt implements Transaction {
 
   /** A lock is no use on a stale row, so the snapshot moves up, but only if all that was read still holds there. */
   private async lock(wanted: Wanted): Promise<void> {
-    let at = await this.locks!.take({ ...wanted, read_timestamp: this.snapshot.at });
-    if (!at || at === this.snapshot.at) return;
+    let answer = await this.locks!.take({ ...wanted, ...this.readAt });
+    if (!answer || answer.read_timestamp === this.snapshot.at) return;
     await Promise.all(this.underWay);
-    if (this.reads.length > 0) at = await this.locks!.take({ ...wanted, read_timestamp: this.snapshot.at, reads: this.reads });
-    this.snapshot.at = at ?? this.snapshot.at;
+    if (this.reads.length > 0) answer = await this.locks!.take({ ...wanted, ...this.readAt, reads: this.reads });
+    this.snapshot.note(answer?.read_timestamp, answer?.stamp);
   }
 }

@@ -1,8 +1,9 @@
 import { clusterHeader, explain, findCluster, notANode, withAdvice } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
 import { Deadline, longestTimerMs } from "./deadline.js";
-import { type ErrorFields, invalid, isCode, NoAnswer, passes, WaybillError } from "./error.js";
+import { type ErrorFields, invalid, isCode, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
 import { type Node, Nodes } from "./nodes.js";
+import { Stamps } from "./stamps.js";
 import { type ConnectingInit, fetchWithCerts } from "./tls.js";
 import { Turns } from "./turns.js";
 
@@ -12,6 +13,8 @@ const handshakesAtOnce = 32;
 const idSpaceHeader = "waybill-id-space";
 /** Says how many stores recoveries have given up. Those may still serve an earlier history, and then say less. */
 const givenUpHeader = "waybill-given-up";
+/** Is in every answer of a node that gives and checks stamps. */
+const stampsHeader = "waybill-stamps";
 
 /** The search for the cluster knows better why it fails, so a call waits a moment for one that ends with its own time. */
 const findingSlackMs = 150;
@@ -44,6 +47,7 @@ export interface Line {
 
 /** Makes requests of the nodes. */
 export class Transport {
+  readonly stamps = new Stamps();
   private readonly nodes: Nodes;
   private readonly fetch: typeof fetch;
   private readonly handshakes?: Turns;
@@ -158,7 +162,7 @@ export class Transport {
       [node, sent, waitingSince] = [this.nodes.pick(), !endHandshake, performance.now()];
       const response = await within(this.fetch(new URL(path, node.url), init));
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-      if (response.headers.has(clusterHeader)) this.nodes.heard(node);
+      if (response.headers.has(clusterHeader)) this.nodes.heard(node, response.headers.has(stampsHeader));
       this.checkCluster(node, expected, response);
       beating = response.headers.get("content-type") === "application/json";
       let unfinished = "";
@@ -175,7 +179,7 @@ export class Transport {
       if (node && cause === timeUp) this.nodes.givenUp(node, waitingSince === undefined ? 0 : signal?.aborted ? performance.now() - waitingSince : Infinity);
       else if (node && error !== cause) this.nodes.lost(node);
       else if (node && passes(error)) this.nodes.leave(node);
-      throw error;
+      throw error instanceof NotUpgraded && json.stamp && this.nodes.onlyOldOnesAnswer ? new Unchecked() : error;
     } finally {
       endHandshake?.();
       signal?.removeEventListener("abort", cancel);
@@ -204,7 +208,7 @@ export class Transport {
     return this.givenUp.get(this.cluster) ?? 0;
   }
 
-  /** A lost node cannot refuse a request that was sent before the recovery was seen, and an old one does not know how to. */
+  /** A lost node cannot refuse a request that was sent before the recovery was seen. */
   private checkHistory({ status, headers }: Response): void {
     if (headers.get(clusterHeader) !== this.cluster) return;
     const givenUp = Number(headers.get(givenUpHeader));
@@ -243,6 +247,8 @@ function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number, w
   });
 }
 
+class NotUpgraded extends WaybillError {}
+
 function parse(text: string, response: Response): Json {
   if (!response.headers.has(clusterHeader) && !text.trimStart().startsWith("{")) throw notANode(response, text);
   const line = JSON.parse(text) as Json;
@@ -253,8 +259,8 @@ function parse(text: string, response: Response): Json {
     throw new Error(`status ${response.status} without the header ${clusterHeader}: ${error?.message ?? "not from a node"}`);
   }
   // During an upgrade, another node can serve it.
-  if (error?.code === "invalid" && /unknown field "(cursor|with_cursor|part|keys)"|there is no "\/v1\/count"/.test(error.message)) {
-    throw new WaybillError({ code: "unavailable", message: `the node is yet to be upgraded: ${error.message}` });
+  if (error?.code === "invalid" && /unknown field "(stamp|unproven)"/.test(error.message)) {
+    throw new NotUpgraded({ code: "unavailable", message: `the node is yet to be upgraded: ${error.message}` });
   }
   // An absent key is an answer, with the timestamp of the read.
   if (error?.code === "not_found" && "read_timestamp" in line) return line;

@@ -88,21 +88,17 @@ test("so does one that takes longer than any lock lasts", async () => {
   assert.equal(await count(db, "long"), writes + 1);
 });
 
-test("nodes that know no locks cost an update nothing", async () => {
-  for (const knowsLocks of [false, true]) {
-    const key = `older/${knowsLocks}`;
-    // The second time, only the commit comes to such a node.
-    const older = new Client(cluster.endpoints, {
-      fetch: async (url, init) => (String(init?.body).includes(knowsLocks ? '"lock_owner"' : 'owner"') ? fetch(url, { ...init, body: '{"unknown":1}' }) : fetch(url, init)),
-    });
-    let runs = 0;
-    await older.update(async (tx) => {
-      const before = await count(tx, key);
-      if (++runs < 3) await add(key);
-      tx.put(key, String(before + 1));
-    });
-    assert.deepEqual([runs, await count(db, key)], [3, 3]);
-  }
+test("locks that are refused cost an update nothing", async () => {
+  const refused = new Client(cluster.endpoints, {
+    fetch: async (url, init) => fetch(url, String(url).endsWith("/v1/lock") ? { ...init, body: '{"unknown":1}' } : init),
+  });
+  let runs = 0;
+  await refused.update(async (tx) => {
+    const before = await count(tx, "unlocked");
+    if (++runs < 3) await add("unlocked");
+    tx.put("unlocked", String(before + 1));
+  });
+  assert.deepEqual([runs, await count(db, "unlocked")], [3, 3]);
 });
 
 /** Runs work through a client that gives a node less time than a turn at the key "queue" takes to come. */

@@ -76,12 +76,19 @@ class Talk {
       }
       case "changes": {
         let left = +a[2]!;
-        for await (const change of db.changes({ prefix: unhex(a[0]) }, { cursor: a[1], follow: left > 0, signal })) {
+        for await (const change of db.changes({ prefix: unhex(a[0]) }, { cursor: timeOf(a[1]), follow: left > 0, signal })) {
           if (!("row" in change)) continue;
           this.say("item", change.row.keyBytes, change.deleted ? undefined : change.row.valueBytes, change.row.timestamp);
           if (--left === 0) break;
         }
         return [];
+      }
+      case "now":
+        return [await db.now()];
+      case "since": {
+        const keys = [];
+        for await (const change of db.changes({ prefix: "" }, { since: a[0], unproven: a[1] === "unproven" })) if ("row" in change) keys.push(change.row.keyBytes);
+        return keys;
       }
       case "put":
         return [await db.put(unhex(a[0]), unhex(a[1]), { signal })];

@@ -74,7 +74,7 @@ class AsyncClient(BaseClient):
 
     async def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
-        return await self._calls.cursor(span, as_of, timeout)
+        return await self._calls.cursor(span, as_of, self._calls.deadline(timeout))
 
     async def changes(
         self,
@@ -82,13 +82,18 @@ class AsyncClient(BaseClient):
         *,
         cursor: str | None = None,
         since: Time | None = None,
+        unproven: bool = False,
         until: Time | None = None,
         follow: bool = False,
         part: tuple[int, int] | None = None,
         timeout: float | None = None,
     ) -> AsyncGenerator[Version | ResumePoint, None]:
-        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
-        async with contextlib.aclosing(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout)) as batches:
+        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers.
+
+        A time from before a stop of all nodes needs unproven, since only a cursor shows whether writes were lost there.
+        """
+        feed = _feed.changes(self._calls, span, cursor, since, unproven, until, follow, part, timeout)
+        async with contextlib.aclosing(feed) as batches:
             async for batch in batches:
                 for change in batch:
                     yield change
@@ -122,8 +127,8 @@ class AsyncClient(BaseClient):
         return await self._transact(function, True, timeout)
 
     async def now(self, *, timeout: float | None = None) -> int:
-        """Returns a timestamp at or above every acknowledged commit."""
-        return await self._calls.now(self._calls.deadline(timeout))
+        """Returns a timestamp at or above every acknowledged commit. Reads as of it fail with CONFLICT once all nodes have stopped."""
+        return await self._calls.snapshot(timeout)
 
     async def txn_status(self, id: str, *, timeout: float | None = None) -> Outcome:
         """Says what became of a transaction. For one of `update`, `put` or `delete` the answer is final."""

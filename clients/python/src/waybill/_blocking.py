@@ -71,7 +71,7 @@ class Client(BaseClient):
 
     def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""
-        return finish(self._calls.cursor(span, as_of, timeout))
+        return finish(self._calls.cursor(span, as_of, self._calls.deadline(timeout)))
 
     def changes(
         self,
@@ -79,13 +79,18 @@ class Client(BaseClient):
         *,
         cursor: str | None = None,
         since: Time | None = None,
+        unproven: bool = False,
         until: Time | None = None,
         follow: bool = False,
         part: tuple[int, int] | None = None,
         timeout: float | None = None,
     ) -> Generator[Version | ResumePoint, None, None]:
-        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers."""
-        with contextlib.closing(finish_each(_feed.changes(self._calls, span, cursor, since, until, follow, part, timeout))) as batches:
+        """Yields every version after a cursor or a time, each key's oldest first. part=(3, 16) is for the third of 16 consumers.
+
+        A time from before a stop of all nodes needs unproven, since only a cursor shows whether writes were lost there.
+        """
+        feed = _feed.changes(self._calls, span, cursor, since, unproven, until, follow, part, timeout)
+        with contextlib.closing(finish_each(feed)) as batches:
             for batch in batches:
                 yield from batch
 
@@ -118,8 +123,8 @@ class Client(BaseClient):
         return self._transact(function, True, timeout)
 
     def now(self, *, timeout: float | None = None) -> int:
-        """Returns a timestamp at or above every acknowledged commit."""
-        return finish(self._calls.now(self._calls.deadline(timeout)))
+        """Returns a timestamp at or above every acknowledged commit. Reads as of it fail with CONFLICT once all nodes have stopped."""
+        return finish(self._calls.snapshot(timeout))
 
     def txn_status(self, id: str, *, timeout: float | None = None) -> Outcome:
         """Says what became of a transaction. For one of `update`, `put` or `delete` the answer is final."""

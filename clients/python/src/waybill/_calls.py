@@ -14,6 +14,7 @@ from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
 from waybill._nodes import Nodes
+from waybill._stamps import Stamps
 from waybill._stream import Stream
 from waybill._waiting import Deadline, Waiter
 
@@ -75,11 +76,13 @@ class Calls:
             raise invalid("a cluster's ID is a string, and cannot be empty; leave it out for the one that the endpoints agree on")
         self.waiter, self._timeout, self.node_timeout = waiter, _checked(timeout), node_timeout
         self.nodes = Nodes(addresses, cluster, None if certs_dir is None else Path(certs_dir), node_timeout)
+        self.stamps = Stamps()
 
     def deadline(self, timeout: float | None) -> Deadline:
         return Deadline(self.waiter, self._timeout if timeout is None else _checked(timeout, -math.inf), self.node_timeout)
 
     async def send(self, stream: Stream, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
+        self.nodes.check_open()
         call.hint = self.nodes.several
         answer = await stream.call(call, deadline)
         if answer.HasField("hint"):
@@ -89,21 +92,26 @@ class Calls:
     @_fork.cut_only_once
     async def ask(self, deadline: Deadline, key: bytes | None = None, *, own_id: bool = False, **request: Any) -> batch_pb2.Answer:
         """Makes a call that changes nothing, as often as it takes."""
-        stream = None
+        stream, stamped = None, any(getattr(message, "stamp", "") for message in request.values())
         while True:
             try:
-                stream = self.nodes.pick(key, stream, self.nodes.id_space(own=True) if own_id else "")
+                stream = self.nodes.pick(key, stream, self.nodes.id_space(own=True) if own_id else "", stamped=stamped)
                 return await self.send(stream, batch_pb2.Call(timeout_ms=to_milliseconds(deadline.left()), **request), deadline)
             except WaybillError as error:
                 if not passes(error) or not await deadline.back_off():
                     raise
 
+    def _moment(self, as_of: data.Time | None) -> dict[str, Any]:
+        """Returns the fields by which a read names its time."""
+        timestamp = data.to_timestamp(as_of)
+        return {"as_of": timestamp, "stamp": self.stamps.of(timestamp)}
+
     async def get(self, key: data.Bytes, as_of: data.Time | None, timeout: float | None) -> data.Row | None:
-        request = kv_pb2.GetRequest(key=data.to_bytes(key), as_of=data.to_timestamp(as_of))
+        request = kv_pb2.GetRequest(key=data.to_bytes(key), **self._moment(as_of))
         return data.row_of((await self.ask(self.deadline(timeout), request.key, get=request)).rows[0])
 
     async def get_many(self, keys: Iterable[data.Bytes], as_of: data.Time | None, timeout: float | None) -> list[data.Row | None]:
-        request = kv_pb2.GetRequest(keys=to_keys(keys), as_of=data.to_timestamp(as_of))
+        request = kv_pb2.GetRequest(keys=to_keys(keys), **self._moment(as_of))
         if not request.keys:
             return []
         return [data.row_of(row) for row in (await self.ask(self.deadline(timeout), request.keys[0], get=request)).rows]
@@ -113,25 +121,31 @@ class Calls:
     ) -> AsyncGenerator[list[data.Row], None]:
         """No node keeps anything between two pages, so each may come from any."""
         request = data.to_scan(span, limit, reverse)
-        request.as_of = data.to_timestamp(as_of)
+        request.MergeFrom(kv_pb2.ScanRequest(**self._moment(as_of)))
         request.of_present = not request.as_of
         more = True
         while more:
             answer = await self.ask(self.deadline(timeout), data.start_of(request.span), scan=request)
-            request.as_of, more = answer.timestamp, go_on(request, answer)
+            request.as_of, request.stamp, more = answer.timestamp, request.stamp or answer.stamp, go_on(request, answer)
             yield [data.Row(row.key, row.value, row.timestamp) for row in answer.rows]
 
     async def count(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> int:
-        request = kv_pb2.CountRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
+        request = kv_pb2.CountRequest(span=data.to_span(span), **self._moment(as_of))
         return (await self.ask(self.deadline(timeout), count=request)).count
 
-    async def cursor(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> data.ResumePoint:
-        request = batch_pb2.CursorRequest(span=data.to_span(span), as_of=data.to_timestamp(as_of))
-        answer = await self.ask(self.deadline(timeout), cursor=request)
+    async def cursor(self, span: data.Span, as_of: data.Time | None, deadline: Deadline) -> data.ResumePoint:
+        request = batch_pb2.CursorRequest(span=data.to_span(span), **self._moment(as_of))
+        answer = await self.ask(deadline, cursor=request)
         return data.ResumePoint(answer.cursor, answer.timestamp)
 
     async def now(self, deadline: Deadline) -> int:
         return (await self.ask(deadline, now=kv_pb2.NowRequest())).timestamp
+
+    async def snapshot(self, timeout: float | None) -> int:
+        """Is `now` for the program, whose reads as of that time must all be of one history."""
+        answer = await self.ask(self.deadline(timeout), now=kv_pb2.NowRequest())
+        self.stamps.keep(answer.timestamp, answer.stamp)
+        return answer.timestamp
 
     async def status(self, txn_id: str, deadline: Deadline) -> data.Outcome:
         own_id = not _checked_id(txn_id).startswith(_GENERATED)

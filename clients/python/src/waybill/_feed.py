@@ -19,8 +19,6 @@ from waybill._waiting import Deadline, Slot, Waiter
 # A response, a failure, or False at the end.
 _Next = kv_pb2.ChangesResponse | WaybillError | bool
 
-_MILLISECOND = 1_000_000
-
 
 class _Tally:
     """Some versions, in their order."""
@@ -36,19 +34,15 @@ class _Tally:
 class _Position:
     """A cursor, and what has been given since. After a failure that is read again, and must come the same."""
 
-    def __init__(self, request: kv_pb2.ChangesRequest, present: int) -> None:
-        """Unless it is zero, `present` is a start that the cluster has just given."""
-        self._request, self._resolving, self._present = request, 0, present
+    def __init__(self, request: kv_pb2.ChangesRequest) -> None:
+        self._request, self._resolving = request, 0
         self._given = self._read = _Tally()
 
     def resume(self) -> kv_pb2.ChangesRequest:
         request = kv_pb2.ChangesRequest()
         request.CopyFrom(self._request)
         self._read = _Tally() if self._given.count else self._given
-        if self._present:
-            # A cluster that took over from another starts only at a cursor or a whole millisecond, so this fetches the cursor.
-            request.follow, request.since, request.until = False, (self._present - 1) // _MILLISECOND * _MILLISECOND, self._present
-        elif self._given.count and request.follow:
+        if self._given.count and request.follow:
             # A period comes in key order, so a later end could add versions among those that were given.
             request.follow, request.resolving = False, self._resolving or self._given.newest
         return request
@@ -56,11 +50,6 @@ class _Position:
     def take(self, response: kv_pb2.ChangesResponse) -> list[data.Version | data.ResumePoint]:
         """Returns what is new."""
         news: list[data.Version | data.ResumePoint] = []
-        if self._present:
-            if response.resolved == self._present:
-                self._present = 0
-                self._move_past(response)
-            return news
         self._resolving = response.resolving or self._resolving
         for version in response.versions:
             self._read.add(version)
@@ -80,13 +69,14 @@ class _Position:
         if response.resolved:
             self._check(self._read is self._given)
             self._resolving = 0
-        if self._read is self._given and (response.cursor or response.resolved):
+        if self._read is self._given and response.cursor:
             self._move_past(response)
             news.append(data.ResumePoint(response.cursor, response.resolved))
         return news
 
     def _move_past(self, response: kv_pb2.ChangesResponse) -> None:
-        self._request.cursor, self._request.since = response.cursor, 0 if response.cursor else response.resolved
+        request = self._request
+        request.cursor, request.since, request.stamp, request.unproven = response.cursor, 0, "", False
         self._given = self._read = _Tally()
 
     @staticmethod
@@ -136,6 +126,7 @@ async def changes(
     span: data.Span,
     cursor: str | None,
     since: data.Time | None,
+    unproven: bool,
     until: data.Time | None,
     follow: bool,
     part: tuple[int, int] | None,
@@ -143,13 +134,18 @@ async def changes(
 ) -> AsyncGenerator[list[data.Version | data.ResumePoint], None]:
     if cursor == "":
         raise invalid("a cursor cannot be empty")
-    request = kv_pb2.ChangesRequest(span=data.to_span(span), cursor=cursor, follow=follow)
+    if unproven and since is None:
+        raise invalid("unproven goes only with since")
+    request = kv_pb2.ChangesRequest(span=data.to_span(span), cursor=cursor, follow=follow, unproven=unproven)
     request.since, request.until, (request.part, request.parts) = data.to_timestamp(since), data.to_timestamp(until), part or (0, 0)
+    request.stamp = "" if unproven else calls.stamps.of(request.since)
     deadline, stream = calls.deadline(timeout), None
     # The present would be another time when the request is sent again.
     if not follow and until is None:
         request.until = await calls.now(deadline)
-    position = _Position(request, await calls.now(deadline) if follow and since is None and cursor is None else 0)
+    if follow and since is None and cursor is None:
+        request.cursor = (await calls.cursor(span, None, deadline)).cursor
+    position = _Position(request)
 
     def present_patience() -> float:
         return patience
@@ -157,8 +153,9 @@ async def changes(
     while True:
         patience = _patience(deadline)
         try:
-            stream = calls.nodes.pick(None, stream)
-            async with contextlib.aclosing(_responses(stream, position.resume(), calls.waiter, present_patience)) as responses:
+            resumed = position.resume()
+            stream = calls.nodes.pick(None, stream, stamped=bool(resumed.stamp))
+            async with contextlib.aclosing(_responses(stream, resumed, calls.waiter, present_patience)) as responses:
                 async for response in responses:
                     if news := position.take(response):
                         yield news

@@ -28,6 +28,7 @@ class Connected(Protocol):
 
 _MOMENT, _GRACE = 0.25, 2.0
 
+_pid = os.getpid()
 _lock = threading.RLock()
 _clients: set[Connected] = set()
 # The calls under way. One that a fork has cut has the time until which further forks wait for it.
@@ -39,10 +40,22 @@ _patience = 0.0
 _busy = _spoilt = False
 
 
+def notice() -> None:
+    """A fork that is made from C, as by uWSGI, runs no hooks. Only the process's ID shows it, and no client has hung up for it."""
+    global _busy
+    if os.getpid() != _pid:
+        _busy = bool(_clients)
+        _in_child()
+
+
 def register(client: Connected) -> None:
     global _patience
+    notice()
     if _spoilt:
-        raise invalid("this process was forked while gRPC was in use, as inside a transaction's function; start it by spawn or forkserver")
+        raise invalid(
+            "this process was forked while gRPC was in use, as inside a transaction's function, or from C beside an open client; "
+            "start it by spawn or forkserver, or make no client before the fork"
+        )
     _patience = _patience or 5
     with _lock:
         _clients.add(client)
@@ -50,6 +63,7 @@ def register(client: Connected) -> None:
 
 
 def unregister(client: Connected) -> None:
+    notice()
     with _lock:
         if client in _clients:
             _clients.remove(client)
@@ -101,6 +115,7 @@ def _await_grpc() -> bool:
 
 def _before() -> None:
     global _busy, _hung_up
+    notice()
     _lock.acquire()
     _busy, _hung_up = bool(_patience), False
     if _busy and _await_cut_calls():
@@ -122,11 +137,13 @@ def _in_parent() -> None:
 
 
 def _in_child() -> None:
-    global _lock, _spoilt
+    global _lock, _pid, _spoilt
     _lock, _spoilt = threading.RLock(), _spoilt or _busy
     _calls.clear()
-    while _clients:
-        _clients.pop().disown()
+    for client in _clients.copy():
+        client.disown()
+    _clients.clear()
+    _pid = os.getpid()
 
 
 if hasattr(os, "register_at_fork"):

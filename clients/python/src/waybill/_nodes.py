@@ -83,6 +83,11 @@ class Nodes:
         self._closed = "the client is closed"
         _fork.unregister(self)
 
+    def check_open(self) -> None:
+        _fork.notice()
+        if self._closed:
+            raise invalid(self._closed)
+
     def _keep(self) -> None:
         while True:
             for endpoint in self._endpoints:
@@ -97,16 +102,17 @@ class Nodes:
             stream.close(no_answer(self._closed or "the program has forked"))
             stream.join()
 
-    def pick(self, key: bytes | None, failed: Stream | None, id_space: str = "") -> Stream:
+    def pick(self, key: bytes | None, failed: Stream | None, id_space: str = "", *, stamped: bool = False) -> Stream:
         """Returns the stream to the key's holder, unless another is in better standing. It avoids one that has just failed."""
-        if self._closed:
-            raise invalid(self._closed)
+        self.check_open()
         holder = self.hints.node_of(key) if key is not None and failed is None and self.several else 0
-        if (held := self._by_node.get(holder)) and held.trusted and not held.beat.retired:
+        if (held := self._by_node.get(holder)) and held.trusted and not held.beat.retired and (held.checks_stamps or not stamped):
             return held
-        usable = [s for s in self._usable() if not id_space or s.id_space in (id_space, "")]
+        usable = [s for s in self._usable() if not id_space or s.id_space == id_space]
         if not usable:
             raise WaybillError(Code.REFUSED, _OTHER_IDS)
+        if stamped and not (usable := [s for s in usable if s.checks_stamps]):
+            raise WaybillError(Code.UNAVAILABLE, "only nodes that are yet to be upgraded answer, and they cannot go on with this snapshot")
         ranks = {s: (s.fit, s is not failed, s.trusted, s.node == holder, failed is None and s is self._usual) for s in usable}
         best = max(ranks.values())
         chosen = random.choice([s for s in usable if ranks[s] == best])
@@ -116,19 +122,18 @@ class Nodes:
 
     def id_space(self, own: bool) -> str:
         """Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again."""
-        spaces = [s.id_space for s in self._usable() if s.id_space]
-        return self._id_space if own or not spaces or self._id_space in spaces else spaces[0]
+        spaces = [s.id_space for s in self._usable()]
+        return self._id_space if own or self._id_space in spaces else spaces[0]
 
     def _usable(self) -> list[Stream]:
-        if self._closed:
-            raise invalid(self._closed)
+        self.check_open()
         greeted = [stream for endpoint in self._endpoints if (stream := endpoint.current())]
         cluster = self._cluster or self._choose(greeted)
         usable = [s for s in greeted if s.cluster == cluster]
         if not usable:
             raise self._unreachable(greeted)
         self._by_node = {s.node: s for s in usable}
-        self._id_space = self._id_space or max(s.id_space for s in usable)
+        self._id_space = self._id_space or usable[0].id_space
         return usable
 
     def _choose(self, greeted: list[Stream]) -> str:

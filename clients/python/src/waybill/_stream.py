@@ -49,7 +49,7 @@ class Stream:
     """Calls that are made while a message is being sent share the next. It is also the one place where its node is judged."""
 
     def __init__(self, address: str, cluster: str | None, certs_dir: Path | None, history: History) -> None:
-        self._history, self.given_up = history, 0
+        self._history, self.given_up, self.checks_stamps = history, 0, False
         self.address, self.node, self.cluster, self.id_space = address, 0, "", ""
         self.beat = batch_pb2.Beat()
         self.failure: WaybillError | None = None
@@ -120,6 +120,7 @@ class Stream:
             self._quiet = 0
         if not self.node:
             self.cluster, self.id_space, self.given_up = message.cluster, message.id_space, message.given_up
+            self.checks_stamps = message.stamps
             self._history.see(self)
             self.node = 0 if self.failure else message.node
         for answer in message.answers:

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Answer(_message.Message):
-    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "rest", "rows", "status", "timestamp", "txn", "txn_id"]
+    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id"]
     AGAIN_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -17,6 +17,7 @@ class Answer(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
@@ -29,14 +30,15 @@ class Answer(_message.Message):
     id: int
     rest: _kv_pb2.KeySpan
     rows: _containers.RepeatedCompositeFieldContainer[_kv_pb2.KeyValue]
+    stamp: str
     status: _kv_pb2.TxnStatusResponse
     timestamp: int
     txn: _kv_pb2.TxnResponse
     txn_id: str
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece"]
+    __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece", "stamps"]
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     BEAT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -45,6 +47,7 @@ class Answers(_message.Message):
     LAST_PIECE_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
     PIECE_FIELD_NUMBER: _ClassVar[int]
+    STAMPS_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     beat: Beat
     cluster: str
@@ -53,7 +56,8 @@ class Answers(_message.Message):
     last_piece: bool
     node: int
     piece: bytes
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ..., id_space: _Optional[str] = ..., beat: _Optional[_Union[Beat, _Mapping]] = ..., piece: _Optional[bytes] = ..., last_piece: bool = ..., given_up: _Optional[int] = ...) -> None: ...
+    stamps: bool
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., node: _Optional[int] = ..., cluster: _Optional[str] = ..., id_space: _Optional[str] = ..., beat: _Optional[_Union[Beat, _Mapping]] = ..., piece: _Optional[bytes] = ..., last_piece: bool = ..., given_up: _Optional[int] = ..., stamps: bool = ...) -> None: ...
 
 class Beat(_message.Message):
     __slots__ = ["cut_off", "last_call", "receiving", "retired", "transactions"]
@@ -102,12 +106,14 @@ class Calls(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class CursorRequest(_message.Message):
-    __slots__ = ["as_of", "span"]
+    __slots__ = ["as_of", "span", "stamp"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     as_of: int
     span: _kv_pb2.KeySpan
-    def __init__(self, span: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ...) -> None: ...
+    stamp: str
+    def __init__(self, span: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class Hint(_message.Message):
     __slots__ = ["node", "span"]

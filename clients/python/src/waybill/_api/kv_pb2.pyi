@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ChangesRequest(_message.Message):
-    __slots__ = ["cursor", "follow", "part", "parts", "resolving", "since", "span", "until"]
+    __slots__ = ["cursor", "follow", "part", "parts", "resolving", "since", "span", "stamp", "unproven", "until"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
@@ -15,6 +15,8 @@ class ChangesRequest(_message.Message):
     RESOLVING_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNPROVEN_FIELD_NUMBER: _ClassVar[int]
     UNTIL_FIELD_NUMBER: _ClassVar[int]
     cursor: str
     follow: bool
@@ -23,8 +25,10 @@ class ChangesRequest(_message.Message):
     resolving: int
     since: int
     span: KeySpan
+    stamp: str
+    unproven: bool
     until: int
-    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., since: _Optional[int] = ..., until: _Optional[int] = ..., follow: bool = ..., resolving: _Optional[int] = ..., cursor: _Optional[str] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., since: _Optional[int] = ..., until: _Optional[int] = ..., follow: bool = ..., resolving: _Optional[int] = ..., cursor: _Optional[str] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., stamp: _Optional[str] = ..., unproven: bool = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
     __slots__ = ["cursor", "resolved", "resolving", "versions"]
@@ -39,12 +43,14 @@ class ChangesResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[_Union[Version, _Mapping]]] = ..., resolved: _Optional[int] = ..., resolving: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class CountRequest(_message.Message):
-    __slots__ = ["as_of", "span"]
+    __slots__ = ["as_of", "span", "stamp"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     as_of: int
     span: KeySpan
-    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ...) -> None: ...
+    stamp: str
+    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class CountResponse(_message.Message):
     __slots__ = ["rows"]
@@ -53,24 +59,28 @@ class CountResponse(_message.Message):
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ["as_of", "key", "keys"]
+    __slots__ = ["as_of", "key", "keys", "stamp"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     as_of: int
     key: bytes
     keys: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, key: _Optional[bytes] = ..., as_of: _Optional[int] = ..., keys: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    stamp: str
+    def __init__(self, key: _Optional[bytes] = ..., as_of: _Optional[int] = ..., keys: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ["read_timestamp", "row", "rows"]
+    __slots__ = ["read_timestamp", "row", "rows", "stamp"]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     ROW_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     read_timestamp: int
     row: KeyValue
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
-    def __init__(self, row: _Optional[_Union[KeyValue, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ...) -> None: ...
+    stamp: str
+    def __init__(self, row: _Optional[_Union[KeyValue, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class KeySpan(_message.Message):
     __slots__ = ["to"]
@@ -104,7 +114,7 @@ class LockOwner(_message.Message):
     def __init__(self, id: _Optional[int] = ..., since: _Optional[int] = ..., conflicts: _Optional[int] = ..., several: bool = ...) -> None: ...
 
 class LockRequest(_message.Message):
-    __slots__ = ["keys", "owner", "read_keys", "read_spans", "read_timestamp", "release", "renew", "scan"]
+    __slots__ = ["keys", "owner", "read_keys", "read_spans", "read_timestamp", "release", "renew", "scan", "stamp"]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
     READ_KEYS_FIELD_NUMBER: _ClassVar[int]
@@ -113,6 +123,7 @@ class LockRequest(_message.Message):
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     RENEW_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     owner: LockOwner
     read_keys: _containers.RepeatedScalarFieldContainer[bytes]
@@ -121,54 +132,63 @@ class LockRequest(_message.Message):
     release: _containers.RepeatedScalarFieldContainer[bytes]
     renew: _containers.RepeatedScalarFieldContainer[bytes]
     scan: ScanRequest
-    def __init__(self, owner: _Optional[_Union[LockOwner, _Mapping]] = ..., keys: _Optional[_Iterable[bytes]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., renew: _Optional[_Iterable[bytes]] = ..., release: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    stamp: str
+    def __init__(self, owner: _Optional[_Union[LockOwner, _Mapping]] = ..., keys: _Optional[_Iterable[bytes]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., renew: _Optional[_Iterable[bytes]] = ..., release: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class LockResponse(_message.Message):
-    __slots__ = ["held", "read_timestamp"]
+    __slots__ = ["held", "read_timestamp", "stamp"]
     HELD_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     held: _containers.RepeatedScalarFieldContainer[bytes]
     read_timestamp: int
-    def __init__(self, read_timestamp: _Optional[int] = ..., held: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    stamp: str
+    def __init__(self, read_timestamp: _Optional[int] = ..., held: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class NowRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
 
 class NowResponse(_message.Message):
-    __slots__ = ["timestamp"]
+    __slots__ = ["stamp", "timestamp"]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    stamp: str
     timestamp: int
-    def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
+    def __init__(self, timestamp: _Optional[int] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ["as_of", "limit", "of_present", "reverse", "span", "with_cursor"]
+    __slots__ = ["as_of", "limit", "of_present", "reverse", "span", "stamp", "with_cursor"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     OF_PRESENT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     WITH_CURSOR_FIELD_NUMBER: _ClassVar[int]
     as_of: int
     limit: int
     of_present: bool
     reverse: bool
     span: KeySpan
+    stamp: str
     with_cursor: bool
-    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., with_cursor: bool = ..., of_present: bool = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., as_of: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., with_cursor: bool = ..., of_present: bool = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ["cursor", "read_timestamp", "rows"]
+    __slots__ = ["cursor", "read_timestamp", "rows", "stamp"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     cursor: str
     read_timestamp: int
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
-    def __init__(self, rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
+    stamp: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., cursor: _Optional[str] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class TxnRequest(_message.Message):
-    __slots__ = ["conditions", "gets", "id", "lock_owner", "read_keys", "read_spans", "read_timestamp", "writes"]
+    __slots__ = ["conditions", "gets", "id", "lock_owner", "read_keys", "read_spans", "read_timestamp", "stamp", "writes"]
     class Condition(_message.Message):
         __slots__ = ["absent", "key", "value"]
         ABSENT_FIELD_NUMBER: _ClassVar[int]
@@ -201,6 +221,7 @@ class TxnRequest(_message.Message):
     READ_KEYS_FIELD_NUMBER: _ClassVar[int]
     READ_SPANS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[TxnRequest.Condition]
     gets: _containers.RepeatedScalarFieldContainer[bytes]
@@ -209,20 +230,23 @@ class TxnRequest(_message.Message):
     read_keys: _containers.RepeatedScalarFieldContainer[bytes]
     read_spans: _containers.RepeatedCompositeFieldContainer[KeySpan]
     read_timestamp: int
+    stamp: str
     writes: _containers.RepeatedCompositeFieldContainer[TxnRequest.Write]
-    def __init__(self, id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[TxnRequest.Condition, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[TxnRequest.Write, _Mapping]]] = ..., gets: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., lock_owner: _Optional[_Union[LockOwner, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[TxnRequest.Condition, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[TxnRequest.Write, _Mapping]]] = ..., gets: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., lock_owner: _Optional[_Union[LockOwner, _Mapping]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class TxnResponse(_message.Message):
-    __slots__ = ["counters", "gets", "id", "timestamp"]
+    __slots__ = ["counters", "gets", "id", "stamp", "timestamp"]
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     counters: _containers.RepeatedCompositeFieldContainer[KeyValue]
     gets: _containers.RepeatedCompositeFieldContainer[KeyValue]
     id: str
+    stamp: str
     timestamp: int
-    def __init__(self, id: _Optional[str] = ..., timestamp: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., counters: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., timestamp: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., counters: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class TxnStatusRequest(_message.Message):
     __slots__ = ["id"]

@@ -11,7 +11,7 @@ import waybill.v1.Kv;
 
 /** What no scene can stage: a period that comes differently when it is read again (bug 254). */
 class PositionTest {
-  private final Position position = new Position(Kv.ChangesRequest.newBuilder().setSince(1).setFollow(true), 0);
+  private final Position position = new Position(Kv.ChangesRequest.newBuilder().setSince(1).setFollow(true));
 
   private static Kv.ChangesResponse versions(String... keys) {
     var response = Kv.ChangesResponse.newBuilder();

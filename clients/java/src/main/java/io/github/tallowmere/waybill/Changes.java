@@ -27,6 +27,11 @@ public final class Changes {
     return new Changes(request.toBuilder().setSince(Reader.checked(timestamp)));
   }
 
+  /** Lets {@link #since} lie before a stop of all nodes, though only a cursor shows whether writes were lost there. */
+  public Changes unproven() {
+    return new Changes(request.toBuilder().setUnproven(true));
+  }
+
   /** Ends with a time, in place of the present. */
   public Changes until(long timestamp) {
     return new Changes(request.toBuilder().setUntil(Reader.checked(timestamp)));

@@ -165,9 +165,11 @@ public final class Client extends Reader implements AutoCloseable {
     }
   }
 
-  /** Returns a timestamp at or above every acknowledged commit. */
+  /** Returns a timestamp at or above every acknowledged commit. Reads as of it fail with CONFLICT once all nodes have stopped. */
   public long now() {
-    return nodes.now(deadline());
+    var answer = nodes.now(deadline());
+    nodes.stamps.keep(answer.getTimestamp(), answer.getStamp());
+    return answer.getTimestamp();
   }
 
   /** Says what became of a transaction. For one of {@link #update}, {@code put} or {@code delete} the answer is final. */

@@ -63,6 +63,7 @@ final class Connection extends ClientCall.Listener<Answers> {
   volatile String cluster = "";
   volatile String idSpace = "";
   volatile int givenUp;
+  volatile boolean checksStamps;
   volatile Beat beat = Beat.getDefaultInstance();
 
   private final ManagedChannel channel;
@@ -164,6 +165,7 @@ final class Connection extends ClientCall.Listener<Answers> {
       cluster = message.getCluster();
       idSpace = message.getIdSpace();
       givenUp = message.getGivenUp();
+      checksStamps = message.getStamps();
       onGreeting.accept(this);
       node = ended.isDone() ? 0 : message.getNode();
     }

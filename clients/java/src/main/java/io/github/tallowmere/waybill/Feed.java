@@ -28,13 +28,18 @@ final class Feed extends Batches<Change> {
   Feed(Reader db, Kv.ChangesRequest wanted) {
     this.db = db;
     follow = wanted.getFollow();
-    // The present would be another time when the request is sent again.
-    var request = wanted.toBuilder();
-    if (!follow && wanted.getUntil() == 0) {
-      request.setUntil(db.nodes.now(db.deadline()));
+    if (wanted.getUnproven() && wanted.getSince() == 0) {
+      throw WaybillException.invalid("unproven goes only with since");
     }
-    boolean fromPresent = follow && wanted.getSince() == 0 && wanted.getCursor().isEmpty();
-    position = new Position(request, fromPresent ? db.nodes.now(db.deadline()) : 0);
+    var request = wanted.toBuilder().setStamp(wanted.getUnproven() ? "" : db.nodes.stamps.of(wanted.getSince()));
+    // The present would be another time when the request is sent again.
+    if (!follow && wanted.getUntil() == 0) {
+      request.setUntil(db.nodes.now(db.deadline()).getTimestamp());
+    }
+    if (follow && wanted.getSince() == 0 && wanted.getCursor().isEmpty()) {
+      request.setCursor(db.cursor(wanted.getSpan()).cursor());
+    }
+    position = new Position(request);
   }
 
   @Override
@@ -69,8 +74,9 @@ final class Feed extends Batches<Change> {
   private List<Change> read(long patience) {
     Attempt current = attempt;
     if (current == null) {
-      connection = db.nodes.pick(null, connection, "");
-      current = new Attempt();
+      Kv.ChangesRequest request = position.resume();
+      connection = db.nodes.pick(null, connection, "", request.getStamp());
+      current = new Attempt(request);
       attempt = current;
     }
     Kv.ChangesResponse response = current.next(patience);
@@ -103,7 +109,11 @@ final class Feed extends Batches<Change> {
     /** Each gives a response, gives null at the end, or throws. */
     private final BlockingQueue<Supplier<Kv.ChangesResponse>> events = new LinkedBlockingQueue<>();
     private final String address = connection.address;
-    private final ClientCall<?, ?> call = connection.start(CHANGES, position.resume(), this);
+    private final ClientCall<?, ?> call;
+
+    Attempt(Kv.ChangesRequest request) {
+      call = connection.start(CHANGES, request, this);
+    }
 
     @Override
     public void onMessage(Kv.ChangesResponse response) {

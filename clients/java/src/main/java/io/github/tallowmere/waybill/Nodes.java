@@ -31,6 +31,7 @@ final class Nodes {
   private static final long TICK_NANOS = 100_000_000;
 
   final Duration nodeTimeout;
+  final Stamps stamps = new Stamps();
   private final List<Endpoint> endpoints;
   private final Hints hints = new Hints();
   private final Map<Integer, Connection> byNode = new ConcurrentHashMap<>();
@@ -87,14 +88,23 @@ final class Nodes {
    * Either may be null. An empty idSpace allows any.
    */
   Connection pick(ByteString key, Connection failed, String idSpace) {
+    return pick(key, failed, idSpace, "");
+  }
+
+  /** Picks for a call with a stamp, which may be empty. A node that is yet to be upgraded would ignore it. */
+  Connection pick(ByteString key, Connection failed, String idSpace, String stamp) {
     int holder = key == null || failed != null ? 0 : hints.nodeOf(key);
     Connection known = holder == 0 ? usual : byNode.get(holder);
-    if (failed == null && known != null && known.trusted() && !known.beat.getRetired() && serves(known, idSpace)) {
+    if (failed == null && known != null && known.trusted() && !known.beat.getRetired() && serves(known, idSpace)
+        && (known.checksStamps || stamp.isEmpty())) {
       return known;
     }
     var usable = new ArrayList<>(usable().stream().filter(c -> serves(c, idSpace)).toList());
     if (usable.isEmpty()) {
       throw new WaybillException(Code.REFUSED, OTHER_IDS);
+    }
+    if (usable.removeIf(c -> !c.checksStamps && !stamp.isEmpty()) && usable.isEmpty()) {
+      throw WaybillException.unavailable("only nodes that are yet to be upgraded answer, and they cannot go on with this snapshot");
     }
     Collections.shuffle(usable, ThreadLocalRandom.current());
     Connection chosen = Collections.max(usable, Comparator.comparing(Connection::fit).thenComparing(c -> c != failed)
@@ -106,13 +116,13 @@ final class Nodes {
   }
 
   private static boolean serves(Connection connection, String idSpace) {
-    return idSpace.isEmpty() || connection.idSpace.isEmpty() || connection.idSpace.equals(idSpace);
+    return idSpace.isEmpty() || connection.idSpace.equals(idSpace);
   }
 
   /** Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again. */
   String idSpace(boolean own) {
-    List<String> spaces = usable().stream().map(c -> c.idSpace).filter(space -> !space.isEmpty()).toList();
-    return own || spaces.isEmpty() || spaces.contains(firstIdSpace) ? firstIdSpace : spaces.get(0);
+    List<String> spaces = usable().stream().map(c -> c.idSpace).toList();
+    return own || spaces.contains(firstIdSpace) ? firstIdSpace : spaces.get(0);
   }
 
   private List<Connection> usable() {
@@ -125,7 +135,7 @@ final class Nodes {
     }
     for (Connection c : greeted) {
       if (c.cluster.equals(cluster)) {
-        if (firstIdSpace.isEmpty() && !c.idSpace.isEmpty()) {
+        if (firstIdSpace.isEmpty()) {
           firstIdSpace = c.idSpace;
         }
         byNode.put(c.node, c);
@@ -187,9 +197,15 @@ final class Nodes {
 
   /** Makes a call that changes nothing, as often as it takes. */
   Answer ask(Deadline deadline, ByteString key, Call.Builder call) {
+    return ask(deadline, key, call, "");
+  }
+
+  /** Is that for a call that has a stamp, which may be empty. */
+  Answer ask(Deadline deadline, ByteString key, Call.Builder call, String stamp) {
     for (Connection connection = null; ; ) {
       try {
-        connection = pick(key, connection, call.hasStatus() && !call.getStatus().getId().startsWith(GENERATED) ? idSpace(true) : "");
+        boolean ownId = call.hasStatus() && !call.getStatus().getId().startsWith(GENERATED);
+        connection = pick(key, connection, ownId ? idSpace(true) : "", stamp);
         return await(send(connection, call, deadline), deadline);
       } catch (WaybillException failure) {
         if (!failure.passes() || !deadline.backOff()) {
@@ -199,8 +215,8 @@ final class Nodes {
     }
   }
 
-  long now(Deadline deadline) {
-    return ask(deadline, null, Call.newBuilder().setNow(Kv.NowRequest.getDefaultInstance())).getTimestamp();
+  Answer now(Deadline deadline) {
+    return ask(deadline, null, Call.newBuilder().setNow(Kv.NowRequest.getDefaultInstance()));
   }
 
   Outcome status(String id, Deadline deadline) {

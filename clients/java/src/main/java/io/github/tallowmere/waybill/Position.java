@@ -23,25 +23,16 @@ final class Position {
     }
   }
 
-  private static final long MILLISECOND = 1_000_000;
-
   private final Kv.ChangesRequest.Builder request;
   private Tally given = new Tally();
   private Tally read = given;
   private long resolving;
-  /** A start that the cluster has just given, until its cursor has come. Otherwise zero. */
-  private long present;
 
-  Position(Kv.ChangesRequest.Builder request, long present) {
+  Position(Kv.ChangesRequest.Builder request) {
     this.request = request;
-    this.present = present;
   }
 
   Kv.ChangesRequest resume() {
-    if (present != 0) {
-      // A cluster that took over from another starts only at a cursor or a whole millisecond, so this fetches the cursor.
-      return request.clone().setFollow(false).setSince((present - 1) / MILLISECOND * MILLISECOND).setUntil(present).build();
-    }
     read = given.count > 0 ? new Tally() : given;
     if (given.count > 0 && request.getFollow()) {
       // A period comes in key order, so a later end could add versions among those that were given.
@@ -53,13 +44,6 @@ final class Position {
   /** Returns what is new. */
   List<Change> take(Kv.ChangesResponse response) {
     var news = new ArrayList<Change>();
-    if (present != 0) {
-      if (response.getResolved() == present) {
-        present = 0;
-        movePast(response);
-      }
-      return news;
-    }
     resolving = response.getResolving() != 0 ? response.getResolving() : resolving;
     for (Kv.Version v : response.getVersionsList()) {
       read.add(v);
@@ -76,7 +60,7 @@ final class Position {
       resolving = 0;
     }
     String cursor = response.getCursor();
-    if (read == given && (!cursor.isEmpty() || response.getResolved() != 0)) {
+    if (read == given && !cursor.isEmpty()) {
       movePast(response);
       news.add(new Change.ResumePoint(cursor, response.getResolved()));
     }
@@ -84,7 +68,7 @@ final class Position {
   }
 
   private void movePast(Kv.ChangesResponse response) {
-    request.setCursor(response.getCursor()).setSince(response.getCursor().isEmpty() ? response.getResolved() : 0);
+    request.setCursor(response.getCursor()).clearSince().clearStamp().clearUnproven();
     given = new Tally();
     read = given;
   }

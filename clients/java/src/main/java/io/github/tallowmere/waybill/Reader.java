@@ -1,8 +1,11 @@
 package io.github.tallowmere.waybill;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import waybill.v1.BatchOuterClass.Answer;
@@ -15,11 +18,14 @@ public class Reader {
   final Nodes nodes;
   final Duration timeout;
   private final long asOf;
+  /** That of its time or else of its first answer, so that all its reads are of one history. */
+  private final AtomicReference<String> stamp;
 
   Reader(Nodes nodes, Duration timeout, long asOf) {
     this.nodes = nodes;
     this.timeout = timeout;
     this.asOf = asOf;
+    stamp = new AtomicReference<>(nodes.stamps.of(asOf));
   }
 
   /** Refuses zero, which a node would take for the present. */
@@ -34,6 +40,23 @@ public class Reader {
     return new Deadline(timeout, nodes.nodeTimeout);
   }
 
+  /** Each read of the present is a snapshot of its own. */
+  private AtomicReference<String> snapshot() {
+    return asOf == 0 ? new AtomicReference<>("") : stamp;
+  }
+
+  /** Makes a call with a snapshot's stamp, or gives the snapshot the answer's. */
+  private Answer ask(AtomicReference<String> snapshot, ByteString key, Function<String, Call.Builder> call) {
+    while (true) {
+      String sent = snapshot.get();
+      Answer answer = nodes.ask(deadline(), key, call.apply(sent), sent);
+      // Another thread's first answer may have come from another run.
+      if (!sent.isEmpty() || snapshot.updateAndGet(s -> s.isEmpty() ? answer.getStamp() : s).equals(answer.getStamp())) {
+        return answer;
+      }
+    }
+  }
+
   /** Returns the key's row, or nothing if it is absent. */
   public final Optional<Row> get(Bytes key) {
     return get(key, Kv.GetRequest.newBuilder().setKey(key.data)).get(0);
@@ -44,7 +67,7 @@ public class Reader {
   }
 
   private List<Optional<Row>> get(Bytes first, Kv.GetRequest.Builder request) {
-    return Row.found(nodes.ask(deadline(), first.data, Call.newBuilder().setGet(request.setAsOf(asOf))).getRowsList());
+    return Row.found(ask(snapshot(), first.data, s -> Call.newBuilder().setGet(request.setAsOf(asOf).setStamp(s))).getRowsList());
   }
 
   /** Reads up to 10,000 keys from one snapshot. */
@@ -61,14 +84,15 @@ public class Reader {
     return StreamSupport.stream(new Batches<Row>() {
       private Kv.ScanRequest next = scan.request;
       private long at = asOf;
+      private final AtomicReference<String> snapshot = snapshot();
 
       @Override
       List<Row> nextBatch() {
         if (next == null) {
           return null;
         }
-        Answer page = nodes.ask(deadline(), next.getSpan().getFrom(),
-            Call.newBuilder().setScan(next.toBuilder().setAsOf(at).setOfPresent(asOf == 0)));
+        Answer page = ask(snapshot, next.getSpan().getFrom(),
+            s -> Call.newBuilder().setScan(next.toBuilder().setAsOf(at).setStamp(s).setOfPresent(asOf == 0)));
         next = Scan.after(next, page);
         at = page.getTimestamp();
         return page.getRowsList().stream().map(Row::of).toList();
@@ -78,12 +102,18 @@ public class Reader {
 
   /** Counts a span's rows on the nodes. */
   public final long count(Span span) {
-    return nodes.ask(deadline(), null, Call.newBuilder().setCount(Kv.CountRequest.newBuilder().setSpan(span.message()).setAsOf(asOf))).getCount();
+    var request = Kv.CountRequest.newBuilder().setSpan(span.message()).setAsOf(asOf);
+    return ask(snapshot(), null, s -> Call.newBuilder().setCount(request.setStamp(s))).getCount();
   }
 
   /** Returns where a span's changes go on after its resolved time. Scan as of that time afterwards, and not before. */
   public final Change.ResumePoint cursor(Span span) {
-    Answer answer = nodes.ask(deadline(), null, Call.newBuilder().setCursor(CursorRequest.newBuilder().setSpan(span.message()).setAsOf(asOf)));
+    return cursor(span.message());
+  }
+
+  final Change.ResumePoint cursor(Kv.KeySpan span) {
+    var request = CursorRequest.newBuilder().setSpan(span).setAsOf(asOf);
+    Answer answer = ask(snapshot(), null, s -> Call.newBuilder().setCursor(request.setStamp(s)));
     return new Change.ResumePoint(answer.getCursor(), answer.getTimestamp());
   }
 }

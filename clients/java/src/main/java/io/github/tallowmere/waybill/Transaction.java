@@ -168,7 +168,7 @@ public final class Transaction extends Writer<Transaction> {
       session.abandon();
       timestamp = settle(failed);
     }
-    return new Committed<>(value, timestamp != 0 ? timestamp : session.nodes.now(session.deadline));
+    return new Committed<>(value, timestamp != 0 ? timestamp : session.nodes.now(session.deadline).getTimestamp());
   }
 
   /** Asking aborts the run unless it has committed, so the answer is final. */
