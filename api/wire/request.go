@@ -46,7 +46,7 @@ func (r *Request) Operations() (n int) {
 		r.Get != nil, r.Scan != nil, r.Commit != nil, r.Settle != nil, r.Observe != nil,
 		r.Refresh != nil, r.Unlock != nil, r.History != nil, r.Prepare != nil, r.Resolve != nil, r.Finish != nil,
 		r.Export != nil, r.ImportStep != nil, r.Split != nil, r.TransferLease != nil,
-		r.ChangeReplicas != nil, r.Describe != nil, r.MergeStep != nil, r.Collect != nil, r.OwnIds != nil, r.Witness != nil,
+		r.ChangeReplicas != nil, r.Describe != nil, r.MergeStep != nil, r.Collect != nil, r.OwnIds != nil, r.Witness != nil, r.StopWrites != nil,
 	} {
 		if set {
 			n++
@@ -57,5 +57,5 @@ func (r *Request) Operations() (n int) {
 
 // PlainGet reports whether the request is a Get with no more than a timestamp.
 func (r *Request) PlainGet() bool {
-	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && r.Get.Renews == 0 && r.Get.Room == 0 && !r.Urgent && !r.FreshRange && !r.InTxn && len(r.End) == 0 && r.Operations() == 1
+	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && r.Get.Renews == 0 && r.Get.Room == 0 && !r.Urgent && !r.FreshRange && !r.InTxn && r.Run == 0 && len(r.End) == 0 && r.Operations() == 1
 }
