@@ -104,6 +104,7 @@ var rules = map[string]rule{
 	api.Standby_StartStandby_FullMethodName:   ordering,
 	api.Standby_PromoteStandby_FullMethodName: awaiting,
 	api.Standby_GetStandby_FullMethodName:     watching,
+	api.Primary_Unfence_FullMethodName:        ordering,
 }
 
 // ruleFor returns a gRPC method's rule. A new one is closed to all but administrators or nodes.
