@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -92,7 +93,7 @@ func scanError[T any](rows iter.Seq2[T, error]) error {
 type lossyNetwork struct{ deaf atomic.Bool }
 
 func (n *lossyNetwork) dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := socket.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

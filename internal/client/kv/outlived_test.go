@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -93,7 +94,7 @@ func TestGetManyIsOneSnapshotThoughADeletionIsCollectedMeanwhile(t *testing.T) {
 		assert.NoError(t, err)
 	})
 	slow := f.connect(waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err := socket.Dial(ctx, addr)
 		return hookedConn{conn, func(sent []byte) {
 			if bytes.Contains(sent, late) {
 				overtake()

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -119,7 +120,7 @@ func TestReadsAcrossRangesAreFresh(t *testing.T) {
 		c.Wall = func() time.Time { return time.Now().Add(ahead) }
 		// Replicating a commit raises a node's clock, so the slowest node must hear of it late.
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := socket.Dial(ctx, addr)
 			if err != nil || addr != first {
 				return conn, err
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 type watchedConn struct {
@@ -32,7 +33,7 @@ func TestRevertInDoubtNamesItsTimestamp(t *testing.T) {
 	ctx, interrupt := context.WithCancel(f.ctx)
 	defer interrupt()
 	db := f.connect(waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err := socket.Dial(ctx, addr)
 		return watchedConn{conn, func(n int) {
 			if n >= size {
 				interrupt()

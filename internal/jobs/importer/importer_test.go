@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -27,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -369,7 +369,7 @@ func TestSilentOrMiscountedStreamFails(t *testing.T) {
 	api.RegisterImportsServer(service, importer.New(importer.Config{
 		DB: e.cluster.KV(0), Jobs: jobs, Protocol: ingest.New(e.cluster.KV(0), ingest.Limits{}), FS: vfs.NewMem(), Dir: "sort", IdleLimit: time.Second,
 	}))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = service.Serve(listener) }()
 	defer service.Stop()

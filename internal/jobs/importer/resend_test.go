@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 type watchedConn struct {
@@ -33,7 +34,7 @@ func TestFileThatIsReadAgainMustBeTheSame(t *testing.T) {
 		var sent atomic.Int64
 		var once sync.Once
 		db, err := waybill.Open(e.ctx, e.cluster.Endpoints(), waybill.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := socket.Dial(ctx, addr)
 			return watchedConn{conn, func(bytes int) {
 				if sent.Add(int64(bytes)) < 100_000 {
 					return

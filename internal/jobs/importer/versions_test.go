@@ -3,7 +3,6 @@ package importer_test
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/network/socket/sockettest"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
@@ -20,7 +20,7 @@ func TestPieceOfAnotherVersionFailsTheImport(t *testing.T) {
 	e := start(t, 1, func(cfg *server.Config) { cfg.Blobs = blob.Open })
 	const text = "key,value\nk,v\n"
 	for _, served := range []string{`"other"`, `W/"listed"`} {
-		storage := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		storage := sockettest.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Query().Has("list-type") {
 				fmt.Fprintf(w, `<ListBucketResult><Name>drop</Name><IsTruncated>false</IsTruncated>`+
 					`<Contents><Key>rows.csv</Key><Size>%d</Size><ETag>"listed"</ETag></Contents></ListBucketResult>`, len(text))

@@ -1,0 +1,11 @@
+package feed_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/simulate"
+)
+
+func TestMain(m *testing.M) {
+	simulate.Main(m)
+}

@@ -1,0 +1,11 @@
+package maintenance_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/simulate"
+)
+
+func TestMain(m *testing.M) {
+	simulate.Main(m)
+}
