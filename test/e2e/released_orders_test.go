@@ -17,14 +17,14 @@ func TestNoOrderGoesToAReleasedNodeThatWouldMisreadIt(t *testing.T) {
 	c.nodes(old)
 	c.output(old, "init")
 	eventually(t, "the cluster is healthy", func() bool { return c.run(old, "status").Wait() == nil })
-	conn, err := rpc.Dial(c.addresses[0], rpc.Options{})
+	var status struct{ Cluster string }
+	c.run(old, "status", "--json").requireExit(0).decode(&status)
+	conn, err := rpc.Dial(c.addresses[0], rpc.Options{Cluster: status.Cluster})
 	require.NoError(t, err)
 	defer conn.Close()
 
 	_, err = api.NewAdminClient(conn).OrderNode(t.Context(), &api.OrderNodeRequest{Node: 1, MoreNodes: []uint32{2}})
 	require.ErrorContains(t, err, "upgrade the node")
-	stream, err := api.NewImportsClient(conn).RunImport(t.Context())
-	require.NoError(t, err)
-	input := &api.ImportSpec_Input{Name: "s3://drop/rows.csv?endpoint=" + serveBlobs(t, t.TempDir())}
-	require.ErrorContains(t, stream.Send(&api.RunImportRequest{Start: &api.RunImportRequest_Start{Job: api.NewJobID(), Spec: &api.ImportSpec{Inputs: []*api.ImportSpec_Input{input}}}}), "upgrade the node")
+	_, err = api.NewImportsClient(conn).RunImport(t.Context())
+	require.ErrorContains(t, err, "upgrade the node")
 }

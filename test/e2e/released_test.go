@@ -23,7 +23,7 @@ import (
 )
 
 // The commits of the releases.
-const firstRelease, secondRelease, thirdRelease, lastRelease = "e96c8f4", "6de72b7", "72cf4eef", protocol.LastRelease
+const firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease = "e96c8f4", "6de72b7", "72cf4eef", "c0f6c2cb", protocol.LastRelease
 
 func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
@@ -133,6 +133,7 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 		{firstRelease, protocol.V2, "has format version"},
 		{secondRelease, protocol.V3, "has format version|run a newer release"},
 		{thirdRelease, protocol.V4, "run a newer release"},
+		{fourthRelease, protocol.V5, "run a newer release"},
 	} {
 		t.Run(from.release, func(t *testing.T) {
 			c, current, old := newMixedCluster(t), binary, buildReleased(t, from.release)
@@ -173,12 +174,12 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 
 // U3: the third node is off, and may come back with the older program, which the second would still work beside.
 func TestUnfinishedUpgradeToTheLastReleasedProgramTakesAWholeStop(t *testing.T) {
-	c, older, last := newMixedCluster(t), buildReleased(t, thirdRelease), buildReleased(t, lastRelease)
+	c, older, last := newMixedCluster(t), buildReleased(t, fourthRelease), buildReleased(t, lastRelease)
 	nodes := []*process{c.node(last, 0), c.node(last, 1), c.node(older, 2)}
 	startProgram(t, older, "init", "--endpoints", c.addresses[2]).requireExit(0)
 	c.output(last, "put", "k", "old")
 	stopAll([]*process{nodes[0], nodes[2]})
-	require.Contains(t, c.refusal(binary), "has not reached protocol version 5. Stop every node")
+	require.Contains(t, c.refusal(binary), "has not reached protocol version 6. Stop every node")
 
 	stopAll(nodes[1:2])
 	c.nodes(binary)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/protocol"
@@ -46,7 +47,22 @@ func (o Options) introduce(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, versionsHeader, stateVersions(o.Protocol.OrOwn()), clusterid.Header, o.Cluster)
 }
 
+// checkNode keeps a client's order from a node that shares no version with it, and might drop some of its fields unasked (U1).
+// The node that led the client there may work beside both.
+func (o Options) checkNode(ctx context.Context, conn *grpc.ClientConn, method string) error {
+	if o.Cluster == "" || !protocol.IsOrder(method) {
+		return nil
+	}
+	if _, err := wire.NewRoutingClient(conn).Nodes(ctx, &wire.NodesRequest{}); api.HasCode(err, api.Code_REFUSED) {
+		return err
+	}
+	return nil // The order itself meets any other failure.
+}
+
 func (o Options) introduceCall(ctx context.Context, method string, req, resp any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if err := o.checkNode(ctx, conn, method); err != nil {
+		return err
+	}
 	var header metadata.MD
 	err := invoke(o.introduce(ctx), method, req, resp, conn, append(slices.Clip(options), grpc.Header(&header))...)
 	if err == nil && versioned(method) {
@@ -56,6 +72,9 @@ func (o Options) introduceCall(ctx context.Context, method string, req, resp any
 }
 
 func (o Options) introduceStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	if err := o.checkNode(ctx, conn, method); err != nil {
+		return nil, err
+	}
 	return open(o.introduce(ctx), desc, conn, method, options...)
 }
 
