@@ -38,3 +38,12 @@ func TestSystemdUnitRestartsANodeUnlessItWasToldToEnd(t *testing.T) {
 	}
 	require.True(t, restarts(service, syscall.WaitStatus(syscall.SIGPIPE)), "as when the reader of its log goes")
 }
+
+// By itself, time-sync.target is reached as soon as a time service has started.
+func TestSystemdUnitWaitsForARightClock(t *testing.T) {
+	file, err := ini.Load("../../deploy/waybill.service")
+	require.NoError(t, err)
+	unit := file.Section("Unit")
+	require.Contains(t, strings.Fields(unit.Key("Wants").String()), "systemd-time-wait-sync.service")
+	require.Contains(t, strings.Fields(unit.Key("After").String()), "time-sync.target")
+}

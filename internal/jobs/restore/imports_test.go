@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // doctor copies the chain to a URL of its own, as a writer with a bug would have made it.
@@ -186,6 +187,15 @@ func TestRestoreOfARestoreHasNoStaleImportTags(t *testing.T) {
 	link, err := second.db.Backup(t.Context(), secondURL, waybill.BackupOptions{})
 	require.NoError(t, err)
 	require.Equal(t, "second/links/000001-000000.manifest", link.Manifest)
-	require.Empty(t, second.restored(secondURL, result.Timestamp-1))
+	_, err = second.db.Restore(t.Context(), secondURL, waybill.RestoreOptions{AsOf: result.Timestamp - 1, IntoPrefix: []byte("~")})
+	require.ErrorIs(t, err, waybill.ErrNotCovered, "a restore brings no past")
+	require.Equal(t, numbered("m/", 20, 2, "imported"), second.restored(secondURL, result.Timestamp))
+	catalog, err := archive.Load(t.Context(), second.store(secondURL))
+	require.NoError(t, err)
+	before, err := catalog.Plan(uint64(result.Timestamp-1), span.Set{keys.Users})
+	require.NoError(t, err)
+	for row, err := range archive.State(t.Context(), second.store(secondURL), before) {
+		require.Fail(t, "a row appears before the restore", "%q %v", row.Key, err)
+	}
 	require.Equal(t, second.record, second.restored(secondURL, waybill.Latest))
 }
