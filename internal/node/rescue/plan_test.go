@@ -110,7 +110,7 @@ func TestSurveysMustAccountForEveryNode(t *testing.T) {
 		"also lost":            {[]uint32{2, 3, 4, 5}, func(*Survey) {}},
 		"no node 6":            {[]uint32{3, 4, 5, 6}, func(*Survey) {}},
 		"different clusters":   {[]uint32{3, 4, 5}, func(s *Survey) { s.Cluster++ }},
-		"has format 4":         {[]uint32{3, 4, 5}, func(s *Survey) { s.Version++ }},
+		"has format 5":         {[]uint32{3, 4, 5}, func(s *Survey) { s.Version++ }},
 		"started afresh":       {[]uint32{3, 4, 5}, func(s *Survey) { s.Members[0] = wire.NewStoreID(1, 1) }},
 	} {
 		surveys := surveysOf()
