@@ -166,10 +166,16 @@ type Expired struct {
 	// Chains are those that go whole. InUse would go, whole or in part, but for a running restore, backup
 	// or compaction.
 	Chains, InUse []uint32
+	// Locked would go, whole or in part, but for the storage's object locks. Their locked times stay restorable.
+	Locked []uint32
 	// Base, if not nil, replaces the links of a chain that end by Before. A preview does not know its size.
 	Base *Link
 	// Objects and Bytes count the files that go, those of failed attempts included.
 	Objects, Bytes uint64
+	// In a bucket with versions, files are only hidden, and count here instead. Its lifecycle rules free their space.
+	HiddenObjects, HiddenBytes uint64
+	// LockedObjects counts the files that no time needs, and that stay until their locks end.
+	LockedObjects uint64
 	// Windows is what can still be restored.
 	Windows []Window
 }
@@ -198,7 +204,10 @@ func (db *DB) StartExpiry(ctx context.Context, url string, o ExpireOptions) (Job
 func (db *DB) WaitExpiry(ctx context.Context, id JobID, watch func(Job)) (Expired, error) {
 	var r api.ExpiryResult
 	err := db.jobResult(ctx, id, watch, &r)
-	x := Expired{Chains: r.Chains, InUse: r.InUse, Objects: r.Objects, Bytes: r.Bytes, Windows: newWindows(r.Windows)}
+	x := Expired{
+		Chains: r.Chains, InUse: r.InUse, Locked: r.Locked, Windows: newWindows(r.Windows),
+		Objects: r.Objects, Bytes: r.Bytes, HiddenObjects: r.HiddenObjects, HiddenBytes: r.HiddenBytes, LockedObjects: r.LockedObjects,
+	}
 	if r.Base != nil {
 		x.Base = new(newLink(r.Base))
 	}

@@ -941,13 +941,20 @@ type ExpiryResult struct {
 	// The chains that go, and those that would but for a running job.
 	Chains []uint32 `protobuf:"varint,1,rep,packed,name=chains,proto3" json:"chains,omitempty"`
 	InUse  []uint32 `protobuf:"varint,2,rep,packed,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
-	// The files that go, failed attempts' included.
+	// The files that go, failed attempts' included. Those that are only hidden do not count.
 	Objects uint64 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
 	Bytes   uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// What can still be restored.
 	Windows []*Window `protobuf:"bytes,5,rep,name=windows,proto3" json:"windows,omitempty"`
 	// The base that replaces a chain's early links, if any. A preview does not know its size.
-	Base          *BackupLink `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	Base *BackupLink `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// The chains that would go, whole or in part, but for the storage's locks.
+	Locked []uint32 `protobuf:"varint,7,rep,packed,name=locked,proto3" json:"locked,omitempty"`
+	// The files that go out of sight, in a bucket that keeps their versions.
+	HiddenObjects uint64 `protobuf:"varint,8,opt,name=hidden_objects,json=hiddenObjects,proto3" json:"hidden_objects,omitempty"`
+	HiddenBytes   uint64 `protobuf:"varint,9,opt,name=hidden_bytes,json=hiddenBytes,proto3" json:"hidden_bytes,omitempty"`
+	// The files that no time needs, and that stay until their locks end.
+	LockedObjects uint64 `protobuf:"varint,10,opt,name=locked_objects,json=lockedObjects,proto3" json:"locked_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1029,34 @@ func (x *ExpiryResult) GetBase() *BackupLink {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *ExpiryResult) GetLocked() []uint32 {
+	if x != nil {
+		return x.Locked
+	}
+	return nil
+}
+
+func (x *ExpiryResult) GetHiddenObjects() uint64 {
+	if x != nil {
+		return x.HiddenObjects
+	}
+	return 0
+}
+
+func (x *ExpiryResult) GetHiddenBytes() uint64 {
+	if x != nil {
+		return x.HiddenBytes
+	}
+	return 0
+}
+
+func (x *ExpiryResult) GetLockedObjects() uint64 {
+	if x != nil {
+		return x.LockedObjects
+	}
+	return 0
 }
 
 // BackupLink is one link of a chain: the versions that its scope got in (start, end].
@@ -1504,14 +1539,19 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x05apply\x18\x04 \x01(\bR\x05apply\x12\x1f\n" +
 	"\vbase_before\x18\x05 \x01(\x06R\n" +
 	"baseBefore\x12!\n" +
-	"\fcluster_gone\x18\x06 \x01(\bR\vclusterGone\"\xc7\x01\n" +
+	"\fcluster_gone\x18\x06 \x01(\bR\vclusterGone\"\xd0\x02\n" +
 	"\fExpiryResult\x12\x16\n" +
 	"\x06chains\x18\x01 \x03(\rR\x06chains\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x12\x18\n" +
 	"\aobjects\x18\x03 \x01(\x04R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12,\n" +
 	"\awindows\x18\x05 \x03(\v2\x12.waybill.v1.WindowR\awindows\x12*\n" +
-	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\"\xe6\x02\n" +
+	"\x04base\x18\x06 \x01(\v2\x16.waybill.v1.BackupLinkR\x04base\x12\x16\n" +
+	"\x06locked\x18\a \x03(\rR\x06locked\x12%\n" +
+	"\x0ehidden_objects\x18\b \x01(\x04R\rhiddenObjects\x12!\n" +
+	"\fhidden_bytes\x18\t \x01(\x04R\vhiddenBytes\x12%\n" +
+	"\x0elocked_objects\x18\n" +
+	" \x01(\x04R\rlockedObjects\"\xe6\x02\n" +
 	"\n" +
 	"BackupLink\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +

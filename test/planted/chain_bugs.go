@@ -9,6 +9,11 @@ var chainBugs = []bug{
 		"./internal/backups/archive", "TestExpectedHeadProvesWhatIsRead",
 	},
 	{
+		"B9", "an expiry hides the times that the storage has locked",
+		[]edit{{"internal/backups/archive/expire.go", "locks.Expirable(s.catalog, x.Before)", "s.catalog.Expirable(x.Before)"}},
+		"./internal/backups/archive", "TestExpiryKeepsAChainWhileAnyOfItsTimesIsLocked",
+	},
+	{
 		"B12", "a joined link keeps only each key's last version",
 		[]edit{{"internal/jobs/backup/join.go", "req.Join = true", "req.Join = false"}},
 		"./internal/jobs/restore", "TestScheduleJoinsALongChainAndKeepsEveryMoment",

@@ -66,6 +66,8 @@ type Expired struct {
 	Swept
 	// Chains go whole. InUse would go, whole or in part, but for a running job.
 	Chains, InUse []uint32
+	// Locked would go, whole or in part, but for the storage's locks.
+	Locked []uint32
 	// Base replaces a chain's early links. Its manifest is nil if there is none.
 	Base chain.Link
 	// Kept is the chains that stay.
@@ -145,7 +147,12 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 			return nil, err
 		}
 	}
-	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, inUse)
+	locks, err := ReadLocks(ctx, store, s.catalog, x.Before, x.Now)
+	if err != nil {
+		return nil, err
+	}
+	result.Locked = locks.spared(s.catalog, x.Before, x.BaseBefore)
+	givenUp, spared, err := x.giveUp(ctx, store, s.catalog, locks.Expirable(s.catalog, x.Before), inUse)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +163,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		}
 	}
 	var place *chain.ID
-	if id, ok := s.catalog.Without(slices.Concat(givenUp, spared, keyless)).Trimmable(x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
+	if id, ok := locks.Trimmable(s.catalog.Without(slices.Concat(givenUp, spared, keyless)), x.Before, x.BaseBefore); ok && inUse.holds(id.Chain, id.Link) {
 		spared = append(spared, id.Chain)
 	} else if ok {
 		if err := x.checkOldestKept(s.catalog); err != nil {
@@ -184,9 +191,8 @@ func (x Expiry) checkOldestKept(catalog chain.Catalog) error {
 	return nil
 }
 
-// giveUp gives up the chains that are old enough and not in use. From then on no reader sees them.
-func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, inUse pins) (givenUp, spared []uint32, err error) {
-	old := catalog.Expirable(x.Before)
+// giveUp gives up those of the old chains that are not in use. From then on no reader sees them.
+func (x Expiry) giveUp(ctx context.Context, store blob.Store, catalog chain.Catalog, old []uint32, inUse pins) (givenUp, spared []uint32, err error) {
 	for _, number := range old {
 		grown := false
 		if !inUse.holdsAny(number) {
@@ -234,6 +240,7 @@ func hasGrown(ctx context.Context, store blob.Store, c chain.Chain) (bool, error
 // remove deletes the files of expired chains, and those that bases have replaced.
 func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expired []uint32, result *Expired) error {
 	catalog := s.catalog
+	result.LockedObjects = 0 // An earlier pass has left them to be met again.
 	// A job that pinned its chain while that was being marked or rebased keeps the files, for a later expiry.
 	inUse, lapsed, err := readPins(ctx, store, x.Now, x.Held)
 	if err != nil {
@@ -274,7 +281,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 	// Objects go first, since only a replaced manifest says which of them were its own.
 	writers, unseen := InUse(kept)
 	slices.Sort(replaced)
-	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Apply, func(name string) (_ bool, err error) {
+	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Now, x.Apply, func(name string) (_ bool, err error) {
 		job, ok := chain.JobOf(name)
 		if !ok || madeBy(writers, name) {
 			return false, nil
@@ -296,7 +303,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 		if err != nil {
 			return err
 		}
-		err = result.remove(ctx, store, []string{prefix}, x.Apply, func(name string) (bool, error) {
+		err = result.remove(ctx, store, []string{prefix}, x.Now, x.Apply, func(name string) (bool, error) {
 			f, ok := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
 			if !ok {
 				return lapsed[name], nil

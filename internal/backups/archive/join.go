@@ -26,7 +26,7 @@ func Join(ctx context.Context, src pack.Source, plan *chainpb.Plan, w *pack.Writ
 	return cmp.Or(err, failure)
 }
 
-// Prune deletes what the joined links that were made by some time have replaced, unless a job has pinned it (B12).
+// Prune deletes what the joined links that were made by some time have replaced, unless a job has pinned it or the storage has locked it (B12).
 // Readers that cannot pin have had since then to finish. It can be stopped and run again at any point.
 func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, held Held, readBack ReadBack) error {
 	s, err := readInventory(ctx, store, true)
@@ -42,11 +42,18 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 	proof := newProver(store, readBack)
 	var damage error
 	for _, c := range s.catalog {
-		unneeded := map[uint32][]chain.File{}
+		unneeded, names := map[uint32][]chain.File{}, map[uint32][]string{}
 		for _, f := range s.listed {
 			if l, ok := c.JoinedOver(f); ok && l.Made <= madeBy && !inUse.holds(c.Number, l.Link) {
-				unneeded[l.Link] = append(unneeded[l.Link], f)
+				unneeded[l.Link], names[l.Link] = append(unneeded[l.Link], f), append(names[l.Link], f.Name())
 			}
+		}
+		locked, err := lockedGroups(ctx, store, now, names)
+		if err != nil {
+			return err
+		}
+		for _, link := range locked {
+			delete(unneeded, link)
 		}
 		if len(unneeded) == 0 {
 			continue
@@ -57,7 +64,7 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 			return err
 		}
 		// One chain's damage does not keep the others long.
-		if err := pruneChain(ctx, proof, c, unneeded); api.HasCode(err, api.Code_DAMAGED) {
+		if err := pruneChain(ctx, proof, c, unneeded, now); api.HasCode(err, api.Code_DAMAGED) {
 			damage = cmp.Or(damage, err)
 		} else if err != nil && !api.HasCode(err, api.Code_ALREADY_EXISTS) {
 			return err
@@ -67,28 +74,29 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 }
 
 // pruneChain deletes some files, which are given by the link that has joined them.
-func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File) error {
+func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File, now hlc.Timestamp) error {
 	joined := slices.DeleteFunc(slices.Clone(c.Links), func(l chain.Link) bool { return len(unneeded[l.Link]) == 0 })
 	if err := proof.replaces(ctx, c, joined...); err != nil {
 		return fmt.Errorf("chain %d keeps the links that were joined: %w", c.Number, err)
 	}
 	for _, l := range joined {
-		if err := prune(ctx, proof.store, unneeded[l.Link], c.Superseded); err != nil {
+		if err := prune(ctx, proof.store, unneeded[l.Link], c.Superseded, now); err != nil {
 			return fmt.Errorf("deleting what %s has replaced: %w", l.Name(), err)
 		}
 	}
 	return nil
 }
 
-func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf map[chain.File][]string) error {
+func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf map[chain.File][]string, now hlc.Timestamp) error {
 	var writers, names []string
 	for _, f := range files {
 		writers, names = append(writers, writersOf[f]...), append(names, f.Name())
 	}
 	slices.Sort(writers)
 	// Objects go first, since only a replaced manifest says which of them were its own.
-	err := new(Swept).remove(ctx, store, foldersOf(slices.Values(writers)), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
-	if err != nil {
+	var swept Swept
+	err := swept.remove(ctx, store, foldersOf(slices.Values(writers)), now, true, func(name string) (bool, error) { return madeBy(writers, name), nil })
+	if err != nil || swept.LockedObjects > 0 {
 		return err
 	}
 	return store.Delete(ctx, names...)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -78,6 +79,31 @@ func (s striped) Delete(ctx context.Context, names ...string) error {
 	}
 	objects := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !holdsBlocks(name) })
 	return inParallel(ctx, s[1:], func(ctx context.Context, server blob.Store) error { return server.Delete(ctx, objects...) })
+}
+
+// Retentions gives for each file the most that any server which may hold it says.
+func (s striped) Retentions(ctx context.Context, names ...string) ([]blob.Retention, error) {
+	found, err := s[0].Retentions(ctx, names...)
+	objects := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !holdsBlocks(name) })
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	return found, inParallel(ctx, s[1:], func(ctx context.Context, server blob.Store) error {
+		more, err := server.Retentions(ctx, objects...)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, name := range names {
+			if err == nil && holdsBlocks(name) {
+				found[i].Versioned = found[i].Versioned || more[0].Versioned
+				if more[0].LockedUntil.After(found[i].LockedUntil) {
+					found[i].LockedUntil = more[0].LockedUntil
+				}
+				more = more[1:]
+			}
+		}
+		return err
+	})
 }
 
 func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {

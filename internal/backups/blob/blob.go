@@ -47,6 +47,8 @@ type Store interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete removes objects, in any order. Deleting an absent one succeeds.
 	Delete(ctx context.Context, names ...string) error
+	// Retentions returns what keeps each of some objects, in their order.
+	Retentions(ctx context.Context, names ...string) ([]Retention, error)
 }
 
 // Opener returns the store that a URL names. [Open] is the real one.

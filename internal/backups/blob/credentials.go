@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,11 +28,34 @@ const (
 // A machine's or a container's role is only for Amazon's own servers: asking for it elsewhere
 // stalls, and its session token would be sent to whichever endpoint the URL names.
 func credentialSources(loc Location, getenv func(string) string) []credentials.Provider {
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &profileSource{}}
-	if loc.Endpoint == "" && (namesRole(getenv) || !strings.EqualFold(getenv("AWS_EC2_METADATA_DISABLED"), "true")) {
+	sources := []credentials.Provider{&envSource{}, &profileSource{}}
+	if isAmazons(loc.Endpoint) && (namesRole(getenv) || !strings.EqualFold(getenv("AWS_EC2_METADATA_DISABLED"), "true")) {
 		sources = append(sources, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
 	}
 	return sources
+}
+
+// amazonEndpoint matches S3's own hosts: global, regional, FIPS, dual-stack and private ones. Others under amazonaws.com may be anybody's.
+var amazonEndpoint = regexp.MustCompile(`^https://(bucket\.vpce-[a-z0-9-]+\.)?s3(-fips)?(\.dualstack)?(\.[a-z]{2}(-[a-z]+)+-\d(\.vpce)?)?\.amazonaws\.com(\.cn)?(:443)?$`)
+
+func isAmazons(endpoint string) bool { return endpoint == "" || amazonEndpoint.MatchString(endpoint) }
+
+// identityError says that a source was meant to give credentials, and gave none. A later one would be another identity.
+type identityError struct{ error }
+
+// envSource is the library's reader of the environment. That takes half a key for none, or for anonymous access.
+type envSource struct{ credentials.EnvAWS }
+
+func (e *envSource) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	value, err := e.EnvAWS.RetrieveWithCredContext(cc)
+	if err != nil || (value.AccessKeyID == "") == (value.SecretAccessKey == "") {
+		return value, err
+	}
+	missing := "AWS_SECRET_ACCESS_KEY"
+	if value.AccessKeyID == "" {
+		missing = "AWS_ACCESS_KEY_ID"
+	}
+	return credentials.Value{}, identityError{fmt.Errorf("the environment has half a key: set %s too, or unset the other half to use another source", missing)}
 }
 
 // namesRole reports whether the environment says where a role is. If not, the library asks the instance metadata service.
@@ -112,7 +137,7 @@ func (c *credentialChain) RetrieveWithCredContext(cc *credentials.CredContext) (
 		}
 	case c.value.Expiration.After(now.Add(refetchGap)):
 		c.until = now.Add(refetchGap)
-	case errors.As(failure, new(profileError)) && c.value.Expiration.IsZero():
+	case errors.As(failure, new(identityError)) && c.value.Expiration.IsZero():
 		return credentials.Value{}, failure
 	case errors.Is(failure, errProcessHung):
 		return credentials.Value{}, failure

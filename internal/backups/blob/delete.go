@@ -15,8 +15,8 @@ import (
 const (
 	// DeleteBatch is how many objects one request deletes.
 	DeleteBatch = 1000
-	// singleDeletes is how many go at once where each takes a request.
-	singleDeletes = 16
+	// singleRequests is how many objects are dealt with at once where each takes a request.
+	singleRequests = 16
 )
 
 // Delete goes on one by one with whatever a batch is not said to have deleted. That serves servers that have no
@@ -36,7 +36,7 @@ func (s *s3Store) Delete(ctx context.Context, names ...string) error {
 			}
 		}
 		group, ctx := panics.WithContext(ctx)
-		group.SetLimit(singleDeletes)
+		group.SetLimit(singleRequests)
 		for _, name := range left {
 			group.Go(func() error { return s.deleteOne(ctx, name) })
 		}

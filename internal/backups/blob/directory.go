@@ -55,6 +55,10 @@ func (d directory) PutContent(context.Context, string, Content) error { return d
 func (d directory) PutIfAbsent(context.Context, string, []byte) error { return d.readOnly() }
 func (d directory) Delete(context.Context, ...string) error           { return d.readOnly() }
 
+func (directory) Retentions(_ context.Context, names ...string) ([]Retention, error) {
+	return make([]Retention, len(names)), nil
+}
+
 func (d directory) readOnly() error {
 	return api.Errorf(api.Code_REFUSED, "a backup in a directory, as at %s, can only be read", d.path)
 }

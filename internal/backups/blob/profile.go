@@ -20,16 +20,6 @@ var identityKeys = []string{
 	"sso_session", "sso_start_url", "sso_account_id", "sso_role_name", "login_session",
 }
 
-// profileError says that a profile was meant to give credentials, and gave none. A later source would be another identity.
-type profileError struct {
-	profile string
-	cause   error
-}
-
-func (e profileError) Error() string {
-	return fmt.Sprintf("the AWS profile %q gives no key: %v", e.profile, e.cause)
-}
-
 // profileSource is the library's reader of AWS's shared files. That has the same kind of error for a profile that is
 // absent as for one that fails, and ignores roles.
 type profileSource struct{ credentials.FileAWSCredentials }
@@ -54,7 +44,7 @@ func (p *profileSource) RetrieveWithCredContext(cc *credentials.CredContext) (cr
 		}
 		err = cmp.Or(failure, errors.New("give it one, or unset AWS_PROFILE to use another source"))
 	}
-	return credentials.Value{}, profileError{p.Profile, err}
+	return credentials.Value{}, identityError{fmt.Errorf("the AWS profile %q gives no key: %w", p.Profile, err)}
 }
 
 // retrieve runs a credential_process itself, since the library would wait for it for ever. A key or an SSO login comes first.

@@ -55,3 +55,19 @@ func TestProfileThatFailsIsNeverPassedOver(t *testing.T) {
 		require.Contains(t, signature, signer)
 	}
 }
+
+// Bug 2117.
+func TestHalfAKeyInTheEnvironmentSendsNoRequest(t *testing.T) {
+	endpoint := mock(t, func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") })
+	other := &credentials.Static{Value: credentials.Value{AccessKeyID: "other", SecretAccessKey: "made-up", SignerType: credentials.SignatureV4}}
+	for set, missing := range map[string]string{"AWS_ACCESS_KEY_ID": "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY": "AWS_ACCESS_KEY_ID"} {
+		for _, name := range []string{"AWS_ACCESS_KEY", "AWS_SECRET_KEY", missing} {
+			t.Setenv(name, "")
+		}
+		t.Setenv(set, "hidden")
+		err := storeAt(t, endpoint, false, credentialSources(Location{Endpoint: endpoint}, os.Getenv)[0], other).Put(t.Context(), "x", nil)
+		require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
+		require.ErrorContains(t, err, missing)
+		require.NotContains(t, err.Error(), "hidden")
+	}
+}

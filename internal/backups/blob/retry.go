@@ -68,7 +68,7 @@ func (s *s3Store) retry(ctx context.Context, name string, attempt func() error) 
 }
 
 func blamesCredentials(reply minio.ErrorResponse) bool {
-	return reply.StatusCode == http.StatusUnauthorized || reply.StatusCode == http.StatusForbidden || slices.Contains(expiredCodes, reply.Code)
+	return reply.StatusCode == http.StatusUnauthorized || reply.StatusCode == http.StatusForbidden && reply.Code != archivedCode || slices.Contains(expiredCodes, reply.Code)
 }
 
 var expiredCodes = []string{"ExpiredToken", "ExpiredTokenException", "TokenRefreshRequired"}

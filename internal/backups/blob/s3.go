@@ -209,6 +209,9 @@ func (s *s3Store) onObject(ctx context.Context, name string, attempt func(key st
 // fullCodes are how servers say that a quota is used up, with a status that otherwise blames the caller.
 var fullCodes = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded"}
 
+// archivedCode comes with the status that otherwise blames the credentials.
+const archivedCode = "InvalidObjectState"
+
 func (s *s3Store) classify(name string, err error) *api.Error {
 	object := s.describe(name)
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
@@ -225,8 +228,10 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 		return api.Errorf(api.Code_DAMAGED, "%s is shorter than expected", object)
 	case status == http.StatusInsufficientStorage, slices.Contains(fullCodes, reply.Code):
 		return api.Errorf(api.Code_DISK_FULL, "the blob server has no room for %s", object)
-	case errors.As(err, new(profileError)):
+	case errors.As(err, new(identityError)):
 		return api.Errorf(api.Code_PERMISSION_DENIED, "no credentials for %s: %v", object, err)
+	case reply.Code == archivedCode:
+		return api.Errorf(api.Code_REFUSED, "%s has been moved to an archive's storage class: restore it there, and let no lifecycle rule archive what is in use", object)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return api.Errorf(api.Code_PERMISSION_DENIED, "no access to %s (%v); check the storage credentials", object, err)
 	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):

@@ -70,7 +70,23 @@ func TestRoleCredentialsAreOnlyForAmazon(t *testing.T) {
 		})
 	}
 	require.True(t, usesRole(Location{}, nil))
+	for endpoint, amazons := range map[string]bool{
+		"https://s3.eu-west-1.amazonaws.com": true, "https://s3-fips.dualstack.us-gov-west-1.amazonaws.com": true,
+		"https://bucket.vpce-1a2b-3c4d.s3.us-east-1.vpce.amazonaws.com": true, "http://s3.amazonaws.com": false,
+		"https://s3.x-amazonaws.com": false, "https://s3.amazonaws.com.example": false, "https://s3.execute-api.us-east-1.amazonaws.com": false,
+	} {
+		require.Equal(t, amazons, usesRole(Location{Endpoint: endpoint}, nil), endpoint)
+	}
 	require.False(t, usesRole(Location{Endpoint: "http://127.0.0.1:7490"}, nil))
 	require.False(t, usesRole(Location{}, map[string]string{"AWS_EC2_METADATA_DISABLED": "True"}))
 	require.True(t, usesRole(Location{}, map[string]string{"AWS_EC2_METADATA_DISABLED": "true", "AWS_WEB_IDENTITY_TOKEN_FILE": "token"}))
+}
+
+func TestURLWithNoEndpointIsRefusedIfTheEnvironmentNamesAnother(t *testing.T) {
+	env := map[string]string{"AWS_ENDPOINT_URL": "http://127.0.0.1:9000"}
+	getenv := func(name string) string { return env[name] }
+	require.ErrorContains(t, checkEndpoint(Location{}, getenv), "?endpoint=")
+	require.NoError(t, checkEndpoint(Location{Endpoint: "http://127.0.0.1:7490"}, getenv))
+	env["AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"] = "true"
+	require.NoError(t, checkEndpoint(Location{}, getenv))
 }

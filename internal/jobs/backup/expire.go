@@ -96,7 +96,10 @@ func (e expirer) run(ctx context.Context, h *job.Handle, req *api.StartExpiryReq
 	if err != nil {
 		return nil, err
 	}
-	result := &api.ExpiryResult{Chains: x.Chains, InUse: x.InUse, Objects: x.Objects, Bytes: x.Bytes, Windows: x.Kept.Restorable(nil)}
+	result := &api.ExpiryResult{
+		Chains: x.Chains, InUse: x.InUse, Locked: x.Locked, Windows: x.Kept.Restorable(nil),
+		Objects: x.Objects, Bytes: x.Bytes, HiddenObjects: x.HiddenObjects, HiddenBytes: x.HiddenBytes, LockedObjects: x.LockedObjects,
+	}
 	if x.Base.Manifest != nil {
 		result.Base = x.Base.Public(m.location.Key)
 	}

@@ -187,7 +187,7 @@ func backupExpireCommand(a *app) *cobra.Command {
 		Short: "Delete what only older times need",
 		Long: `Delete the chains that end before T, and the objects that failed backups left. In the chain that holds
 T, the links that end by T are merged into one and then deleted, which writes about as much as a full
-backup. Every time from T on stays restorable, and whatever a running job uses stays too.
+backup. Every time from T on stays restorable, and whatever a running job uses or the storage has locked stays too.
 Without --yes, only show what would go.`,
 		Example: "  waybill backup expire s3://backups/ledger --before -720h --yes",
 		Args:    cobra.ExactArgs(1),
@@ -216,6 +216,16 @@ Without --yes, only show what would go.`,
 func (a *app) printExpired(x waybill.Expired, applied bool) error {
 	lines := []string{fmt.Sprintf("%s %d files (%d bytes); chains: %s",
 		either(applied, "deleted", "would delete"), x.Objects, x.Bytes, either(len(x.Chains) > 0, fmt.Sprint(x.Chains), "none"))}
+	if x.HiddenObjects > 0 {
+		lines = append(lines, fmt.Sprintf("%s %d files (%d bytes), which the bucket keeps as old versions until a lifecycle rule removes them",
+			either(applied, "hid", "would hide"), x.HiddenObjects, x.HiddenBytes))
+	}
+	if len(x.Locked) > 0 {
+		lines = append(lines, fmt.Sprintf("chains kept for the storage's locks: %v", x.Locked))
+	}
+	if x.LockedObjects > 0 {
+		lines = append(lines, fmt.Sprintf("unneeded files kept until their locks end: %d", x.LockedObjects))
+	}
 	var base any
 	if l := x.Base; l != nil {
 		base = linkObject(*l)
@@ -230,11 +240,12 @@ func (a *app) printExpired(x waybill.Expired, applied bool) error {
 		windows = append(windows, apijson.Window(uint64(w.Start), uint64(w.End)))
 		lines = append(lines, fmt.Sprintf("still restorable: %s to %s", showTime(w.Start), showTime(w.End)))
 	}
-	if !applied && x.Objects > 0 {
+	if !applied && x.Objects+x.HiddenObjects > 0 {
 		lines = append(lines, "nothing was deleted: add --yes to do so")
 	}
 	return a.print(apijson.Object{}.With("applied", applied).With("chains", append([]uint32{}, x.Chains...)).With("in_use", append([]uint32{}, x.InUse...)).
-		With("base", base).With("objects", x.Objects).With("bytes", x.Bytes).With("windows", windows), "%s", strings.Join(lines, "\n"))
+		With("base", base).With("objects", x.Objects).With("bytes", x.Bytes).With("hidden_objects", x.HiddenObjects).With("hidden_bytes", x.HiddenBytes).
+		With("locked", append([]uint32{}, x.Locked...)).With("locked_objects", x.LockedObjects).With("windows", windows), "%s", strings.Join(lines, "\n"))
 }
 
 func either(condition bool, then, otherwise string) string {

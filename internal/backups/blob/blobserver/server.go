@@ -122,6 +122,11 @@ func (s *Server) serveBucket(w http.ResponseWriter, r *http.Request, bucket stri
 			XMLName xml.Name `xml:"LocationConstraint"`
 		}{})
 		return nil
+	case r.Method == http.MethodGet && query.Has("versioning"):
+		writeXML(w, http.StatusOK, struct {
+			XMLName xml.Name `xml:"VersioningConfiguration"`
+		}{})
+		return nil
 	case r.Method == http.MethodPost && query.Has("delete"):
 		return s.deleteMany(w, r, bucket)
 	case r.Method == http.MethodPut && len(query) == 0:

@@ -157,6 +157,10 @@ func (s *faultyStore) Delete(ctx context.Context, names ...string) (failure erro
 	return cmp.Or(failure, result)
 }
 
+func (s *faultyStore) Retentions(ctx context.Context, names ...string) ([]blob.Retention, error) {
+	return s.store.Retentions(ctx, names...)
+}
+
 func (s *faultyStore) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
 	return s.do(ctx, OpGetRange, name, nil, func() error { return s.store.CopyRange(ctx, name, off, n, to) })
 }

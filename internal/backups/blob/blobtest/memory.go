@@ -22,6 +22,8 @@ type Memory struct {
 	*Faulty
 	mu      sync.Mutex
 	objects map[string][]byte // never changed in place
+	// Retention, if it is set before the server is used, says what keeps an object of some name. As on a real server, that stops no Delete.
+	Retention func(name string) blob.Retention
 }
 
 // NewMemory returns an empty server.
@@ -124,4 +126,14 @@ func (d directory) Delete(_ context.Context, names ...string) error {
 		delete(d.server.objects, d.root+name)
 	}
 	return nil
+}
+
+func (d directory) Retentions(_ context.Context, names ...string) ([]blob.Retention, error) {
+	found := make([]blob.Retention, len(names))
+	for i, name := range names {
+		if d.server.Retention != nil {
+			found[i] = d.server.Retention(name)
+		}
+	}
+	return found, nil
 }
