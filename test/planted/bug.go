@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/waybill/test/overlay"
+	"github.com/tallowmere/waybill/test/scene"
 )
 
 // bug is a breach of one rule, and the test that must catch it.
@@ -98,7 +99,7 @@ func (b bug) try(runs int) (output string, err error) {
 	}
 	pkg, flags, _ := strings.Cut(b.pkg, " ")
 	program := filepath.Join(dir, "test")
-	build := exec.Command("go", "test", "-c", "-overlay", list, "-vet=off", "-o", program, pkg)
+	build := exec.Command("go", "test", "-c", "-overlay", list, "-vet=off", "-ldflags=-s -w", "-o", program, pkg)
 	build.Dir = root
 	if printed, err := build.CombinedOutput(); err != nil {
 		return string(printed), errors.New("the tests do not compile")
@@ -113,6 +114,8 @@ func (b bug) try(runs int) (output string, err error) {
 			return output, errors.New("the test passed")
 		case !strings.Contains(output, "--- FAIL"):
 			return output, errors.New("no test failed, but the run did")
+		case strings.Contains(output, scene.NotReached), strings.Contains(output, "simulated time stands still"):
+			return output, errors.New("the test failed before it came to its assertions")
 		}
 	}
 	return output, nil

@@ -3,13 +3,11 @@ package rescue_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob/s3test"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -21,7 +19,7 @@ import (
 )
 
 func startWithFirstHolding(t *testing.T) *cluster {
-	c := start(t, 3)
+	c := start(t, 3, servertest.HoldLeases)
 	c.stopThird()
 	return c
 }
@@ -34,14 +32,7 @@ func (c *cluster) stopThird() {
 	c.holdAtFirst() // A lease may have gone to the third just before it stopped.
 }
 
-func (c *cluster) holdAtFirst() {
-	for _, held := range [][]byte{keys.User(key(0)), keys.Txn("kept")} {
-		require.Eventually(c.t, func() bool {
-			_, err := c.KV(0).Router().Do(c.ctx, &wire.Request{Key: held, TransferLease: &wire.TransferLease{Store: c.Node(0).Store()}})
-			return err == nil
-		}, servertest.Patience, time.Millisecond)
-	}
-}
+func (c *cluster) holdAtFirst() { c.GiveLeases(0, keys.User(key(0)), keys.Txn("kept")) }
 
 // alter cuts the first node's power, and changes its replicas of some keys.
 func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machine)) {

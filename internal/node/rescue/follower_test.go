@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
@@ -21,13 +19,8 @@ func TestRepeatsAreRightWhereTheSurvivorWasAFollower(t *testing.T) {
 	for name, missed := range map[string][]byte{"nothing": nil, "an outcome": keys.Txn("3"), "a write": keys.User(key(3))} {
 		for _, whole := range []bool{false, true} {
 			t.Run(fmt.Sprintf("it missed %s, whole=%v", name, whole), func(t *testing.T) {
-				c := start(t, 3)
-				for _, held := range [][]byte{keys.User(key(0)), keys.Txn("0")} {
-					require.Eventually(t, func() bool {
-						_, err := c.KV(1).Router().Do(c.ctx, &wire.Request{Key: held, TransferLease: &wire.TransferLease{Store: c.Node(1).Store()}})
-						return err == nil
-					}, servertest.Patience, time.Millisecond)
-				}
+				c := start(t, 3, servertest.HoldLeases)
+				c.GiveLeases(1, keys.User(key(0)), keys.Txn("0"))
 				c.Stop(2)
 				paid := []waybill.Timestamp{c.pay(0), c.pay(1), c.pay(2), c.pay(3)}
 				if missed != nil {

@@ -82,6 +82,9 @@ func (m Move) ChangesReplicas() bool { return m.Add != 0 || m.Remove != 0 }
 // Planner decides one store's moves. It is not safe for concurrent use. Times may be on any
 // monotonic scale.
 type Planner struct {
+	// Still leaves leases and replicas where a test has put them, unless a repair or a drain must move them.
+	Still bool
+
 	self wire.StoreID
 	rand *rand.Rand
 
@@ -135,10 +138,15 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 		return nil
 	}
 	// In order of urgency, since they share the limits on moves.
-	r.drain()
+	if !p.Still || r.self.Draining {
+		r.drain()
+	}
 	p.evacuating = (r.self.Draining || r.self.Slow) && r.leaseMoves > 0
 	r.eachHeld(func(c *candidate) { r.repair(c, strained) })
 	r.shedFill()
+	if p.Still {
+		return r.moves
+	}
 	calm := !strained && r.electing <= 2+r.replicas/50
 	if calm {
 		r.eachHeld(r.tidy)

@@ -89,7 +89,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// Defaults are the settings that apply where the policy has none.
 	Defaults policy.Values
-	// NoLevelling makes the store plan as a strained one does, with only the moves that cannot wait. It is for tests that place replicas.
+	// NoLevelling leaves only repairs and drains. It is for tests that place replicas or leases.
 	NoLevelling bool
 	// Cores defaults to those that the process may use.
 	Cores func() int

@@ -65,9 +65,11 @@ type endedMove struct {
 }
 
 func newMover(k *Maintainer) *mover {
+	planner := balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	planner.Still = k.NoLevelling
 	return &mover{
 		Maintainer: k,
-		planner:    balance.NewPlanner(k.Members.Self(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		planner:    planner,
 		started:    time.Now(),
 		looked:     time.Now(),
 		running:    map[uint64]runningMove{},

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/scene"
 )
 
 // Patience bounds each wait, generously enough for a slow machine.
@@ -54,9 +55,9 @@ func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 		if i == 0 {
 			go func() { initialised <- c.init(0, &api.InitRequest{AssumeNew: true}) }()
 		}
-		c.AwaitReady(i)
+		scene.Await(t, "starting a new cluster", c.Node(i).Ready)
 	}
-	require.NoError(t, <-initialised)
+	scene.Step(t, "founding a new cluster", <-initialised)
 	return c
 }
 
