@@ -233,7 +233,9 @@ type Node struct {
 	// The paths of its earlier stores that may hold writes which no node has.
 	AsidesToKeep []string `protobuf:"bytes,62,rep,name=asides_to_keep,json=asidesToKeep,proto3" json:"asides_to_keep,omitempty"`
 	// Its join list names no other node.
-	Unlisted      bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// Why it serves no keys, if it does not.
+	NotServing    string `protobuf:"bytes,72,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *Node) GetUnlisted() bool {
 		return x.Unlisted
 	}
 	return false
+}
+
+func (x *Node) GetNotServing() string {
+	if x != nil {
+		return x.NotServing
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -1701,7 +1710,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x90\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xb1\n" +
 	"\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1743,7 +1752,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11awaited_addresses\x18< \x03(\tR\x10awaitedAddresses\x12)\n" +
 	"\x11asides_in_the_way\x18= \x03(\tR\x0easidesInTheWay\x12$\n" +
 	"\x0easides_to_keep\x18> \x03(\tR\fasidesToKeep\x12\x1a\n" +
-	"\bunlisted\x18F \x01(\bR\bunlisted\x1ao\n" +
+	"\bunlisted\x18F \x01(\bR\bunlisted\x12\x1f\n" +
+	"\vnot_serving\x18H \x01(\tR\n" +
+	"notServing\x1ao\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

@@ -235,6 +235,7 @@ type Policy struct {
 	ClusterVersion uint32            `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Revocations    []*api.Revocation `protobuf:"bytes,20,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Standby        *StandbyPolicy    `protobuf:"bytes,30,opt,name=standby,proto3" json:"standby,omitempty"`
+	Stop           *Stop             `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -314,6 +315,13 @@ func (x *Policy) GetRevocations() []*api.Revocation {
 func (x *Policy) GetStandby() *StandbyPolicy {
 	if x != nil {
 		return x.Standby
+	}
+	return nil
+}
+
+func (x *Policy) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
 	}
 	return nil
 }
@@ -684,7 +692,10 @@ type Gossip struct {
 	GivenUp []uint32     `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Jumps   []*ClockJump `protobuf:"bytes,9,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	// For how many milliseconds some node has always been running, as far as the sender knows. It is never saved.
-	RunningMs     uint64 `protobuf:"varint,20,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
+	RunningMs uint64 `protobuf:"varint,20,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
+	// The cluster's run, if the sender has one, and whether it is about to draw one. Neither is ever saved.
+	Run           *Run `protobuf:"bytes,21,opt,name=run,proto3" json:"run,omitempty"`
+	Drawing       bool `protobuf:"varint,22,opt,name=drawing,proto3" json:"drawing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +793,83 @@ func (x *Gossip) GetRunningMs() uint64 {
 	return 0
 }
 
+func (x *Gossip) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *Gossip) GetDrawing() bool {
+	if x != nil {
+		return x.Drawing
+	}
+	return false
+}
+
+// Run lasts from a start of the cluster until all its nodes are down at once.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// No earlier run has given a later time, if the clocks are right.
+	Began uint64 `protobuf:"fixed64,2,opt,name=began,proto3" json:"began,omitempty"`
+	// The time of the cluster's own tables at the draw. Of two runs, the later one stands.
+	Drawn         uint64 `protobuf:"fixed64,3,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_member_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Run) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Run) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Run) GetDrawn() uint64 {
+	if x != nil {
+		return x.Drawn
+	}
+	return 0
+}
+
 // ClockJump is a period that most clocks passed over while the nodes ran.
 type ClockJump struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -793,7 +881,7 @@ type ClockJump struct {
 
 func (x *ClockJump) Reset() {
 	*x = ClockJump{}
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +893,7 @@ func (x *ClockJump) String() string {
 func (*ClockJump) ProtoMessage() {}
 
 func (x *ClockJump) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[6]
+	mi := &file_api_wire_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +906,7 @@ func (x *ClockJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockJump.ProtoReflect.Descriptor instead.
 func (*ClockJump) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClockJump) GetFrom() uint64 {
@@ -854,7 +942,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +954,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[7]
+	mi := &file_api_wire_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +967,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Roll) GetCluster() uint64 {
@@ -941,7 +1029,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1041,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[8]
+	mi := &file_api_wire_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1054,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdentifyRequest) GetRoll() *Roll {
@@ -1004,7 +1092,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1104,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[9]
+	mi := &file_api_wire_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1117,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdentifyResponse) GetCluster() uint64 {
@@ -1118,7 +1206,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1218,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[10]
+	mi := &file_api_wire_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1231,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinRequest) GetProtocol() uint32 {
@@ -1194,7 +1282,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1294,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[11]
+	mi := &file_api_wire_member_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1307,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinResponse) GetStore() uint32 {
@@ -1257,7 +1345,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_wire_member_proto_msgTypes[12]
+	mi := &file_api_wire_member_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1357,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[12]
+	mi := &file_api_wire_member_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1370,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Registration) GetVersion() uint32 {
@@ -1334,7 +1422,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_wire_member_proto_msgTypes[13]
+	mi := &file_api_wire_member_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1434,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_member_proto_msgTypes[13]
+	mi := &file_api_wire_member_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1447,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_wire_member_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_member_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Identity) GetCluster() uint64 {
@@ -1420,7 +1508,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x82\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xaa\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
@@ -1428,7 +1516,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\vrevocations\x18\x14 \x03(\v2\x16.waybill.v1.RevocationR\vrevocations\x125\n" +
-	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x1a;\n" +
+	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x12&\n" +
+	"\x04stop\x18( \x01(\v2\x12.waybill.wire.StopR\x04stop\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1478,7 +1567,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xb9\x02\n" +
+	"\bDRAINING\x10\x01\"\xf8\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
@@ -1489,7 +1578,13 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\bgiven_up\x18\b \x03(\rR\agivenUp\x12-\n" +
 	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12\x1d\n" +
 	"\n" +
-	"running_ms\x18\x14 \x01(\x04R\trunningMsJ\x04\b\x03\x10\x04\"/\n" +
+	"running_ms\x18\x14 \x01(\x04R\trunningMs\x12#\n" +
+	"\x03run\x18\x15 \x01(\v2\x11.waybill.wire.RunR\x03run\x12\x18\n" +
+	"\adrawing\x18\x16 \x01(\bR\adrawingJ\x04\b\x03\x10\x04\"A\n" +
+	"\x03Run\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x06R\x05began\x12\x14\n" +
+	"\x05drawn\x18\x03 \x01(\x06R\x05drawn\"/\n" +
 	"\tClockJump\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\"\xb9\x01\n" +
@@ -1540,9 +1635,10 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"spareAside\x12#\n" +
 	"\rreceipts_from\x18\x06 \x01(\x06R\freceiptsFrom\x12%\n" +
 	"\x0emigrating_from\x18\n" +
-	" \x01(\rR\rmigratingFrom2A\n" +
+	" \x01(\rR\rmigratingFrom2v\n" +
 	"\aMembers\x126\n" +
-	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +
+	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip\x123\n" +
+	"\x05Greet\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +
 	"\tEnrolment\x12I\n" +
 	"\bIdentify\x12\x1d.waybill.wire.IdentifyRequest\x1a\x1e.waybill.wire.IdentifyResponse\x12=\n" +
 	"\x04Join\x12\x19.waybill.wire.JoinRequest\x1a\x1a.waybill.wire.JoinResponse2O\n" +
@@ -1562,7 +1658,7 @@ func file_api_wire_member_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_member_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_wire_member_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_wire_member_proto_goTypes = []any{
 	(Order_Kind)(0),          // 0: waybill.wire.Order.Kind
 	(Member_State)(0),        // 1: waybill.wire.Member.State
@@ -1572,46 +1668,52 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*Order)(nil),            // 5: waybill.wire.Order
 	(*Member)(nil),           // 6: waybill.wire.Member
 	(*Gossip)(nil),           // 7: waybill.wire.Gossip
-	(*ClockJump)(nil),        // 8: waybill.wire.ClockJump
-	(*Roll)(nil),             // 9: waybill.wire.Roll
-	(*IdentifyRequest)(nil),  // 10: waybill.wire.IdentifyRequest
-	(*IdentifyResponse)(nil), // 11: waybill.wire.IdentifyResponse
-	(*JoinRequest)(nil),      // 12: waybill.wire.JoinRequest
-	(*JoinResponse)(nil),     // 13: waybill.wire.JoinResponse
-	(*Registration)(nil),     // 14: waybill.wire.Registration
-	(*Identity)(nil),         // 15: waybill.wire.Identity
-	nil,                      // 16: waybill.wire.Policy.SettingsEntry
-	(*api.Revocation)(nil),   // 17: waybill.v1.Revocation
-	(*StandbyPolicy)(nil),    // 18: waybill.wire.StandbyPolicy
-	(*LogPosition)(nil),      // 19: waybill.wire.LogPosition
+	(*Run)(nil),              // 8: waybill.wire.Run
+	(*ClockJump)(nil),        // 9: waybill.wire.ClockJump
+	(*Roll)(nil),             // 10: waybill.wire.Roll
+	(*IdentifyRequest)(nil),  // 11: waybill.wire.IdentifyRequest
+	(*IdentifyResponse)(nil), // 12: waybill.wire.IdentifyResponse
+	(*JoinRequest)(nil),      // 13: waybill.wire.JoinRequest
+	(*JoinResponse)(nil),     // 14: waybill.wire.JoinResponse
+	(*Registration)(nil),     // 15: waybill.wire.Registration
+	(*Identity)(nil),         // 16: waybill.wire.Identity
+	nil,                      // 17: waybill.wire.Policy.SettingsEntry
+	(*api.Revocation)(nil),   // 18: waybill.v1.Revocation
+	(*StandbyPolicy)(nil),    // 19: waybill.wire.StandbyPolicy
+	(*Stop)(nil),             // 20: waybill.wire.Stop
+	(*LogPosition)(nil),      // 21: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
-	16, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
+	17, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
 	5,  // 1: waybill.wire.Policy.orders:type_name -> waybill.wire.Order
-	17, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
-	18, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
-	0,  // 4: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
-	1,  // 5: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	19, // 6: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
-	6,  // 7: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 8: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	8,  // 9: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
-	9,  // 10: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	9,  // 11: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 12: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 13: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	10, // 14: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	12, // 15: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 16: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 17: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	11, // 18: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	13, // 19: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 20: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
+	19, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
+	20, // 4: waybill.wire.Policy.stop:type_name -> waybill.wire.Stop
+	0,  // 5: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 6: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	21, // 7: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 8: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 9: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	9,  // 10: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
+	8,  // 11: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
+	10, // 12: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	10, // 13: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 14: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 15: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	7,  // 16: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
+	11, // 17: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	13, // 18: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 19: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 20: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	7,  // 21: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
+	12, // 22: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	14, // 23: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 24: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1627,7 +1729,7 @@ func file_api_wire_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_member_proto_rawDesc), len(file_api_wire_member_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Members_Exchange_FullMethodName = "/waybill.wire.Members/Exchange"
+	Members_Greet_FullMethodName    = "/waybill.wire.Members/Greet"
 )
 
 // MembersClient is the client API for Members service.
@@ -30,6 +31,8 @@ const (
 type MembersClient interface {
 	// Exchange gives the caller's news and returns the callee's.
 	Exchange(ctx context.Context, in *Gossip, opts ...grpc.CallOption) (*Gossip, error)
+	// Greet is Exchange for the run alone, with no records. A node before protocol 7 lacks it.
+	Greet(ctx context.Context, in *Gossip, opts ...grpc.CallOption) (*Gossip, error)
 }
 
 type membersClient struct {
@@ -50,6 +53,16 @@ func (c *membersClient) Exchange(ctx context.Context, in *Gossip, opts ...grpc.C
 	return out, nil
 }
 
+func (c *membersClient) Greet(ctx context.Context, in *Gossip, opts ...grpc.CallOption) (*Gossip, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Gossip)
+	err := c.cc.Invoke(ctx, Members_Greet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembersServer is the server API for Members service.
 // All implementations must embed UnimplementedMembersServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *membersClient) Exchange(ctx context.Context, in *Gossip, opts ...grpc.C
 type MembersServer interface {
 	// Exchange gives the caller's news and returns the callee's.
 	Exchange(context.Context, *Gossip) (*Gossip, error)
+	// Greet is Exchange for the run alone, with no records. A node before protocol 7 lacks it.
+	Greet(context.Context, *Gossip) (*Gossip, error)
 	mustEmbedUnimplementedMembersServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedMembersServer struct{}
 
 func (UnimplementedMembersServer) Exchange(context.Context, *Gossip) (*Gossip, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedMembersServer) Greet(context.Context, *Gossip) (*Gossip, error) {
+	return nil, status.Error(codes.Unimplemented, "method Greet not implemented")
 }
 func (UnimplementedMembersServer) mustEmbedUnimplementedMembersServer() {}
 func (UnimplementedMembersServer) testEmbeddedByValue()                 {}
@@ -110,6 +128,24 @@ func _Members_Exchange_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Members_Greet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Gossip)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembersServer).Greet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Members_Greet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembersServer).Greet(ctx, req.(*Gossip))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Members_ServiceDesc is the grpc.ServiceDesc for Members service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var Members_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Exchange",
 			Handler:    _Members_Exchange_Handler,
+		},
+		{
+			MethodName: "Greet",
+			Handler:    _Members_Greet_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

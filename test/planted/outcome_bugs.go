@@ -40,7 +40,7 @@ var outcomeBugs = []bug{
 	},
 	{
 		"R20", "a recovered node serves clients while it reverts",
-		[]edit{{"internal/node/kvservice/service.go", "if s.checkOpen != nil {", "if false {"}},
+		[]edit{{"internal/node/kvservice/service.go", "s.may(serving.OpenStreams); err != nil {", "s.may(serving.OpenStreams); false {"}},
 		"./internal/node/rescue", "TestRevertOutlivesACrashAndNothingIsServedBeforeItsEnd",
 	},
 	{

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 const (
@@ -46,6 +47,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Exchanged, if set, is called whenever the table has got all the news of a peer.
 	Exchanged func()
+	// TablesNow returns the time at the holder of the cluster's own tables, once they serve. Without it the node draws no run.
+	TablesNow func(context.Context) (hlc.Timestamp, error)
 }
 
 // Gossip keeps a table in step with other nodes'. It serves wire.Members.
@@ -59,6 +62,8 @@ type Gossip struct {
 
 	mu     sync.Mutex
 	called map[string]bool
+	// answered is when each node's last call was.
+	answered map[uint32]time.Time
 	// warnings spaces out the reports of nodes that refuse to gossip.
 	warnings rate.Sometimes
 }
@@ -68,7 +73,10 @@ func NewGossip(cfg Config) *Gossip {
 	if cfg.Exchanged == nil {
 		cfg.Exchanged = func() {}
 	}
-	return &Gossip{cfg: cfg, saving: make(chan struct{}, 1), called: map[string]bool{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Gossip{
+		cfg: cfg, saving: make(chan struct{}, 1), called: map[string]bool{}, answered: map[uint32]time.Time{},
+		warnings: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Run gossips and saves the table until ctx ends.
@@ -79,6 +87,8 @@ func (g *Gossip) Run(ctx context.Context) {
 	}
 	wg.Go(func() { g.seek(ctx) })
 	wg.Go(func() { g.keepSaved(ctx) })
+	wg.Go(func() { g.watch(ctx) })
+	wg.Go(func() { g.findRun(ctx) })
 	for ctx.Err() == nil {
 		wait(ctx, g.cfg.Table.beat(), nil)
 	}
@@ -88,9 +98,10 @@ func (g *Gossip) Run(ctx context.Context) {
 // Exchange answers another node's gossip.
 func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, error) {
 	t := g.cfg.Table
-	if news.Cluster != t.cluster {
-		return nil, api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
+	if err := t.checkCluster(news); err != nil {
+		return nil, err
 	}
+	allowForDelay(news, g.delayOf(news))
 	t.hear(news)
 	g.cfg.Exchanged()
 	// A node whose disk has failed must still be heard, and keepSaved reports that.
@@ -99,6 +110,36 @@ func (g *Gossip) Exchange(_ context.Context, news *wire.Gossip) (*wire.Gossip, e
 		return t.tell(0), nil
 	}
 	return t.tell(news.Sequence), nil
+}
+
+func (t *Table) checkCluster(news *wire.Gossip) error {
+	if news.Cluster != t.cluster {
+		return api.Errorf(api.Code_REFUSED, "this node belongs to cluster %016x, not %016x", t.cluster, news.Cluster)
+	}
+	return nil
+}
+
+// delayOf returns how long a call may have been on its way. A partner makes the next within an interval of the last one's answer.
+func (g *Gossip) delayOf(news *wire.Gossip) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	node := wire.NodeOf(news.From)
+	last, met := g.answered[node]
+	g.answered[node] = time.Now()
+	if !met || news.Session != g.cfg.Table.session {
+		return 0
+	}
+	return time.Since(last) - longestInterval
+}
+
+// allowForDelay ages news that has outlasted its call, as in the buffers of a node that was paused or cut off. It would otherwise renew the lease.
+func allowForDelay(news *wire.Gossip, delay time.Duration) {
+	if delay <= exchangeTimeout {
+		return
+	}
+	for _, m := range news.Members {
+		m.AgeMs = uint32(min(time.Duration(m.AgeMs)*time.Millisecond+delay, never).Milliseconds())
+	}
 }
 
 // keepPartner talks to one member after another, live ones for choice.
@@ -202,6 +243,7 @@ func (p *partner) exchange(ctx context.Context) error {
 	news := p.table.tell(p.given)
 	given := news.Sequence
 	news.Session, news.Sequence = p.session, p.received
+	sent := time.Now()
 	reply, err := p.client.Exchange(ctx, news)
 	if err != nil {
 		return err
@@ -210,6 +252,7 @@ func (p *partner) exchange(ctx context.Context) error {
 		given = 0 // The partner restarted, and may have forgotten.
 	}
 	p.session, p.given, p.received = reply.Session, given, reply.Sequence
+	allowForDelay(reply, time.Since(sent))
 	p.table.hear(reply)
 	return nil
 }

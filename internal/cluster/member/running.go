@@ -23,13 +23,12 @@ func (t *Table) RunningFor() time.Duration {
 
 // tell is Since, for a peer.
 func (t *Table) tell(sequence uint64) *wire.Gossip {
-	news := t.Since(sequence)
-	news.RunningMs = uint64(t.RunningFor().Milliseconds())
-	return news
+	return t.withRun(t.Since(sequence))
 }
 
-// hear is Merge, for what a peer tells.
+// hear is Merge, for what a peer tells. The run comes first, so that news never renews the lease for a run that it outdates.
 func (t *Table) hear(news *wire.Gossip) {
+	t.HearRun(news)
 	t.Merge(news)
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -55,12 +55,14 @@ func (g *Gossip) saveRevocations() (err error) {
 	return err
 }
 
-// SpreadRevocations returns once every live member has saved those that this node knows of (W4).
+// SpreadRevocations returns once every live member has saved those that this node knows of. It fails unless that is most members,
+// since the others could keep their lease without hearing of them (W4).
 func (g *Gossip) SpreadRevocations(ctx context.Context) error {
 	var telling errgroup.Group
 	telling.SetLimit(toldAtOnce)
 	telling.Go(g.saveRevocations)
 	live, _ := g.addresses()
+	_, members := g.cfg.Table.Attendance()
 	for _, address := range live {
 		telling.Go(func() error {
 			conn, err := g.cfg.Dial(address)
@@ -74,5 +76,9 @@ func (g *Gossip) SpreadRevocations(ctx context.Context) error {
 			return nil
 		})
 	}
-	return telling.Wait()
+	err := telling.Wait()
+	if told := len(live) + 1; err == nil && 2*told <= members {
+		err = fmt.Errorf("only %d of %d members answer: start the others or decommission them, and repeat the command", told, members)
+	}
+	return err
 }

@@ -1,5 +1,5 @@
 // Package member keeps each node's view of who is in the cluster, and of its policy.
-// Everything in it is a hint that arrives by gossip: no safety rule rests on it, though it can show disks that were put back.
+// Its records are hints that arrive by gossip. Three things rest on them: the members' lease, the cluster's run, and the signs of disks that were put back.
 //
 // A node alone writes its own record, and raises its version as a sign of life. Of two records of
 // one node, that of the later life wins, and then the higher version. Table holds the records and
@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
-	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -39,6 +38,8 @@ type Table struct {
 	Now func() hlc.Timestamp
 	// Jumps, if set before then, travel and are saved with the table, so that a node which restarts or joins knows them too (T4).
 	Jumps *hlc.Jumps
+	// Supporters, if set before then, returns the stores that answer this one's heartbeats now.
+	Supporters func() []wire.StoreID
 
 	cluster    uint64
 	self       wire.StoreID
@@ -49,7 +50,8 @@ type Table struct {
 	// putBacks counts the times that a record's WentBack has risen.
 	putBacks atomic.Uint64
 	running  running
-	run      atomic.Pointer[run.Run]
+	run      runState
+	lease    lease
 
 	mu             sync.RWMutex
 	nodes          map[uint32]*entry
@@ -84,6 +86,8 @@ func NewTable(cluster uint64, self *wire.Member) *Table {
 		changed:    make(chan struct{}),
 	}
 	t.running.began = time.Now()
+	t.run.awakeUntil.Store(forever)
+	t.lease.until.Store(forever)
 	t.put(self, 0)
 	return t
 }
@@ -160,24 +164,29 @@ func (t *Table) Live(store wire.StoreID) bool {
 }
 
 func (t *Table) live(e *entry) bool {
-	hops := time.Duration(bits.Len(uint(len(t.nodes))))
-	return e.record.Store == t.self || time.Since(e.heard) < time.Second+2*t.beatPeriod()+hops*t.interval()
+	return e.record.Store == t.self || time.Since(e.heard) < spreadAmong(len(t.nodes))
+}
+
+// spreadAmong is how long a sign of life may take to reach all of so many nodes.
+func spreadAmong(nodes int) time.Duration {
+	hops := time.Duration(bits.Len(uint(nodes)))
+	return time.Second + 2*beatPeriodAmong(nodes) + hops*intervalAmong(nodes)
 }
 
 // Interval returns the time between two exchanges with a partner when nothing is urgent.
 func (t *Table) Interval() time.Duration {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.interval()
+	return intervalAmong(len(t.nodes))
 }
 
-func (t *Table) interval() time.Duration {
-	return min(max(time.Duration(len(t.nodes))*intervalPerNode, exchangeInterval), longestInterval)
+func intervalAmong(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*intervalPerNode, exchangeInterval), longestInterval)
 }
 
-// beatPeriod grows with the cluster, which caps the records that a node takes in at 200 a second.
-func (t *Table) beatPeriod() time.Duration {
-	return max(t.interval(), time.Duration(len(t.nodes))*5*time.Millisecond)
+// beatPeriodAmong grows with the cluster, which caps the records that a node takes in at 200 a second.
+func beatPeriodAmong(nodes int) time.Duration {
+	return max(intervalAmong(nodes), time.Duration(nodes)*5*time.Millisecond)
 }
 
 // Update edits a copy of this node's own record. A change of state spreads at once, and new counts
@@ -235,6 +244,9 @@ func (t *Table) put(m *wire.Member, age time.Duration) {
 	if m.WentBack > old.record.GetWentBack() {
 		t.putBacks.Add(1)
 	}
+	if old.record == nil || old.record.Store != m.Store || givenUp(old.record) != givenUp(m) {
+		t.lease.counted = time.Time{}
+	}
 	if old.record == nil || differs(old.record, m) || (!t.live(&old) && t.live(e)) {
 		t.announce()
 	}
@@ -245,7 +257,7 @@ func (t *Table) beat() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.outbid(t.nodes[wire.NodeOf(t.self)].record.Version)
-	return t.beatPeriod()
+	return beatPeriodAmong(len(t.nodes))
 }
 
 // outbid reissues this node's record above the given version.
@@ -262,6 +274,7 @@ func (t *Table) Merge(news *wire.Gossip) {
 	if !t.heeds(news) {
 		return
 	}
+	defer t.renewIfDue()
 	for _, j := range news.Jumps {
 		t.Jumps.Add(hlc.Jump{From: j.From, To: j.To})
 	}
@@ -277,7 +290,10 @@ func (t *Table) Merge(news *wire.Gossip) {
 			default:
 			}
 		}
+		age := time.Duration(m.AgeMs) * time.Millisecond
 		switch {
+		case known != nil && m.Store != t.self && !newer(known.record, m) && time.Since(known.heard) >= never && age < never:
+			t.put(m, age) // The record on disk is still the newest, so a quick restart need not wait for the next.
 		case known != nil && !newer(m, known.record):
 		case m.Store == t.self:
 			// This record dates from before a restart, or is that of a copy of this store.
@@ -287,7 +303,7 @@ func (t *Table) Merge(news *wire.Gossip) {
 		case wire.NodeOf(m.Store) == wire.NodeOf(t.self):
 			t.retire()
 		default:
-			t.put(m, time.Duration(m.AgeMs)*time.Millisecond)
+			t.put(m, age)
 		}
 	}
 }

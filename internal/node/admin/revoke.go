@@ -47,7 +47,7 @@ func (c Certificates) RevokeCertificate(ctx context.Context, req *api.Revocation
 		return nil, err
 	}
 	if err := c.Admin.SpreadRevocations(ctx); err != nil {
-		return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revocation is stored, but not yet by every live node: %v", err)
+		return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "the revocation is stored, but not yet by enough nodes: %v", err)
 	}
 	return p.Revocations[slices.IndexFunc(p.Revocations, same)], nil
 }

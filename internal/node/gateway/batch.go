@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 const maxBatchCalls = 1024
@@ -37,6 +38,8 @@ type Local struct {
 	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	CountGets func(n int, took time.Duration)
 	Sampler   Sampler
+	// Facts, if set, returns what the node knows of its right to serve.
+	Facts func() serving.Facts
 }
 
 type batchService struct {

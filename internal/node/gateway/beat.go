@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 	trialTime = 2 * time.Second
 )
 
-// cutOff reports whether half of the cluster or more is silent, so that another node is likely to serve a caller better.
-// Those members may instead be long dead, with their replicas replaced. The node can then still read.
+// cutOff reports whether another node is likely to serve a caller better. Half of the members may be silent because they are
+// long dead, with their replicas replaced. The node can then still read.
 func (s *service) cutOff() bool {
 	s.counting.Do(func() {
 		node := s.db.Router().Node()
@@ -35,9 +36,14 @@ func (s *service) cutOff() bool {
 				heard++
 			}
 		}
-		s.inMinority.Store(2*heard <= len(stores) && !s.stillReads())
+		var facts serving.Facts
+		if s.facts != nil {
+			facts = s.facts()
+		}
+		facts.Stranded = 2*heard <= len(stores) && !s.stillReads()
+		s.isCutOff.Store(facts.May(serving.KeepClients) != nil)
 	})
-	return s.inMinority.Load()
+	return s.isCutOff.Load()
 }
 
 // stillReads reports how the last trial read has gone, and begins the next.

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // defaultTimeout bounds a call that has no deadline, and each page of a scan.
@@ -35,15 +36,16 @@ type service struct {
 	sampler Sampler
 
 	// These are for cutOff.
-	counting           rate.Sometimes
-	inMinority, trying atomic.Bool
-	readAt             atomic.Pointer[time.Time]
+	facts            func() serving.Facts
+	counting         rate.Sometimes
+	isCutOff, trying atomic.Bool
+	readAt           atomic.Pointer[time.Time]
 }
 
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: local.Sampler, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/network/auth"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read and write users' keys")
@@ -24,15 +25,15 @@ func (st *stream) check(req *wire.Request) error {
 	if err == nil {
 		err = st.checkRemit(req)
 	}
-	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req), st.checkInformed())
+	return cmp.Or(auth.Report(st.conn.Context(), err), st.checkSize(req), st.checkTrusted())
 }
 
-// checkInformed refuses a client while the node cannot tell whether its certificate is revoked (W4).
-func (st *stream) checkInformed() error {
-	if !st.fromClient || st.server.informed == nil {
+// checkTrusted refuses a client while the node cannot tell whether its certificate is revoked (W4).
+func (st *stream) checkTrusted() error {
+	if !st.fromClient || st.caller.Role == auth.Node {
 		return nil
 	}
-	return st.server.informed()
+	return st.server.may(serving.TrustCallers)
 }
 
 func (st *stream) checkRole(req *wire.Request) error {

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/coordinate"
 	"github.com/tallowmere/waybill/internal/cluster/directory"
 	"github.com/tallowmere/waybill/internal/network/reactor"
+	"github.com/tallowmere/waybill/internal/node/serving"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 )
 
@@ -83,10 +84,8 @@ type Config struct {
 	// Fetch gets the blocks that ingests offer, for which Disk must have room.
 	Fetch wire.Fetcher
 	Disk  *diskspace.Disk
-	// CheckOpen says why the node takes no clients yet. Nil means that it always does.
-	CheckOpen func() error
-	// CheckInformed, if set, says why clients may not use keys now. They can still connect, as operators must.
-	CheckInformed func() error
+	// May says why the node may not do something now. Nil means that it always may.
+	May func(serving.Duty) error
 	// MayBeStandby is a hint that the cluster is a standby. Nil means never.
 	MayBeStandby func() bool
 	// Meter may be nil.
@@ -113,8 +112,7 @@ type Server struct {
 	node         *route.NodeConfig
 	clockOK      func() bool
 	takesLeases  func(wire.StoreID) bool
-	checkOpen    func() error
-	informed     func() error
+	may          func(serving.Duty) error
 	mayBeStandby func() bool
 	meter        Meter
 	coordinator  *coordinate.Coordinator
@@ -142,11 +140,13 @@ func Start(config Config) *Server {
 		reactor:      cmp.Or(config.Reactor, reactor.New()),
 		started:      time.Now(),
 		takesLeases:  config.TakesLeases,
-		checkOpen:    config.CheckOpen,
-		informed:     config.CheckInformed,
+		may:          config.May,
 		mayBeStandby: config.MayBeStandby,
 		admission:    config.Admission,
 		offers:       offers{fetch: config.Fetch, disk: config.Disk, taking: map[uint64][]func(*wire.Response){}},
+	}
+	if s.may == nil {
+		s.may = func(serving.Duty) error { return nil }
 	}
 	s.turns.init(config.Admission)
 	available := cores.Available()
@@ -210,7 +210,9 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, d
 }
 
 func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
-	switch {
+	switch refusal := s.checkHolding(req); {
+	case refusal != nil:
+		done(wire.Failure(refusal))
 	case req.Expired(waited):
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
@@ -227,6 +229,17 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 	default:
 		to(req, done)
 	}
+}
+
+// checkHolding refuses to read or write users' keys while the node may not. The cluster's own tables, the upkeep of ranges and
+// the ends of transactions go on, since the node may need them to serve again.
+func (s *Server) checkHolding(req *wire.Request) error {
+	uses := req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Refresh != nil || req.Prepare != nil ||
+		req.Commit != nil && req.Commit.Attempt == nil || req.Settle != nil && req.Settle.Attempt == nil
+	if !uses || !keys.IsUser(req.Key) && !keys.IsTxn(req.Key) {
+		return nil
+	}
+	return s.may(serving.HoldKeys)
 }
 
 // A commit's wait for a busy key is not the node's load: less credit would hold up the calls for all other keys, and leave

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // peekBatch is how many gets are answered between looks at a stream's congestion.
@@ -46,9 +47,9 @@ func (st *stream) peek(gets [][]byte, requests []*wire.Request) []*wire.Request 
 	defer s.peekers.Put(p)
 	began, total := s.mono(), 0
 	for batch := range slices.Chunk(gets, peekBatch) {
-		n, congested := 0, st.out.congested()
+		n, barred := 0, st.out.congested() || s.may(serving.HoldKeys) != nil || st.checkTrusted() != nil
 		for _, encoded := range batch {
-			if get := wire.ParseGet(encoded); congested || !peekable(get) || !st.mayGet(get.Key) {
+			if get := wire.ParseGet(encoded); barred || !peekable(get) || !st.mayGet(get.Key) {
 				requests = append(requests, get.Request())
 			} else {
 				p.gets[n], p.keys[n], p.answered[n] = get, get.Key, false

@@ -38,9 +38,6 @@ func (st *stream) checkRemit(req *wire.Request) error {
 
 // mayGet is checkRemit for the plain gets that skip it. One that fails takes the long way, and is refused there.
 func (st *stream) mayGet(key []byte) bool {
-	if st.checkInformed() != nil {
-		return false
-	}
 	return st.caller.Remit == nil || st.caller.May(auth.Read, span.Span{Start: key}) == nil
 }
 

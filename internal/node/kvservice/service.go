@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // streamPatience ends the streams of routers that are gone, or neither send nor read. Others ping sooner.
@@ -15,10 +16,8 @@ const streamPatience = 30 * time.Second
 // Register adds the request streams and the routing service to a server that is not yet serving.
 func (s *Server) Register(server *rpc.Server) {
 	server.Handle(rpc.ClientRequests, streamPatience, func(conn *rpc.Stream) error {
-		if s.checkOpen != nil {
-			if err := s.checkOpen(); err != nil {
-				return err
-			}
+		if err := s.may(serving.OpenStreams); err != nil {
+			return err
 		}
 		return s.serveStream(conn, true)
 	})

@@ -62,7 +62,7 @@ func (n *Node) checkCall(ctx context.Context, method string) error {
 			return err
 		}
 	}
-	if err := n.checkRecovered(method); err != nil {
+	if err := n.checkServing(ctx, method); err != nil {
 		return err
 	}
 	return n.checkExpected(own, func(header string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, header), ",") })
@@ -117,11 +117,15 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 }
 
 // guard serves only callers that a rule allows.
-func guard(needed rule, handle http.HandlerFunc) http.Handler {
+func (n *Node) guard(needed rule, handle http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := auth.WithCaller(r)
 		if err := auth.CallerOf(ctx).May(needed.role, needed.reach); err != nil {
 			refuse(w, http.StatusForbidden, auth.Report(ctx, api.Errorf(api.Code_PERMISSION_DENIED, "%.80q: %v", r.URL.Path, err)))
+			return
+		}
+		if err := n.checkTrusted(ctx, needed); err != nil {
+			refuse(w, http.StatusServiceUnavailable, err)
 			return
 		}
 		handle(w, r.WithContext(ctx))

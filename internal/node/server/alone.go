@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // A disk that is empty, or dates from before its cluster grew, cannot say that there are other nodes to ask. Only the flags lie
@@ -32,8 +33,8 @@ func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) 
 	return silent == "", silent
 }
 
-// checkMayAdmit refuses to let a cluster of one grow. A larger one has shown its lists before, and goes on without the absent.
-func (n *Node) checkMayAdmit(ctx context.Context, inc *incarnation, address string) error {
+// unlistedFor says why a cluster of one cannot grow by a node. A larger one has shown its lists before, and goes on without the absent.
+func (n *Node) unlistedFor(ctx context.Context, inc *incarnation, address string) error {
 	peers := peersIn(inc.members.Since(0), inc.identity)
 	alone, silent := n.alone(ctx, inc.identity.Cluster, append(peers, &wire.Member{Address: address}))
 	switch {
@@ -53,11 +54,12 @@ func (n *Node) checkMayRun(identity *wire.Identity, table *wire.Gossip) error {
 	if len(peers) == 0 {
 		return nil
 	}
+	var facts serving.Facts
 	if alone, _ := n.alone(n.ctx, identity.Cluster, peers); alone {
-		return api.Errorf(api.Code_REFUSED, "the store in %s belongs to a cluster of %d nodes, but --join names none of the others: "+
+		facts.Unlisted = api.Errorf(api.Code_REFUSED, "the store in %s belongs to a cluster of %d nodes, but --join names none of the others: "+
 			"pass a few, as in --join %s", n.cfg.Dir, len(peers)+1, peers[0].Address)
 	}
-	return nil
+	return facts.May(serving.RunStore)
 }
 
 // checkSavedPeers is checkMayRun before the store is opened, so that one which is refused is neither migrated nor set aside.

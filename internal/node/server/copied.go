@@ -79,6 +79,7 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 			if inc.members.Disowns(table) {
 				return
 			}
+			inc.members.HearRun(table)
 			inc.members.SetPolicy(table.GetPolicy()) // It has what was revoked while this node was down (W4).
 			for _, m := range table.GetMembers() {
 				if m.Store == inc.identity.Store && m.Address != n.cfg.Advertise && inc.liveness.Lacks(m.Runs) &&

@@ -25,18 +25,18 @@ const maxScrapes = 16
 func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := n.metrics()
 	return map[string]http.Handler{
-		"GET /ready":               guard(anyone, n.serveReady),
-		"GET /metrics":             guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
-		"/v1/get":                  guard(reading, n.serveAPI),
-		"/v1/scan":                 guard(reading, n.serveAPI),
-		"/v1/changes":              guard(reading, n.serveAPI),
-		"/v1/count":                guard(reading, n.serveAPI),
-		"/v1/now":                  guard(reading, n.serveAPI),
-		"/v1/":                     guard(writing, n.serveAPI),
-		"/":                        guard(watching, n.serveConsole),
-		"GET /debug/pprof/":        guard(inspecting, n.notForPages(pprof.Index)),
-		"GET /debug/pprof/profile": guard(inspecting, n.notForPages(pprof.Profile)),
-		"GET /debug/pprof/trace":   guard(inspecting, n.notForPages(pprof.Trace)),
+		"GET /ready":               n.guard(anyone, n.serveReady),
+		"GET /metrics":             n.guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
+		"/v1/get":                  n.guard(reading, n.serveAPI),
+		"/v1/scan":                 n.guard(reading, n.serveAPI),
+		"/v1/changes":              n.guard(reading, n.serveAPI),
+		"/v1/count":                n.guard(reading, n.serveAPI),
+		"/v1/now":                  n.guard(reading, n.serveAPI),
+		"/v1/":                     n.guard(writing, n.serveAPI),
+		"/":                        n.guard(watching, n.serveConsole),
+		"GET /debug/pprof/":        n.guard(inspecting, n.notForPages(pprof.Index)),
+		"GET /debug/pprof/profile": n.guard(inspecting, n.notForPages(pprof.Profile)),
+		"GET /debug/pprof/trace":   n.guard(inspecting, n.notForPages(pprof.Trace)),
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/outage"
@@ -29,6 +31,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/kvservice"
 	"github.com/tallowmere/waybill/internal/node/monitor"
 	"github.com/tallowmere/waybill/internal/node/rewind"
+	"github.com/tallowmere/waybill/internal/node/serving"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
 	"github.com/tallowmere/waybill/internal/placement/slowness"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
@@ -43,6 +46,7 @@ type incarnation struct {
 	log      *slog.Logger
 	server   *rpc.Server
 	drained  atomic.Bool
+	began    time.Time
 
 	admission *admission.Controller
 	disk      *diskspace.Disk
@@ -88,7 +92,7 @@ type incarnation struct {
 
 func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc := &incarnation{
-		cfg: &n.cfg, identity: identity, events: n.events,
+		cfg: &n.cfg, identity: identity, events: n.events, began: time.Now(),
 		log:  slog.New(slog.NewMultiHandler(n.cfg.Logger.With("node", wire.NodeOf(identity.Store)).Handler(), n.events.Warnings())),
 		twin: make(chan error, 1), nonce: n.standing.Load().nonce,
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
@@ -127,10 +131,13 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		inc.server.Stop()
 		return nil, errors.Join(err, inc.close())
 	}
+	if identity.Store == enrol.Founder && n.diskCurrent && inc.liveness.BoundAtStart() == 0 {
+		inc.members.BeginFirstRun()
+	}
 	inc.startServices(n)
 	gossip := member.NewGossip(member.Config{
 		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
-		Exchanged: inc.noteInformed,
+		Exchanged: inc.noteInformed, TablesNow: func(ctx context.Context) (hlc.Timestamp, error) { return systable.Now(ctx, inc.db) },
 	})
 	inc.admin.SpreadRevocations = gossip.SpreadRevocations
 	wire.RegisterMembersServer(inc.server, gossip)
@@ -163,6 +170,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		return err
 	}
 	inc.onClose(inc.liveness.Close)
+	inc.members.Supporters = inc.liveness.Supporters
 	inc.chooseReferees() // before any heartbeat, or a few peers would pass for a majority at either end
 	if !n.diskCurrent {
 		if err := inc.heedSuccessor(n); err != nil {
@@ -193,7 +201,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	requests := kvservice.Start(kvservice.Config{
 		Store: inc.store, Fetch: network.Fetch, Disk: inc.disk, Router: router, ClockOK: inc.liveness.ClockOK, Logger: inc.log,
 		Meter: &inc.meter, Admission: inc.admission, TakesLeases: inc.takesLeases,
-		CheckOpen: inc.recovery.Check, CheckInformed: inc.checkInformed, MayBeStandby: inc.mayBeStandby, Reactor: runs,
+		May: inc.may, MayBeStandby: inc.mayBeStandby, Reactor: runs,
 	})
 	requests.Register(inc.server)
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
@@ -261,7 +269,7 @@ func (inc *incarnation) ready() error {
 	if !inc.liveness.ClockOK() {
 		return api.Errorf(api.Code_UNAVAILABLE, "the node's clock is too far from the others'")
 	}
-	return inc.checkOpen()
+	return inc.may(serving.TakeClients)
 }
 
 func (inc *incarnation) ownRecord() *wire.Member {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // hungTime is how long a node stays ready after its disk has stopped it from holding leases.
@@ -42,6 +43,9 @@ func (inc *incarnation) awaitCatchUp(ctx context.Context) {
 
 // describe adds what only this node knows to its description.
 func (inc *incarnation) describe(node *api.Node) {
+	if err := inc.may(serving.TakeClients); err != nil {
+		node.NotServing = api.AsError(err).Message
+	}
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
 	awaited := inc.inquiry.awaited()
 	node.AsidesInTheWay, node.AsidesToKeep = pathsIn(&inc.asides.inTheWay), pathsIn(&inc.asides.toKeep)

@@ -1,15 +1,14 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // heedSavedRevocations comes before the node listens, so that it never admits what it once knew to be revoked (W4).
@@ -50,18 +49,6 @@ const (
 	informedTick   = 500 * time.Millisecond
 )
 
-var errUninformed = api.Errorf(api.Code_UNAVAILABLE, "the node hears from no other, so it cannot tell which certificates are revoked")
-
-// checkOpen says why the node takes no requests for users' keys.
-func (inc *incarnation) checkOpen() error { return cmp.Or(inc.recovery.Check(), inc.checkInformed()) }
-
-func (inc *incarnation) checkInformed() error {
-	if inc.informed() {
-		return nil
-	}
-	return errUninformed
-}
-
 // informed reports whether the node can have missed no revocation for long (W4).
 func (inc *incarnation) informed() bool {
 	return inc.cfg.Certs == nil || inc.informedWithin(informedFor) || len(inc.members.Stores()) < 2
@@ -86,7 +73,7 @@ func (inc *incarnation) keepInformed(ctx context.Context) {
 		if len(inc.members.Stores()) < 2 || !inc.informedWithin(askPolicyAfter) && inc.readsPolicy(ctx) {
 			inc.noteInformed()
 		}
-		is := inc.informed() || inc.informedAt.Load() == nil // It has let nobody in yet.
+		is := inc.may(serving.TrustCallers) == nil || inc.informedAt.Load() == nil // It has let nobody in yet.
 		if was && !is {
 			inc.cfg.Certs.HangUpOnClients()
 		}

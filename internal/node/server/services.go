@@ -23,11 +23,11 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.store.Peek, CountGets: inc.meter.CountGets, Sampler: &inc.meter}
+	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
 	inc.background(func(ctx context.Context) { inc.outages.Run(ctx, inc.db) })
 	inc.serveFeeds(n.dir.Store().Root)
-	inc.api = inc.onceRecovered(gateway.Handler(inc.db, inc.admission, local))
+	inc.api = inc.onceServing(gateway.Handler(inc.db, inc.admission, local))
 
 	forJobs := guarded{inc.server, inc.log}
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs, Note: inc.noteJob})
@@ -101,9 +101,6 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports())
 	inc.background(backups.RunSchedules)
-	if inc.liveness.BoundAtStart() != 0 {
-		inc.background(backups.MarkEarlierAborts)
-	}
 	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/admin"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 const (
@@ -94,7 +95,9 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 	if inc == nil {
 		return nil, s.n.standing.Load().whyNotServing()
 	}
-	if err := s.n.checkMayAdmit(ctx, inc, req.Address); err != nil {
+	facts := inc.facts()
+	facts.Unlisted = s.n.unlistedFor(ctx, inc, req.Address)
+	if err := facts.May(serving.AdmitNodes); err != nil {
 		return nil, err
 	}
 	inc.abandonReplaced(ctx, req)
