@@ -26,7 +26,7 @@ var (
 	ErrDamaged          error = api.Errorf(api.Code_DAMAGED, "stored data failed a check")
 	ErrPermissionDenied error = api.Errorf(api.Code_PERMISSION_DENIED, "permission denied")
 	ErrRefused          error = api.Errorf(api.Code_REFUSED, "the cluster's state does not allow the request")
-	ErrReadOnly         error = api.Errorf(api.Code_READ_ONLY, "the cluster is a standby")
+	ErrReadOnly         error = api.Errorf(api.Code_READ_ONLY, "the cluster is a standby, or has been stopped for one")
 )
 
 // Limits on keys, values and transactions. Anything larger fails at once with [ErrInvalid].

@@ -62,6 +62,17 @@ func callStandby[Req, Resp any](ctx context.Context, db *DB, method func(api.Sta
 	return resp, err
 }
 
+// Unfence has a cluster that a switch or a fence has stopped take writes again, and reports whether it was stopped.
+// Call it only if no standby of this cluster takes writes, or is about to.
+func (db *DB) Unfence(ctx context.Context) (lifted bool, err error) {
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		resp, err := api.NewPrimaryClient(conn).Unfence(ctx, &api.UnfenceRequest{})
+		lifted = resp.GetLifted()
+		return err
+	})
+	return lifted, err
+}
+
 // StartStandby makes an empty cluster follow the backup at a URL. It returns once the load has begun. From then on, writes fail
 // with [ErrReadOnly], and reads see the primary as it was at the applied time. Only [DB.PromoteStandby] ends that.
 func (db *DB) StartStandby(ctx context.Context, url string) (JobID, error) {

@@ -249,7 +249,7 @@ func (d *standbyDrill) promote(ctx context.Context) error {
 	group.Go(func() error { return d.killPromoter(groupCtx) })
 	group.Go(func() error {
 		return timed("standby", "promotion", func() (err error) {
-			if at, err = d.standby.DB.PromoteStandby(groupCtx, waybill.PromoteOptions{Expect: []string{last.Head}}); err != nil {
+			if at, err = d.standby.DB.PromoteStandby(groupCtx, waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{last.Head}}); err != nil {
 				return err
 			}
 			result, err := d.standby.DB.Exec(groupCtx, waybill.NewTxn().Delete([]byte("absent")))

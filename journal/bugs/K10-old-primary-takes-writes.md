@@ -1,4 +1,4 @@
-# K10. An old primary takes writes after its standby's promotion (open)
+# K10. An old primary takes writes after its standby's promotion
 
 **Found by** a reading of the journal.
 
@@ -18,4 +18,4 @@ A running client never passes from one cluster to the other, and a list of both 
 
 **What is left.** A client that began with the old primary, or starts with only its addresses and names no cluster, gets its writes acknowledged there.
 
-**Tests.** `TestOldPrimarysStatusTellsOfAPromotion`, `TestClientOfAPromotedStandbyNeverWritesToTheOldPrimary`. `TestOldPrimaryTakesNoWritesAfterAPromotion` is expected to fail.
+**Since fixed** as [2101](2101-old-primary-took-writes.md), but for a primary that cannot reach the storage.

@@ -37,8 +37,12 @@ func TestRunbookPlannedSwitch(t *testing.T) {
 	s.refused("waybill put shipment/5 early", "read_only")
 	d.run(`waybill put shipment/5 'in no link yet'; waybill backup schedule set "$URL" --every 1h`)
 	sum := d.run("waybill fingerprint")
+	s.refused("waybill standby promote", "--switch")
 	require.Contains(t, d.run(d.steps[0], "OLD="+d.endpoints(), "NEW="+s.endpoints(), "NEW_URL="+s.BackupURL()), "checked")
 	require.Equal(t, sum, s.run("waybill fingerprint"))
+	d.refused("waybill put shipment/5 late", "read_only")
+	require.Contains(t, d.run("waybill events"), "has taken over")
+	require.Contains(t, s.run("waybill standby promote --switch --json"), `"fenced":true`)
 
 	// The way back is the same again, with an empty cluster in the old one's place.
 	s.run(`waybill put shipment/6 'after the switch'; waybill backup create "$URL"`)
@@ -85,6 +89,12 @@ func TestRunbookLostPrimary(t *testing.T) {
 	s.Nodes[0].Kill()
 	require.Contains(t, s.run(d.steps[0], "URL="+d.BackupURL(), "NEW_URL="+s.BackupURL()), "checked")
 	s.run("waybill put shipment/5 'after the promotion'")
+
+	for _, n := range d.Nodes {
+		require.NoError(t, n.Start())
+	}
+	d.refused("waybill put shipment/5 late", "read_only")
+	d.run("waybill standby unfence; until waybill put shipment/5 unfenced; do sleep 0.1; done")
 }
 
 // Both clusters and the blob server use TLS.

@@ -57,6 +57,8 @@ var scenes = []struct {
 	{"restore from an outdated copy", restoreFromAnOutdatedCopy},
 	{"promotion interrupted and repeated", promotionRepeated},
 	{"switch while clients write", switchWhileClientsWrite},
+	{"switch interrupted and repeated", switchRepeated},
+	{"promotion after a drill", promotionAfterADrill},
 	{"switch after a failed backup", switchAfterAFailedBackup},
 	{"sites mixed up", sitesMixedUp},
 	{"history cut before the backup", historyCutBeforeTheBackup},

@@ -2,10 +2,8 @@ package slips
 
 import (
 	"bytes"
-	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -108,23 +106,28 @@ func promotionRepeated(r *run) {
 	r.fails("backup", "schedule", "set", url)
 }
 
-// The check must fail, and the feed must name all that the new cluster lacks.
+// The order for a lost primary is given first. The clients write all along.
 func switchWhileClientsWrite(r *run) {
 	site := r.standby()
 	if r.dice.IntN(2) == 0 {
 		r.must("backup", "schedule", "remove", r.BackupURL())
 	}
-	at := site.promote("--expect", r.backUp().Head)
+	site.fails("standby", "promote", "--expect", r.backUp().Head)
 	r.awaitWrites()
-	r.end()
-	require.NotEqual(r.t, r.must("fingerprint"), site.must("fingerprint"))
-	named := string(r.must("changes", "--since", fmt.Sprint(uint64(at))))
-	for _, w := range r.acknowledged() {
-		for _, key := range w.keys {
-			require.Equal(r.t, w.at > at, strings.Contains(named, key), key)
-		}
-	}
-	r.moveTo(site, at)
+	site.promote("--switch")
+	r.fails("put", "late", "v")
+	require.Equal(r.t, r.must("fingerprint"), site.must("fingerprint"))
+	r.moveTo(site, 0)
+}
+
+func switchRepeated(r *run) {
+	site := r.standby()
+	site.interrupt("standby", "promote", "--switch")
+	at := site.promote("--switch")
+	r.fails("put", "late", "v")
+	r.moveTo(site, 0)
+	r.awaitWrites()
+	require.Equal(r.t, at, r.promote("--switch"))
 }
 
 // The shell goes on after the backup has failed, so HEAD is empty.
@@ -132,10 +135,20 @@ func switchAfterAFailedBackup(r *run) {
 	site := r.standby()
 	r.must("backup", "schedule", "remove", r.BackupURL())
 	r.awaitWrites()
-	r.end()
-	site.fails("standby", "promote", "--expect", "")
-	site.promote("--expect", r.backUp().Head)
+	site.fails("standby", "promote", "--switch", "--expect", "")
+	r.awaitWrites()
+	site.promote("--switch", "--expect", r.backUp().Head)
 	r.moveTo(site, 0)
+}
+
+// The primary is lost after a drill, and the cluster of the drill is taken for a standby.
+func promotionAfterADrill(r *run) {
+	site := r.standby()
+	site.promote("--drill")
+	r.awaitWrites()
+	site.fails("standby", "promote")
+	site.fails("standby", "promote", "--switch")
+	r.awaitWrites()
 }
 
 func sitesMixedUp(r *run) {
@@ -145,8 +158,10 @@ func sitesMixedUp(r *run) {
 	site.fails("backup", "create", r.BackupURL())
 	head := r.backUp().Head
 	r.fails("standby", "start", r.BackupURL())
-	_, promoted := r.try("standby", "promote", "--expect", head)
+	_, promoted := r.try("standby", "promote", "--switch", "--expect", head)
 	require.False(r.t, promoted)
-	site.promote("--expect", head)
+	site.must("standby", "unfence")
+	site.fails("put", "early", "v")
+	site.promote("--switch", "--expect", head)
 	r.moveTo(site, 0)
 }

@@ -49,9 +49,13 @@ func PinIfAllowed(ctx context.Context, store blob.Store, job uint64, from chain.
 type optionalWrites struct{ blob.Store }
 
 func (s optionalWrites) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(retry.Optional(ctx), optionalWithin)
+	ctx, cancel := optional(ctx)
 	defer cancel()
 	return s.Store.Put(ctx, name, data)
+}
+
+func optional(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(retry.Optional(ctx), optionalWithin)
 }
 
 // PinOnward is [PinIfAllowed] for a standby, which will need all later chains too.

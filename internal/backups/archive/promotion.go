@@ -11,7 +11,7 @@ import (
 // promotionName lies among the pins, which are all that a standby may be allowed to write.
 const promotionName = chain.PinsPrefix + "promoted"
 
-// NotePromotion leaves word for the backup's own cluster, if the storage takes it within a moment.
+// NotePromotion tells the backup's own cluster of a promotion that has left no fence, if the storage takes it within a moment.
 func NotePromotion(ctx context.Context, store blob.Store, p *chainpb.Promotion) {
 	_ = optionalWrites{store}.Put(ctx, promotionName, chain.Encode(p))
 }

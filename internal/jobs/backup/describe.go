@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -25,6 +26,9 @@ func (a *attempt) describe(ctx context.Context, catalog chain.Part) (err error) 
 		a.link.Fingerprint = c.Last().Fingerprint
 	}
 	if a.link.Setup, err = a.setup(ctx); err != nil {
+		return err
+	}
+	if a.link.HeedsFences, err = a.Has(ctx, protocol.Fences); err != nil {
 		return err
 	}
 	return a.addEvents(ctx, catalog)

@@ -92,6 +92,7 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 		return nil, err
 	}
 	var released bool
+	var hold *wire.Protection
 	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
 		key, row, err := findRow(tx, protectionTable, location, true)
 		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
@@ -99,8 +100,14 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 		if released = p != nil; p == nil || req.Head != nil && *req.Head != chain.FormatHead(p.Head, p.Key) {
 			return err
 		}
+		hold = p
 		return tx.Delete(key)
 	})
+	if err == nil && hold.GetUrl() != "" {
+		if store, err := s.cfg.Blobs(ctx, hold.Url); err == nil {
+			archive.NoteRelease(ctx, store, covered(hold))
+		}
+	}
 	return &api.ReleaseBackupResponse{Released: released}, err
 }
 

@@ -129,7 +129,8 @@ func (s *standby) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := catalog.FirstStretch(); err != nil {
+	first, err := catalog.FirstStretch()
+	if err != nil {
 		return err
 	}
 	if err := s.claim(ctx); err != nil {
@@ -138,6 +139,7 @@ func (s *standby) begin(ctx context.Context) error {
 	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_FOLLOW}); err != nil {
 		return err
 	}
+	s.introduce(ctx, first.Link)
 	s.saved.Standby = &wire.StandbyCheckpoint{}
 	return s.checkpoint(ctx)
 }
@@ -175,12 +177,15 @@ func (s *standby) mayClaim(p *wire.Policy) bool {
 func (s *standby) heed(ctx context.Context) error {
 	order, err := s.pendingOrder(ctx)
 	var decided bool
+	var fence *chainpb.Word
 	if err == nil {
 		err = s.unlessOrdered(retry.WithPatience(ctx, stretchPatience), order, func(ctx context.Context) (err error) {
 			if order != nil {
 				decided, err = s.approach(ctx, order)
 				if decided {
-					err = s.checkLevel(ctx)
+					if err = s.checkLevel(ctx); err == nil {
+						fence, err = s.leaveFence(ctx, order)
+					}
 					decided = err == nil
 				}
 			} else {
@@ -194,10 +199,11 @@ func (s *standby) heed(ctx context.Context) error {
 		return ctx.Err()
 	case errors.Is(err, errPromoted), job.Passes(err):
 		return err
-	case errors.Is(err, errOrdered):
+	case errors.Is(err, errOrdered), errors.Is(err, errInterrupted):
 		return nil
 	case decided:
 		s.saved.Standby.Promoting, s.saved.Standby.Obeyed, s.saved.Standby.Problem = true, order, nil
+		s.saved.Standby.Fence = fence
 		// The primary's clocks may have been ahead of this one (S8).
 		s.saved.Standby.OwnFrom = hlc.Add(s.DB.Router().Time(), hlc.MaxOffset)
 		return s.checkpoint(ctx)
@@ -259,17 +265,24 @@ func (s *standby) approach(ctx context.Context, order *api.PromoteStandbyRequest
 		return true, nil
 	}
 	// The order was read before the catalog is, so this end has every link that was published by then.
-	moved, err := s.advance(ctx)
-	if err = s.handle.PassOrFail(ctx, err); job.Passes(err) {
+	moved, err := s.applyMore(ctx)
+	if err != nil {
 		return false, err
-	} else if err != nil {
-		return false, api.Errorf(api.Code_REFUSED, "the backup cannot be applied to its end: %v. To take over without the rest, use --as-applied", err)
 	}
 	if moved || len(order.Expect) == 0 {
 		return !moved, nil
 	}
 	err = s.checkTerms(ctx, s.req.Url, order, s.saved.Standby.Applied)
 	return err == nil, err
+}
+
+// applyMore is advance for an order.
+func (s *standby) applyMore(ctx context.Context) (moved bool, err error) {
+	moved, err = s.advance(ctx)
+	if err = s.handle.PassOrFail(ctx, err); err != nil && !job.Passes(err) {
+		err = api.Errorf(api.Code_REFUSED, "the backup cannot be applied to its end: %v. To take over without the rest, use --as-applied", err)
+	}
+	return moved, err
 }
 
 // refuse answers an order. If that fails, the order is tried again.
@@ -329,11 +342,12 @@ func (s *standby) end(ctx context.Context, promoted uint64) error {
 	err := s.EditPolicy(ctx, func(p *wire.Policy) error {
 		if p.GetStandby().GetJob() == s.handle.ID() {
 			p.Standby.Ended, p.Standby.Promoted, p.Standby.Obeyed = true, promoted, s.saved.Standby.GetObeyed()
+			p.Standby.Fence = s.saved.Standby.GetFence()
 		}
 		return nil
 	})
 	if store, failure := s.Blobs(ctx, s.req.Url); err == nil && failure == nil {
-		if promoted != 0 {
+		if promoted != 0 && s.saved.Standby.Fence == nil && s.saved.Standby.Obeyed.GetMode() != api.PromoteStandbyRequest_DRILL {
 			archive.NotePromotion(ctx, store, &chainpb.Promotion{Cluster: s.DB.Router().Cluster(), AsOf: promoted})
 		}
 		archive.Unpin(ctx, store, s.handle.ID())

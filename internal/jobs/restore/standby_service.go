@@ -67,7 +67,7 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 	named := p.GetStandby()
 	status := &api.StandbyStatus{Job: named.GetJob(), Url: named.GetUrl()}
 	if !Following(p) {
-		status.State, status.Applied = api.StandbyStatus_PROMOTED, named.GetPromoted()
+		status.State, status.Applied, status.Fenced = api.StandbyStatus_PROMOTED, named.GetPromoted(), named.GetFence() != nil
 		if status.Applied == 0 {
 			return nil, nil, errNoStandby
 		}
@@ -99,6 +99,9 @@ func (s *Service) PromoteStandby(ctx context.Context, req *api.PromoteStandbyReq
 	if req.Order == 0 || req.AsApplied && len(req.Expect) > 0 {
 		return nil, api.Errorf(api.Code_INVALID, "a promotion needs a number, and one as applied reads no heads to expect")
 	}
+	if _, known := api.PromoteStandbyRequest_Mode_name[int32(req.Mode)]; !known || req.AsApplied && req.Mode == api.PromoteStandbyRequest_SWITCH {
+		return nil, api.Errorf(api.Code_INVALID, "a promotion needs a mode that this node knows, and a switch cannot be as applied")
+	}
 	for _, head := range req.Expect {
 		if _, err := chain.ParseHead(head); err != nil {
 			return nil, err
@@ -110,6 +113,11 @@ func (s *Service) PromoteStandby(ctx context.Context, req *api.PromoteStandbyReq
 	}
 	if status.State == api.StandbyStatus_PROMOTED {
 		return status, s.cfg.checkPromoted(ctx, named, req)
+	}
+	if leavesFence(req) {
+		if err := s.cfg.checkMayFence(ctx); err != nil {
+			return nil, err
+		}
 	}
 	switch pending := named.Order.GetOrder(); {
 	case pending == req.Order && named.Refusal != nil:

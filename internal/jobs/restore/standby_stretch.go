@@ -196,6 +196,7 @@ func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
 	if at.Reached == nil {
 		at.Cluster, at.Key = link.Cluster, link.Key
 	}
+	at.HeedsFences = at.HeedsFences || link.HeedsFences
 	if next.Plan.AsOf >= at.Reached.GetEnd() || link.Chain > at.Reached.Chain {
 		at.Reached = &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: next.Plan.AsOf}
 	}

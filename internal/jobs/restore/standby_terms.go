@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -43,6 +44,13 @@ func (c Config) checkTerms(ctx context.Context, url string, order *api.PromoteSt
 // checkPromoted fails unless a promotion that has taken place meets the terms of an order, which may not be the one that it obeyed.
 func (c Config) checkPromoted(ctx context.Context, standby *wire.StandbyPolicy, order *api.PromoteStandbyRequest) error {
 	obeyed := standby.Obeyed
+	switch at := hlc.Format(standby.Promoted); {
+	case leavesFence(order) && !leavesFence(obeyed), obeyed.GetMode() == api.PromoteStandbyRequest_DRILL && order.Mode != obeyed.Mode:
+		return api.Errorf(api.Code_REFUSED, "an order with --%s has promoted this cluster as of %s, so it has none of the primary's later writes, and fences nothing: "+
+			"start a new standby", strings.ToLower(obeyed.Mode.String()), at)
+	case order.Mode == api.PromoteStandbyRequest_SWITCH && !standby.Fence.GetWhole():
+		return api.Errorf(api.Code_REFUSED, "an order without --switch has promoted this cluster as of %s, so it may lack the primary's last writes", at)
+	}
 	if order.AsApplied || !obeyed.GetAsApplied() && !slices.ContainsFunc(order.Expect, func(head string) bool { return !slices.Contains(obeyed.GetExpect(), head) }) {
 		return nil
 	}

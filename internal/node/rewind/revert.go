@@ -3,6 +3,7 @@ package rewind
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,9 @@ const (
 	batchBytes = 1 << 20
 	batchRows  = 1000
 )
+
+// anchorKey anchors a recovery's transactions in the cluster's own tables, so that the ranges of a fenced cluster take them (S13).
+var anchorKey = keys.System("recovery_anchor", nil)
 
 // reverter gives each key that has changed since its record's time the state that it had then. It reads only what has
 // changed, and writes only what still differs, so after a crash it simply begins again.
@@ -180,6 +184,9 @@ func (r *reverter) commit(ctx context.Context, write func(*kv.Tx) error) (hlc.Ti
 		if current != r.record {
 			return errNotOwner
 		}
-		return write(tx)
+		if _, err := tx.GetForUpdate(anchorKey); err != nil && !api.HasCode(err, api.Code_NOT_FOUND) {
+			return err
+		}
+		return errors.Join(tx.Put(anchorKey, nil), write(tx))
 	})
 }

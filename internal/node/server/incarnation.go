@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/cluster/outage"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
+	"github.com/tallowmere/waybill/internal/jobs/fence"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/jobs/restore"
 	"github.com/tallowmere/waybill/internal/network/reactor"
@@ -67,6 +68,7 @@ type incarnation struct {
 	monitor   *monitor.Service
 	events    *eventlog.Log
 	recovery  *rewind.Gate
+	writes    *fence.Gate
 
 	// stale is closed, by markStale, when the store must never run again.
 	stale     chan struct{}
@@ -184,11 +186,13 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
 	inc.outages = outage.NewBook(inc.members, inc.liveness)
+	inc.writes = fence.NewGate(inc.members.Policy)
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,
 		DiskFull:  inc.refusesWrites,
 		TakeRoom:  inc.takeRoom,
+		Writable:  inc.writes.Writable,
 		LostUntil: inc.members.LostUntil, Past: past{inc.outages, inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,

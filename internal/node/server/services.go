@@ -40,7 +40,7 @@ func (inc *incarnation) startServices(n *Node) {
 		return inc.admin.InTurn(next)
 	}
 	imports := importer.New(importer.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.mayBeStandby,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, Has: inc.has, InTurn: inTurn, Standby: inc.takesNoWrites,
 		Cluster: inc.identity.Cluster,
 		FS:      inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
@@ -101,6 +101,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports())
 	inc.background(backups.RunSchedules)
+	inc.watchForFences(backups, archives)
 	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
 	inc.jobs = jobs

@@ -14,7 +14,7 @@ import (
 
 func standbyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "standby", Short: "Follow another cluster's backup, and take over from it"}
-	cmd.AddCommand(standbyStartCommand(a), standbyStatusCommand(a), standbyPromoteCommand(a))
+	cmd.AddCommand(standbyStartCommand(a), standbyStatusCommand(a), standbyPromoteCommand(a), standbyUnfenceCommand(a))
 	return cmd
 }
 
@@ -116,4 +116,26 @@ func describePromotion(s waybill.StandbyStatus) string {
 		return "promoted as of " + showTime(s.Applied) + ", and the old primary is fenced"
 	}
 	return "promoted as of " + showTime(s.Applied) + ", and nothing stops the old primary"
+}
+
+func standbyUnfenceCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "unfence",
+		Short: "Have a fenced primary take writes again",
+		Long: `Run this on a primary that a switch or a fence has stopped, and only if no standby of it takes writes, or is about to.
+Stop such a standby's nodes first. This cluster gets none of the writes that it has taken.`,
+		Example: "  waybill standby unfence",
+		Args:    cobra.NoArgs,
+		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
+			lifted, err := db.Unfence(ctx)
+			if err != nil {
+				return unknownIfUnanswered(err)
+			}
+			text := "the cluster takes writes again"
+			if !lifted {
+				text = "the cluster was not fenced"
+			}
+			return a.print(apijson.Object{}.With("lifted", lifted), "%s", text)
+		}),
+	}
 }

@@ -23,6 +23,7 @@ func (s *State) checkSuccessor(next *State) error {
 		{"lost_until", s.LostUntil, next.LostUntil},
 		{"loss_found", s.LossFound, next.LossFound},
 		{"restored_until", s.RestoredUntil, next.RestoredUntil},
+		{"stopped", s.Stopped, next.Stopped},
 		{"imports_forgotten", s.ImportsForgotten, next.ImportsForgotten},
 	} {
 		if field.to < field.from {

@@ -29,7 +29,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Blanks = JoinBlanks(next.Blanks, right.Blanks)
 	next.ImportsForgotten = max(s.ImportsForgotten, right.ImportsForgotten)
 	next.Witnessed = joinWitnessed(next.Witnessed, right.Witnessed)
-	next.Born = max(s.Born, right.Born)
+	next.Born, next.Stopped = max(s.Born, right.Born), max(s.Stopped, right.Stopped)
 	next.Collected = min(s.Collected, right.Collected)
 	next.Merge, next.Merged = nil, next.Range.Generation
 	for _, theirs := range right.Imports {

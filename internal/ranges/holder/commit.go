@@ -68,7 +68,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return waitFor(again)
 	}
-	if req.ConditionFailed {
+	if req.ConditionFailed && e.stopped == nil {
 		err = errElsewhere
 	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {

@@ -39,6 +39,8 @@ type evaluation struct {
 	brief   bool
 	// noRoom is set if a replica's disk is nearly full.
 	noRoom error
+	// stopped is set if the cluster takes no writes.
+	stopped error
 	// unfit is the call's.
 	unfit error
 	// commit is nil for a prepare.
@@ -82,6 +84,10 @@ func (h *committer) enter(c *Call, plan *txn.Plan, attempt *wire.Attempt, contes
 	}
 	e := evaluation{plan: plan, brief: c.Brief, state: h.state, version: h.version.Load(), written: h.written, noRoom: h.checkDisks(), contested: contested}
 	e.commit, e.unfit = c.Request.Commit, c.unfit
+	var wait bool
+	if wait, e.stopped = h.checkStopped(c); wait {
+		return e, waitFor(soon)
+	}
 	if contested != nil {
 		return e, verdict{}
 	}
@@ -142,7 +148,7 @@ func (h *committer) run(e *evaluation) ([]*wire.Row, error) {
 
 // execute validates the plan's reads and runs it against the present versions (X1).
 func (h *committer) execute(e *evaluation) ([]*wire.Row, error) {
-	if err := h.writable(e); err != nil {
+	if err := cmp.Or(e.stopped, h.writable(e)); err != nil {
 		return nil, err
 	}
 	if ts := e.plan.Txn.ReadTimestamp; e.contested != nil && len(e.plan.Txn.Reads) > 0 && ts < e.state.Oldest {

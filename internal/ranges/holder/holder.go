@@ -52,6 +52,8 @@ type Env struct {
 	Shuns func(wire.StoreID, *wire.Descriptor) bool
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Writable, if set, says whether a range takes users' writes now, given the last stop that it has stored.
+	Writable func(stopped hlc.Timestamp) (wait bool, refusal error)
 	// Past, if set, has the eras that all ranges share.
 	Past Past
 	// Has, if set, reports whether all nodes have a feature.
@@ -165,6 +167,8 @@ func (h *Holder) serve(c *Call) Wait {
 		return h.reader.export(c)
 	case req.Witness != nil:
 		return h.core.locked(c, h.reader.witness)
+	case req.StopWrites != nil:
+		return h.reader.stopWrites(c)
 	case req.ImportStep != nil:
 		return h.importer.importStep(c)
 	case req.Split != nil, req.TransferLease != nil, req.ChangeReplicas != nil, req.MergeStep != nil:

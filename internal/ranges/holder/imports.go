@@ -130,7 +130,7 @@ func (h *importer) beginImport(c *Call) Wait {
 			if v := h.closeTime(req, now); v.stops() {
 				return v
 			}
-			return h.openImport(step, r.span, now)
+			return h.unlessStopped(c, func() verdict { return h.openImport(step, r.span, now) })
 		case !open || !imp.Reserves():
 			return h.stepDone(c, 0)
 		}

@@ -82,7 +82,7 @@ func (h *importer) readyToReconcile(c *Call, now hlc.Timestamp) verdict {
 		rivalPromised.Hit()
 		return waitFor(soon)
 	case imp.Phase == from:
-		return h.enterPhase(imp.Id, to, h.highWater.Next(now))
+		return h.unlessStopped(c, func() verdict { return h.enterPhase(imp.Id, to, h.highWater.Next(now)) })
 	case imp.Phase != to && !imp.Promised():
 		return outOfStep(step, imp)
 	}

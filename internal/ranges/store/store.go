@@ -64,6 +64,8 @@ type Config struct {
 	History func() time.Duration
 	// LostUntil, if set, returns the time before which a range may have lost history with its replicas' disks, or zero.
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
+	// Writable is that of holder.Env.
+	Writable func(stopped hlc.Timestamp) (wait bool, refusal error)
 	// Past is that of holder.Env.
 	Past holder.Past
 	// Has, if set, reports whether all nodes have a feature.
@@ -145,7 +147,7 @@ func Open(cfg Config) (*Store, error) {
 	})
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
 		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, TakeRoom: cfg.TakeRoom, Horizon: &s.horizon.at,
-		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has,
+		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has, Writable: cfg.Writable,
 		LostUntil: cfg.LostUntil, Past: cfg.Past, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	s.env.ShortHistory = func() bool { return cfg.History != nil && cfg.History() < cfg.OutcomeTime }

@@ -1,0 +1,35 @@
+package server
+
+import (
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
+	"github.com/tallowmere/waybill/internal/client/eventlog"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/fence"
+	"github.com/tallowmere/waybill/internal/node/admin"
+)
+
+// watchForFences starts the primary's side of a promotion.
+func (inc *incarnation) watchForFences(backups *backup.Service, archives blob.Opener) {
+	service := &fence.Service{Config: fence.Config{
+		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Gate: inc.writes, Blobs: archives, Logger: inc.log,
+		Looks: inc.looksForFences, Run: inc.members.Run, Has: inc.has, EditPolicy: inc.editPolicy, StartBackup: backups.StartBackup,
+		Note: func(message string) { inc.events.Note(eventlog.Order, "", message) },
+	}}
+	api.RegisterPrimaryServer(guarded{inc.server, inc.log}, service)
+	inc.background(service.Watch)
+}
+
+func (inc *incarnation) looksForFences() bool {
+	var before int
+	for _, store := range inc.members.Stores() {
+		if wire.NodeOf(store) < wire.NodeOf(inc.identity.Store) && inc.members.Live(store) {
+			before++
+		}
+	}
+	return before < fence.Lookers
+}
+
+// takesNoWrites goes by gossip, so it may be a moment out of date.
+func (inc *incarnation) takesNoWrites() bool { return inc.mayBeStandby() || inc.writes.Stop() != nil }

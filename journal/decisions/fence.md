@@ -1,0 +1,47 @@
+# The fence and the switch
+
+**Problem.** A promotion did not touch the primary. In the runbook's planned switch, one writer that nobody had stopped lost 402 of 563 acknowledged writes.
+An earlier entry ([K10](../bugs/K10-old-primary-takes-writes.md)) held that no fence is safe, since a drill and a takeover were one command. They are now three, and the unnamed one is refused beside a primary that lives.
+
+## How the two speak
+
+| Option | Outcome |
+|---|---|
+| The standby calls the primary | Not built. It needs a route and a certificate between the sites, which a standby does without, and does not help when the primary is down |
+| A lease that the primary renews in the storage | Not built. It is the only whole fence, but every outage of the storage would stop the ledger |
+| A file for each side, overwritten | Given up on paper. A primary that tires of a switch and a standby that finishes it can each miss the other's write |
+| **Numbered files, by put-if-absent** | Chosen. The place after the primary's offer goes to the fence or to the call-off, never both. Several standbys, repeats and a job's earlier owner fall under the same rule. Backups already refuse a server whose put-if-absent is not atomic |
+
+The primary shows that it lives by answering, and not by a heartbeat. So no clock of one site is held against the other's, and an idle primary writes nothing.
+Three nodes look, with two GETs each a second, whatever the cluster's size. With one, its death would pass for the primary's. The price is 5 s more for a takeover.
+
+The files lie under `fence/`, since the manual lets a standby's credentials write `pins/` and nothing else. They are not signed: a standby has no key, and
+the stop can be undone, while whoever can write the rest of the URL can delete the chain. In an encrypted backup they need its key.
+
+## How the primary stops
+
+| Option | Outcome |
+|---|---|
+| A flag in the policy alone | Not enough. A node that gossip has not reached can take a lease and commit after the last link. Waiting for all members would let one dead node bar a switch |
+| A flag in each range alone | Not enough. A range that is down misses it, and lifting takes a second pass |
+| **Both** | Chosen. A range stores when the stop began. The policy says up to when stops are lifted, so a node that is behind errs towards refusing |
+
+Only what can begin a commit is refused. Parts and imports that are decided still apply, and the request that stops a range waits for them. The last link must end at or above
+every range's answer, so its being whole rests on no clock. The refusal comes after the look-up of an outcome, so a repeat still gets its first answer.
+A recovery's own writes must pass, or a fenced cluster could never be read again. They are anchored in the cluster's tables, which no caller can do.
+
+The standby first has the primary make ordinary links until one is applied within 2 s. Otherwise an hourly schedule would stop the writes for an hour's worth of export.
+In the simulator, with three nodes on each side and four writers, the writes stop for 0.66 s.
+
+A backup of some keys cannot switch, since the stop is of all keys. A stop by span would need a check of each key, and of own IDs, which belong to no span. Its takeover fences the whole primary, which `standby unfence` undoes.
+
+## What no program can check
+
+**A primary that cannot reach the storage takes writes after a takeover, until it can.** Take two runs in which all its calls to the storage fail from some moment on. In one the storage is down, and nobody is promoted.
+In the other only its route is, and the standby has left a fence. The two clusters share nothing else, so the primary gets the same inputs in both, and does the same.
+An outage of the storage must stop no primary, so it writes in the first, and thus in the second. The standby cannot tell it from a dead one, by the same argument.
+This covers a start, at which it waits 3 s for the storage.
+
+The same holds for disks that are put back to before the first backup to the URL, which name no place to look, and for two standbys of a dead primary at two URLs, which share no file.
+
+**Tests.** `test/sim/switch_test.go` has writers that never stop on both clusters, and five faults at each of seven steps. `TestPrimarysRule` has the rule as a table.
