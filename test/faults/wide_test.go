@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/short"
 )
 
 // TestWideSlice keeps the wide load working. It counts only the calls that are frequent even on a slow machine.
 func TestWideSlice(t *testing.T) {
+	short.Skip(t)
 	totals, err := run(t.Context(), options{
 		seed: 1, duration: 12 * time.Second, round: 12 * time.Second, nodes: 3, clients: 4, pause: 10 * time.Millisecond,
 		only: "restart", wide: true, dir: filepath.Join(t.TempDir(), "run"),

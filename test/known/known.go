@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/waybill/test/short"
 )
 
 // showing names, in a process's environment, the test that the process runs in earnest.
@@ -24,6 +26,7 @@ const showing = "WAYBILL_KNOWN_ISSUE"
 //	}
 func Issue(t *testing.T, title, failure string) bool {
 	t.Helper()
+	short.Skip(t)
 	if os.Getenv(showing) == t.Name() {
 		return false
 	}
@@ -48,7 +51,7 @@ func Assumption(t *testing.T, title, failure string) bool {
 // runApart reports whether the test began and then failed, crashed or hung in the expected way.
 func runApart(t *testing.T, failure *regexp.Regexp) (shown bool, output []byte, err error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern, fmt.Sprint("-test.short=", testing.Short()))
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern)
 	if deadline, ok := t.Deadline(); ok {
 		child.Args = append(child.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)/2))
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/test/bubble"
+	"github.com/tallowmere/waybill/test/short"
 )
 
 var (
@@ -42,6 +43,7 @@ const hangTime = 3 * time.Minute
 
 // TestSeeds checks promises P1 to P9 on whole clusters under faults.
 func TestSeeds(t *testing.T) {
+	short.Skip(t)
 	if *oneSeed != 0 {
 		runHere(t, *oneSeed)
 		return

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/test/scene"
+	"github.com/tallowmere/waybill/test/short"
 )
 
 // Patience bounds each wait, generously enough for a slow machine.
@@ -64,9 +65,7 @@ func Start(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 // New returns n nodes with empty disks, none of them running.
 func New(t testing.TB, n int, options ...func(*server.Config)) *Cluster {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("-short leaves out tests of whole clusters")
-	}
+	short.Skip(t)
 	c := &Cluster{t: t, options: options}
 	for range n {
 		c.Add()

@@ -1,0 +1,17 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/short"
+)
+
+func TestMain(m *testing.M) {
+	short.Main(m,
+		"TestAnyFlippedByteOrCutOffFileIsFoundAndNeverRead",
+		"TestHeavyChainTakesOneRequestForEachRun",
+		"TestObjectsAreAsLargeAsTheSpoolAllows",
+		"TestPlanningHoldsOnePathOfEachIndexAndCutsTheFirstUnitsEarly",
+		"TestSweepFollowsAListingOfSeveralPages",
+	)
+}

@@ -1,0 +1,13 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/short"
+)
+
+func TestMain(m *testing.M) {
+	short.Main(m,
+		"TestRandomHistoriesAreSafeAndEndSteady",
+	)
+}

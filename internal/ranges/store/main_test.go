@@ -1,0 +1,31 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/short"
+)
+
+func TestMain(m *testing.M) {
+	short.Main(m,
+		"TestABacklogInManyRangesIsStagedInPieces",
+		"TestAllRangesOfADenseStoreServeWithinThreeSeconds",
+		"TestBothHalvesServeAfterACrashInASplitBesideAStoppedStore",
+		"TestCutOffHolderServesNoStaleRead",
+		"TestExpiredOwnIDSaysFromWhenOutcomesAreKnown",
+		"TestFollowerThatAMajorityNeedsIsRecalledAtOnce",
+		"TestLongHistoryIsCollectedInSteps",
+		"TestNoShortHistoryWithOneOldDiskLosesAWrite",
+		"TestOldDiskBesideAnAbsenteeMakesNoMajority",
+		"TestOldDiskIsFoundAfterManyStarts",
+		"TestOldDiskUnderASealLosesNothing",
+		"TestRangeServesAfterACrashBesideAnAbsentStore",
+		"TestRestartedStoreHoldsLittleOfAnImportsBacklogInMemory",
+		"TestReturnedStoreStandsInForALostHolder",
+		"TestScanThatWaitsThroughAMergeIsFreshOnTheRight",
+		"TestStarvedStoresTakeOneBackThatHasLostItsLastSplits",
+		"TestStarvedStoresTakeOneBackWithFewMessages",
+		"TestStoreThatHasLostItsLastSplitsGetsThemBackSoon",
+		"TestWritesDoNotWaitForAReturnedStoreToCatchUp",
+	)
+}

@@ -1,0 +1,19 @@
+package lsm
+
+import (
+	"testing"
+
+	"github.com/tallowmere/waybill/test/short"
+)
+
+func TestMain(m *testing.M) {
+	short.Main(m,
+		"TestAnyBadByteIsFoundAndEndsWithItsKeysReplacement",
+		"TestDamageInCompactionsWayIsReportedAndSlowsNoWriter",
+		"TestFoldersHideNoKeyFromAnyScan",
+		"TestLargeTreeHasFewRunsAndRewritesLittle",
+		"TestRandomHistoriesMatchAModel",
+		"TestSpaceOfAFewLargeEntriesComesBack",
+		"TestTiersDropOnlyGarbage",
+	)
+}
