@@ -51,10 +51,11 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 	// reason is what a node last said that it waits for. unanswered is from a call that may have been acted on.
 	var reason, unanswered error
 	err = whileUnavailable(ctx, func() error {
-		if err := route.CheckNoCluster(ctx, endpoints, o.rpc); err != nil {
+		nodes := o.rpc.Resolve(ctx, endpoints).Addresses
+		if err := route.CheckNoCluster(ctx, nodes, o.rpc); err != nil {
 			return err
 		}
-		conn, err := rpc.Dial(endpoints[next%len(endpoints)], o.rpc)
+		conn, err := rpc.Dial(nodes[next%len(nodes)], o.rpc)
 		next++
 		if err != nil {
 			return err

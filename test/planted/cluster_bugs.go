@@ -37,6 +37,11 @@ var clusterBugs = []bug{
 		"./internal/node/server", "TestEndpointsOfTwoClustersNeverSplitCallers",
 	},
 	{
+		"U5", "init takes a name that leads only to its node for a cluster of one",
+		[]edit{{"internal/node/server/found.go", "listed == 0 && ", "listed < 0 && "}},
+		"./internal/node/server", "TestOneNameForAllNodesWorksAsTheirList",
+	},
+	{
 		"U5", "init does not wait for a silent node",
 		[]edit{{"internal/node/server/found.go", "len(silent) > 0 && !call.assumeNew", "false"}},
 		"./internal/node/server", "TestInitWaitsForTheOneDiskThatIsLeft",

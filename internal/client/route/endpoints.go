@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -26,6 +27,9 @@ const majorityWait, minorityWait = 100 * time.Millisecond, time.Second
 // moreAfter. Every caller with that list asks the same ones, so that they all come to the same cluster. They may only be
 // slow because of a crowd of new clients, which asking everyone would make worse.
 const firstEndpoints, moreFactor, moreAfter = 5, 4, 200 * time.Millisecond
+
+// resolveEvery is how often a list's names are looked up while no cluster is found. It leaves time for minorityWait.
+const resolveEvery = 2 * time.Second
 
 var askAgain = retry.Policy{First: 20 * time.Millisecond, Max: 250 * time.Millisecond}
 
@@ -89,18 +93,46 @@ func atMostHalf(ctx context.Context, wait time.Duration) time.Duration {
 	return wait
 }
 
+// resolve leaves most of a context's time for the nodes.
+func resolve(ctx context.Context, endpoints []string, options rpc.Options) rpc.List {
+	ctx, cancel := context.WithTimeout(ctx, atMostHalf(ctx, resolveEvery))
+	defer cancel()
+	return options.Resolve(ctx, endpoints)
+}
+
 // findCluster returns, earliest first, the answers of the endpoints that belong to the cluster which the list means (U4).
+// It begins again if their names come to stand for other addresses.
 func findCluster(ctx context.Context, endpoints []string, options rpc.Options) ([]memberList, error) {
-	p, err := newPoll(endpoints, options)
-	if err != nil {
-		return nil, err
+	for list := resolve(ctx, endpoints, options); ; {
+		p, err := newPoll(endpoints, list, options)
+		if err != nil {
+			return nil, err
+		}
+		round, end := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			for pace.Sleep(round, resolveEvery) {
+				if list = resolve(round, endpoints, options); !slices.Equal(list.Addresses, p.list.Addresses) {
+					end()
+				}
+			}
+		})
+		lists, err := p.run(round)
+		changed := round.Err() != nil && ctx.Err() == nil
+		end()
+		if watching.Wait(); err == nil || !changed {
+			return lists, err
+		}
 	}
+}
+
+func (p *poll) run(ctx context.Context) (_ []memberList, err error) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan memberList)
-	sorted := slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	sorted := slices.Compact(slices.Sorted(slices.Values(p.list.Addresses)))
 	var askMore <-chan time.Time
 	ask := func(count int) {
 		count = min(count, len(sorted))
@@ -123,7 +155,7 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 		case <-due:
 			overdue = true
 		case <-ctx.Done():
-			return nil, cmp.Or(err, noAnswer(endpoints, ctx.Err()))
+			return nil, cmp.Or(err, noAnswer(p.listed, ctx.Err()))
 		}
 		var lists []memberList
 		switch lists, err = p.judge(ctx); {
@@ -146,6 +178,7 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 // poll is what a list of endpoints has said so far.
 type poll struct {
 	listed    []string
+	list      rpc.List
 	endpoints []string // those that are being asked
 	expected  string
 	options   rpc.Options
@@ -153,11 +186,11 @@ type poll struct {
 	aliases   map[string][]string
 }
 
-func newPoll(endpoints []string, options rpc.Options) (*poll, error) {
+func newPoll(endpoints []string, list rpc.List, options rpc.Options) (*poll, error) {
 	if len(endpoints) == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "no endpoints were given; name at least one node as HOST:PORT")
 	}
-	p := &poll{listed: endpoints, options: options, replies: map[string]memberList{}, aliases: map[string][]string{}}
+	p := &poll{listed: endpoints, list: list, options: options, replies: map[string]memberList{}, aliases: map[string][]string{}}
 	for _, endpoint := range endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil && options.Dial == nil {
 			return nil, api.Errorf(api.Code_INVALID, "the endpoint %q is not of the form HOST:PORT", endpoint)
@@ -231,7 +264,7 @@ func (p *poll) aliasesOf(ctx context.Context, endpoint string) []string {
 	if _, known := p.aliases[endpoint]; !known {
 		ctx, cancel := context.WithTimeout(ctx, atMostHalf(ctx, minorityWait))
 		defer cancel()
-		p.aliases[endpoint] = p.options.Aliases(ctx, endpoint)
+		p.aliases[endpoint] = p.list.Aliases(ctx, endpoint)
 	}
 	return p.aliases[endpoint]
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -57,7 +56,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	if err != nil {
 		return nil, err
 	}
-	options.Cluster = lists[0].Cluster
+	options.Cluster, options.Last = lists[0].Cluster, &rpc.LastAddresses{}
 	r := newRouter(options, nil)
 	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), relays: &r.relays, seeds: map[wire.StoreID]string{}}
 	r.nodeList.idSpace = lists[0].IdSpace[:min(len(lists[0].IdSpace), keys.IDSpaceBytes)]
@@ -85,14 +84,18 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 func (r *Router) watchEndpoints(ctx context.Context, endpoints []string) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	busy := make([]atomic.Bool, len(endpoints))
+	var busy sync.Map // by endpoint
 	ask := func(skip map[string]bool) {
-		for i, endpoint := range endpoints {
-			if skip[endpoint] || busy[i].Swap(true) {
+		unknown := slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return skip[endpoint] })
+		for _, endpoint := range resolve(ctx, unknown, r.rpc).Addresses {
+			if skip[endpoint] {
+				continue
+			}
+			if _, asked := busy.LoadOrStore(endpoint, true); asked {
 				continue
 			}
 			calls.Go(func() {
-				defer busy[i].Store(false)
+				defer busy.Delete(endpoint)
 				if list, err := askEndpoint(ctx, endpoint, r.rpc); err == nil && list.Cluster == r.cluster {
 					r.nodeList.note(list, endpoint)
 				}

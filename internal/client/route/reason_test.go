@@ -27,7 +27,7 @@ func TestNodesOwnReasonIsShownBeforeALaterFailureToConnect(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	endpoints := []string{"survivor", "lost"}
-	p, err := newPoll(endpoints, rpc.Options{Dial: func(_ context.Context, address string) (net.Conn, error) {
+	p, err := newPoll(endpoints, rpc.List{}, rpc.Options{Dial: func(_ context.Context, address string) (net.Conn, error) {
 		if address == "lost" {
 			return nil, errors.New("connection refused")
 		}

@@ -47,6 +47,10 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 type Options struct {
 	// Dial replaces the operating system's network. Servers ignore it.
 	Dial Dialer
+	// Lookup replaces the operating system's resolver.
+	Lookup Lookup
+	// Last, if set, stands in for lookups that fail.
+	Last *LastAddresses
 	TLS  *tls.Config
 	// Protocol stands in for the versions that this program speaks, in tests of upgrades.
 	Protocol protocol.Versions
@@ -89,7 +93,7 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		grpc.WithChainUnaryInterceptor(o.introduceCall),
 		grpc.WithChainStreamInterceptor(o.introduceStream),
 	}
-	if o.Dial != nil || socket.Simulated != nil {
+	if o.Dial != nil || o.Last != nil && o.LooksUp(addr) || socket.Simulated != nil {
 		options = append(options, grpc.WithContextDialer(o.dial))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addr, options...)
@@ -97,17 +101,4 @@ func Dial(addr string, o Options) (*grpc.ClientConn, error) {
 		return nil, api.Errorf(api.Code_INVALID, "%q is not an address of the form HOST:PORT: %v", addr, err)
 	}
 	return conn, nil
-}
-
-// Aliases returns an address with each of its host's IP addresses in place of the name.
-func (o Options) Aliases(ctx context.Context, address string) (aliases []string) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil || o.Dial != nil {
-		return nil
-	}
-	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // a name that does not resolve has none
-	for _, ip := range ips {
-		aliases = append(aliases, net.JoinHostPort(ip, port))
-	}
-	return aliases
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/reactor"
-	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
 // Kind says what a stream carries.
@@ -84,13 +83,6 @@ func OpenStream(ctx context.Context, addr string, kind Kind, o Options) (*Stream
 		return nil, s.fail(err)
 	}
 	return s, nil
-}
-
-func (o Options) dial(ctx context.Context, addr string) (net.Conn, error) {
-	if o.Dial != nil {
-		return o.Dial(ctx, addr)
-	}
-	return socket.Dial(ctx, addr)
 }
 
 func broken(err error) error {

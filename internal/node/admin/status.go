@@ -35,6 +35,7 @@ type findings struct {
 	placement  func() *balance.Cluster
 	// instead says, by node, what runs at the address of a member whose store does not answer.
 	instead map[uint32]string
+	lookups []string
 }
 
 // Status implements api.Admin.
@@ -48,7 +49,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		f.nodes = s.nodes(ctx)
-		f.instead = s.findInstead(ctx, f.nodes)
+		f.instead, f.lookups = s.findInstead(ctx, f.nodes), s.noteLookups(f.nodes)
 	})
 	wg.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
@@ -101,6 +102,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeAwaited(r)
 	f.judgeZones(r)
 	f.judgeSilence(r)
+	r.Notes = append(r.Notes, f.lookups...)
 	f.judgeNodes(r)
 	f.judgeUnguarded(r)
 	f.judgeClocks(r)

@@ -29,6 +29,9 @@ func (s *Service) findInstead(ctx context.Context, nodes []*api.Node) map[uint32
 	for i, seen := range dial.Identify(ctx, addresses) {
 		switch {
 		case seen.Err != nil:
+			if err := s.router.Node().RPC.Last.Failure(seen.Address); err != nil {
+				instead[silent[i]] = fmt.Sprintf("does not answer, and its name cannot be looked up (%v): it may well be running, so check the resolver first", err)
+			}
 		case seen.Cluster != 0 && seen.Cluster != s.cfg.Members.Cluster():
 			instead[silent[i]] = fmt.Sprintf("is away, and a node of another cluster, %s, has its address: check that one's --store", ClusterName(seen.Cluster))
 		case seen.Store == 0:
@@ -36,4 +39,15 @@ func (s *Service) findInstead(ctx context.Context, nodes []*api.Node) map[uint32
 		}
 	}
 	return instead
+}
+
+// noteLookups names the first node that answers only because its last address is remembered.
+func (s *Service) noteLookups(nodes []*api.Node) []string {
+	for _, n := range nodes {
+		if err := s.router.Node().RPC.Last.Failure(n.Address); err != nil && n.Live {
+			return []string{fmt.Sprintf("The name of node %d, %s, could not be looked up (%v), so its last address is used. "+
+				"A node that restarts has no such address: mend the resolver first.", n.Id, n.Address, err)}
+		}
+	}
+	return nil
 }

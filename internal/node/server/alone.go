@@ -16,12 +16,17 @@ import (
 // that has peers. Every member of a larger cluster then has someone to ask, whatever becomes of its disk (U5, R6).
 
 // alone reports whether every address of the join list leads to this node, or to another cluster. Those of peers do not,
-// which saves the calls. One that is silent may be a peer's or this node's: if only that decides, it is returned.
+// which saves the calls. One that is silent, or a name that others may share, may be a peer's or this node's: if only that decides, it is returned.
 func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) (alone bool, silent string) {
-	listed := n.others(n.cfg.Join)
-	if slices.ContainsFunc(peers, func(m *wire.Member) bool { return slices.Contains(listed, m.Address) }) {
+	listed := n.cfg.others(n.cfg.Join)
+	namesPeer := func(m *wire.Member) bool { return slices.Contains(listed, m.Address) }
+	if !slices.ContainsFunc(peers, namesPeer) {
+		listed = n.cfg.resolve(ctx, listed, nil).Addresses
+	}
+	if slices.ContainsFunc(peers, namesPeer) {
 		return false, ""
 	}
+	silent = n.cfg.sharedName()
 	for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, listed) {
 		switch {
 		case s.Err != nil:

@@ -40,7 +40,7 @@ type Config struct {
 	Listener, HTTP net.Listener
 	// Advertise is where others reach Listener, by default its own address.
 	Advertise string
-	// Join names nodes through which to find the cluster. It may include this one.
+	// Join names nodes through which to find the cluster. It may include this one. A name stands for all its addresses.
 	Join []string
 	// LocalStores, if set, is a directory in which the nodes on loopback note where their stores are, so that none founds a second cluster (U5).
 	LocalStores string
@@ -58,10 +58,11 @@ type Config struct {
 	// whoever reaches the node may then do anything. Turn it on only in a network that is closed to others. See journal/decisions/command-line.md.
 	Insecure bool
 
-	// Dial, Wall and Blobs default to TCP, the system's clock and S3.
-	Dial  rpc.Dialer
-	Wall  func() time.Time
-	Blobs blob.Opener
+	// Dial, Lookup, Wall and Blobs default to TCP, the system's resolver and clock, and S3.
+	Dial   rpc.Dialer
+	Lookup rpc.Lookup
+	Wall   func() time.Time
+	Blobs  blob.Opener
 	// Stolen sums the time that the machine's host has kept from each core. By default that is none.
 	Stolen func() time.Duration
 	// Cores is what placement weighs the node by, by default those that the process may use.
@@ -75,6 +76,8 @@ type Config struct {
 	Fatal  func(error)
 	Logger *slog.Logger
 	Limits Limits
+
+	lastAddresses *rpc.LastAddresses
 }
 
 // Limits sizes the node's parts. A zero field takes the default of the part that it goes to.
@@ -128,7 +131,7 @@ func (c *Config) setDefaults() {
 	if c.Advertise == "" {
 		c.Advertise = c.Listener.Addr().String()
 	}
-	c.Protocol = c.Protocol.OrOwn()
+	c.Protocol, c.lastAddresses = c.Protocol.OrOwn(), &rpc.LastAddresses{}
 	if c.Wall == nil {
 		c.Wall = time.Now
 	}
@@ -164,7 +167,7 @@ func (c *Config) check() error {
 
 // rpcOptions says how to connect to other nodes.
 func (c *Config) rpcOptions() rpc.Options {
-	options := rpc.Options{Dial: c.Dial, Protocol: c.Protocol}
+	options := rpc.Options{Dial: c.Dial, Lookup: c.Lookup, Last: c.lastAddresses, Protocol: c.Protocol}
 	if c.Certs != nil {
 		options.TLS = c.Certs.Client()
 	}

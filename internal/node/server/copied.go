@@ -60,6 +60,7 @@ func (cfg *Config) displaced(identity *wire.Identity, evidence string) error {
 // It fails if the store still runs at this one's advertised address. A peer that had heard nothing since the copy was
 // made would take this run for a restart, and the original for an old disk.
 func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
+	listed := inc.listed(n.ctx).Addresses
 	ctx, cancel := context.WithTimeout(n.ctx, successorTimeout)
 	defer cancel()
 	var known []string
@@ -67,13 +68,13 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 		known = append(known, m.Address)
 	}
 	var asking sync.WaitGroup
-	if len(n.others(known)) > 0 && n.cfg.Advertise != n.cfg.Listener.Addr().String() { // A lone store asks in its inquiry.
+	if len(n.cfg.others(known)) > 0 && n.cfg.Advertise != n.cfg.Listener.Addr().String() { // A lone store asks in its inquiry.
 		asking.Go(func() {
 			twin = n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(ctx, []string{n.cfg.Advertise})[0], inc.identity, inc.nonce)
 		})
 	}
 	// All the addresses that an old disk knows may have been left too.
-	for _, address := range n.others(slices.Concat(sample(n.others(known)), sample(n.others(n.cfg.Join)))) {
+	for _, address := range n.cfg.others(slices.Concat(sample(n.cfg.others(known)), sample(listed))) {
 		asking.Go(func() {
 			table, _ := n.cfg.askTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
 			if inc.members.Disowns(table) {

@@ -117,7 +117,8 @@ func (n *Node) found(call initRequest) (err error) {
 // mayFound refuses a second cluster (U5), and otherwise counts the nodes that are expected to form this one.
 func (n *Node) mayFound(call initRequest) (listed int, err error) {
 	for {
-		asked, sightings := n.clock.Wall(), n.identifyListed(call.ctx)
+		asked, joined := n.clock.Wall(), n.cfg.resolve(call.ctx, n.cfg.Join, nil)
+		sightings := n.identifyListed(call.ctx, joined)
 		own := n.identify(nil)
 		if own.Objection != "" {
 			return 0, api.Errorf(api.Code_REFUSED, "this node %s", own.Objection)
@@ -125,6 +126,9 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 		if len(n.cfg.Join) == 0 && !call.assumeNew && !onLoopback(n.cfg.Advertise) {
 			return 0, api.Errorf(api.Code_REFUSED, "this node has no --join list, so it cannot ask whether it belongs to a cluster whose other "+
 				"nodes are off: start it with one, or pass --assume-new if it has never had a cluster")
+		}
+		if err := n.checkOwnName(call.ctx, own.Nonce); err != nil {
+			return 0, err
 		}
 		if len(sightings) == 0 && !call.assumeNew {
 			if err := n.checkNeighbours(); err != nil {
@@ -140,7 +144,7 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 			if listening = listening || s.GetListening(); s.Err != nil {
 				silent = append(silent, s.Address)
 			}
-			if slices.Contains(n.cfg.Join, s.Address) && (s.Err != nil || !nonces[s.Nonce]) {
+			if slices.Contains(joined.Addresses, s.Address) && (s.Err != nil || !nonces[s.Nonce]) {
 				nonces[s.GetNonce()], listed = true, listed+1
 			}
 		}
@@ -151,6 +155,9 @@ func (n *Node) mayFound(call initRequest) (listed int, err error) {
 		case len(silent) > 0 && !call.assumeNew:
 			return 0, api.Errorf(api.Code_UNAVAILABLE, "no node answers at %s, where one may have a cluster already: start every node of the "+
 				"join list, or pass --assume-new if none has ever run", strings.Join(silent, ", "))
+		case listed == 0 && n.cfg.sharedName() != "" && !call.assumeNew:
+			return 0, api.Errorf(api.Code_UNAVAILABLE, "%s of the join list leads to this node alone, and may lack others that are off: "+
+				"start them, or leave it out of --join for a cluster of one", n.cfg.sharedName())
 		case !listening || call.assumeNew || !pace.Sleep(call.ctx, joinEvery):
 			// Calls that were cut short say nothing of the nodes that they missed.
 			return listed + 1, call.ctx.Err()
@@ -183,17 +190,33 @@ func onLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// identifyListed asks the nodes of the join list, and those of their lists in turn.
-func (n *Node) identifyListed(ctx context.Context) (sightings []enrol.Sighting) {
-	for next := n.others(n.cfg.Join); len(next) > 0; {
-		found := enrol.Dial(n.cfg.dial).Identify(ctx, next)
-		sightings, next = append(sightings, found...), nil
-		for _, s := range found {
-			if s.GetCluster() == 0 {
-				next = append(next, s.GetAddresses()...)
+// checkOwnName refuses to found a cluster under a name that leads to other nodes too, which this one would take for itself.
+func (n *Node) checkOwnName(ctx context.Context, ownNonce uint64) error {
+	addresses := n.cfg.others(n.cfg.rpcOptions().Resolve(ctx, []string{n.cfg.Advertise}).Addresses)
+	for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, addresses) {
+		if s.Err == nil && s.Nonce != ownNonce {
+			return api.Errorf(api.Code_REFUSED, "this node goes by %s, which also leads to the node at %s: give each an --advertise of its own", n.cfg.Advertise, s.Address)
+		}
+	}
+	return nil
+}
+
+// identifyListed asks the nodes of the join list, and those of their lists in turn. A name whose lookup failed counts as silent.
+func (n *Node) identifyListed(ctx context.Context, next rpc.List) (sightings []enrol.Sighting) {
+	seen := slices.Clone(n.cfg.Join)
+	for len(next.Addresses) > 0 {
+		var named []string
+		for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, next.Addresses) {
+			if s.Err == nil && s.Cluster == 0 && slices.Contains(next.Unresolved, s.Address) {
+				s.Err = errors.New("its lookup failed")
+			}
+			if sightings = append(sightings, s); s.GetCluster() == 0 {
+				named = append(named, s.GetAddresses()...)
 			}
 		}
-		next = slices.DeleteFunc(n.others(next), func(address string) bool {
+		named = slices.DeleteFunc(n.cfg.others(named), func(address string) bool { return slices.Contains(seen, address) })
+		seen, next = append(seen, named...), n.cfg.resolve(ctx, named, nil)
+		next.Addresses = slices.DeleteFunc(next.Addresses, func(address string) bool {
 			return slices.ContainsFunc(sightings, func(s enrol.Sighting) bool { return s.Address == address })
 		})
 	}

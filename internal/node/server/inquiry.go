@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
@@ -39,6 +40,8 @@ type inquiry struct {
 	mu       sync.Mutex
 	answered map[string]bool
 	checked  map[wire.StoreID]bool
+	// metOther says that some address has led to another node than this one.
+	metOther bool
 }
 
 type unanswered struct {
@@ -55,11 +58,12 @@ func (q *inquiry) run(ctx context.Context) {
 	var complained time.Time
 	for began := time.Now(); inc.liveness.Inquiring() && inc.store.Unvouched(); {
 		if inc.store.AloneInDoubt() {
-			if err := q.askAll(ctx); err != nil {
+			listed := inc.listed(ctx)
+			if err := q.askAll(ctx, listed); err != nil {
 				inc.twin <- err
 				return
 			}
-			open := q.unanswered()
+			open := q.unanswered(listed)
 			q.open.Store(open)
 			switch {
 			case time.Since(began) < listenTime:
@@ -80,9 +84,9 @@ func (q *inquiry) run(ctx context.Context) {
 }
 
 // askAll fails only if another process runs this store.
-func (q *inquiry) askAll(ctx context.Context) error {
+func (q *inquiry) askAll(ctx context.Context, listed rpc.List) error {
 	// A copy may have been started with all its original's flags.
-	addresses := slices.Clone(q.inc.cfg.Join)
+	addresses := slices.Clone(listed.Addresses)
 	if cfg := q.inc.cfg; cfg.Advertise != cfg.Listener.Addr().String() {
 		addresses = append(addresses, cfg.Advertise)
 	}
@@ -117,6 +121,7 @@ func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.metOther = q.metOther || s.Err == nil && s.Nonce != inc.nonce
 	if q.answered[s.Address] = answered; checked {
 		q.checked[s.Store] = true
 	}
@@ -144,7 +149,7 @@ func (cfg *Config) askTable(ctx context.Context, cluster uint64, address string)
 	return wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: cluster})
 }
 
-func (q *inquiry) unanswered() *unanswered {
+func (q *inquiry) unanswered(listed rpc.List) *unanswered {
 	inc, open, known := q.inc, &unanswered{}, map[string]bool{}
 	for _, m := range inc.members.Everyone() {
 		known[m.Address] = true
@@ -155,11 +160,14 @@ func (q *inquiry) unanswered() *unanswered {
 		}
 	}
 	q.hasPeer = q.hasPeer || len(open.members)+len(q.checked) > 0
-	for _, address := range inc.cfg.Join {
-		excused := address == inc.cfg.Advertise || q.hasPeer && (known[address] || q.recovered)
-		if !q.answered[address] && !excused {
+	for _, address := range listed.Addresses {
+		excused := q.hasPeer && (known[address] || q.recovered)
+		if !excused && (!q.answered[address] || slices.Contains(listed.Unresolved, address)) {
 			open.listed = append(open.listed, address)
 		}
+	}
+	if name := inc.cfg.sharedName(); name != "" && len(open.listed) == 0 && !q.hasPeer && !q.metOther {
+		open.listed = []string{name}
 	}
 	return open
 }
@@ -176,8 +184,8 @@ func (q *inquiry) awaited() unanswered {
 func (u unanswered) explain() error {
 	switch {
 	case len(u.listed) > 0:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until %s of its --join list "+
-			"answers: start that node or, if it is no member, start this one without it in the list", u.listed[0])
+		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until another node answers at %s "+
+			"of its --join list: start that node or, if it is no member, start this one without it in the list", u.listed[0])
 	case len(u.members) > 0:
 		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot tell whether the cluster has outgrown its disk until node %d answers: "+
 			"see 'waybill status'", wire.NodeOf(u.members[0]))

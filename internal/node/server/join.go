@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -40,8 +41,7 @@ func (s *standing) whyNotServing() error {
 // joinOrFound tries to join, and takes calls to Init, until the node has a store or is closed.
 func (n *Node) joinOrFound() error {
 	s := n.standing.Load()
-	addresses := n.contacts()
-	if s.unusable != nil && len(addresses) == 0 {
+	if s.unusable != nil && len(n.contacts()) == 0 {
 		return fmt.Errorf("%w, and no other node is known that could replace it: pass --join, or restore a backup into a new cluster", s.unusable)
 	}
 	n.cfg.Logger.Warn(s.whyNotServing().Error(), "address", n.cfg.Advertise)
@@ -52,7 +52,8 @@ func (n *Node) joinOrFound() error {
 	var complained, reread time.Time
 	unread := s.unusable != nil && s.unusable != errRetired && len(n.sectors.suspects()) > 0 //nolint:errorlint // Is goes by the code alone.
 	for n.current() == nil {
-		granted, err := enrol.Dial(n.cfg.dial).Join(n.ctx, addresses, n.cfg.rpcOptions().Aliases, req)
+		contacts := n.contactList()
+		granted, err := enrol.Dial(n.cfg.dial).Join(n.ctx, contacts.Addresses, contacts.Aliases, req)
 		switch {
 		case err == nil:
 			identity := &wire.Identity{Cluster: granted.Table.GetCluster(), Store: granted.Store}
@@ -96,18 +97,15 @@ func (n *Node) joinOrFound() error {
 }
 
 // contacts returns the other nodes in the join list, and those that the disk remembers.
-func (n *Node) contacts() []string {
-	addresses := slices.Clone(n.cfg.Join)
+func (n *Node) contacts() []string { return n.contactList().Addresses }
+
+func (n *Node) contactList() rpc.List {
 	saved, _ := member.Load(n.cfg.FS, n.dir.Store().Members) // The join list stands in for it.
+	addresses := slices.Clone(n.cfg.Join)
 	for _, m := range saved.GetMembers() {
 		addresses = append(addresses, m.Address)
 	}
-	return n.others(addresses)
-}
-
-func (n *Node) others(addresses []string) []string {
-	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	return slices.DeleteFunc(addresses, func(a string) bool { return a == n.cfg.Advertise })
+	return n.cfg.resolve(n.ctx, addresses, saved.GetMembers())
 }
 
 // adopt makes an empty store under an identity that is now this node's, and starts it.

@@ -29,7 +29,7 @@ const (
 // memoryCap returns the memory that the process's control group, its limit on data or its machine allows.
 func memoryCap() int64 {
 	limit := uint64(math.MaxInt64)
-	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, fromDataLimit} {
+	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, fromMemoryHigh, memlimit.FromSystem, fromDataLimit} {
 		if found, err := provider(); err == nil && found > 0 {
 			limit = min(limit, found)
 		}
