@@ -235,9 +235,11 @@ type Policy struct {
 	ClusterVersion uint32            `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Revocations    []*api.Revocation `protobuf:"bytes,20,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Standby        *StandbyPolicy    `protobuf:"bytes,30,opt,name=standby,proto3" json:"standby,omitempty"`
-	Stop           *Stop             `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the history setting was last changed, or zero if that is not known.
+	HistorySet    uint64 `protobuf:"fixed64,50,opt,name=history_set,json=historySet,proto3" json:"history_set,omitempty"`
+	Stop          *Stop  `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -317,6 +319,13 @@ func (x *Policy) GetStandby() *StandbyPolicy {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *Policy) GetHistorySet() uint64 {
+	if x != nil {
+		return x.HistorySet
+	}
+	return 0
 }
 
 func (x *Policy) GetStop() *Stop {
@@ -691,6 +700,9 @@ type Gossip struct {
 	// In order, the stores that recoveries have given up. So are their nodes' earlier lives.
 	GivenUp []uint32     `protobuf:"varint,8,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Jumps   []*ClockJump `protobuf:"bytes,9,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	// The recent times at which no node ran, and the last at which one is known to have.
+	Stops    []*ClockJump `protobuf:"bytes,10,rep,name=stops,proto3" json:"stops,omitempty"`
+	RanUntil uint64       `protobuf:"fixed64,11,opt,name=ran_until,json=ranUntil,proto3" json:"ran_until,omitempty"`
 	// For how many milliseconds some node has always been running, as far as the sender knows. It is never saved.
 	RunningMs uint64 `protobuf:"varint,20,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	// The cluster's run, if the sender has one, and whether it is about to draw one. Neither is ever saved.
@@ -786,6 +798,20 @@ func (x *Gossip) GetJumps() []*ClockJump {
 	return nil
 }
 
+func (x *Gossip) GetStops() []*ClockJump {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+func (x *Gossip) GetRanUntil() uint64 {
+	if x != nil {
+		return x.RanUntil
+	}
+	return 0
+}
+
 func (x *Gossip) GetRunningMs() uint64 {
 	if x != nil {
 		return x.RunningMs
@@ -870,7 +896,7 @@ func (x *Run) GetDrawn() uint64 {
 	return 0
 }
 
-// ClockJump is a period that most clocks passed over while the nodes ran.
+// ClockJump is a period that most clocks passed over, or in which no node ran.
 type ClockJump struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1508,7 +1534,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xaa\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
@@ -1516,7 +1542,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x06orders\x18\x04 \x03(\v2\x13.waybill.wire.OrderR\x06orders\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\vrevocations\x18\x14 \x03(\v2\x16.waybill.v1.RevocationR\vrevocations\x125\n" +
-	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x12&\n" +
+	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x12\x1f\n" +
+	"\vhistory_set\x182 \x01(\x06R\n" +
+	"historySet\x12&\n" +
 	"\x04stop\x18( \x01(\v2\x12.waybill.wire.StopR\x04stop\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1567,7 +1595,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xf8\x02\n" +
+	"\bDRAINING\x10\x01\"\xc4\x03\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
@@ -1576,7 +1604,10 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x06policy\x18\x06 \x01(\v2\x14.waybill.wire.PolicyR\x06policy\x12\x12\n" +
 	"\x04from\x18\a \x01(\rR\x04from\x12\x19\n" +
 	"\bgiven_up\x18\b \x03(\rR\agivenUp\x12-\n" +
-	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12\x1d\n" +
+	"\x05jumps\x18\t \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12-\n" +
+	"\x05stops\x18\n" +
+	" \x03(\v2\x17.waybill.wire.ClockJumpR\x05stops\x12\x1b\n" +
+	"\tran_until\x18\v \x01(\x06R\branUntil\x12\x1d\n" +
 	"\n" +
 	"running_ms\x18\x14 \x01(\x04R\trunningMs\x12#\n" +
 	"\x03run\x18\x15 \x01(\v2\x11.waybill.wire.RunR\x03run\x12\x18\n" +
@@ -1695,25 +1726,26 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	6,  // 8: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
 	4,  // 9: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
 	9,  // 10: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
-	8,  // 11: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
-	10, // 12: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	10, // 13: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 14: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 15: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	7,  // 16: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
-	11, // 17: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	13, // 18: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 19: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 20: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	7,  // 21: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
-	12, // 22: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	14, // 23: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 24: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 11: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
+	8,  // 12: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
+	10, // 13: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	10, // 14: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 15: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 16: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	7,  // 17: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
+	11, // 18: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	13, // 19: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 20: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 21: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	7,  // 22: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
+	12, // 23: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	14, // 24: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 25: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }

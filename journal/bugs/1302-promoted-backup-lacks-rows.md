@@ -16,10 +16,7 @@ Chains that `c0f6c2cb` has already taken across count as damaged from that link 
 
 **Cost.** One more field in a note of damage. Each backup and restore reads the policy once more.
 
-**Open.** A chain of some keys, or one whose early links have become a base, has no such events. If its cluster is gone before it has left the note, nothing in the files tells.
-They are those of a cluster that was backed up while empty and then got a few writes, which must restore. `TestChainOfSomeKeysThatWasTakenAcrossAPromotionIsDamagedWithoutItsCluster` is expected to fail.
-To look for any other sign, both chains were made with `c0f6c2cb` itself, and their manifests compared field by field. They differ only in IDs, times, hashes and one log position, which any other work would raise as well.
-So a reader must accept both or refuse both, and refusing both would cost every sound chain that began empty.
+A chain of some keys, or one whose early links have become a base, has no such events. [2109](2109-chains-and-standbys-of-c0f6c2cb.md) closes that.
 
 **Tests.** `TestChainOfAnEmptyClusterDoesNotGoOnAfterItsPromotion`, `TestChainThatAReleaseTookAcrossAPromotionIsDamaged`, `TestClusterCondemnsAChainThatWasTakenAcrossItsPromotion`.
 `TestStandbyShowsOnlyThePrimarysStatesUnderFaults` now runs from a backup of the empty cluster to a restore of the promoted one's.

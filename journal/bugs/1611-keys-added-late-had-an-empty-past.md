@@ -12,6 +12,6 @@
 
 **Cost.** One time stands for all additions, so keys of an earlier one lose their past up to the last. A scan of them that is under way in the standby just then fails. It takes protocol 6.
 
-**Left.** An addition that an earlier release applied is not noted.
+An addition that an earlier release applied is not noted. [2109](2109-chains-and-standbys-of-c0f6c2cb.md) closes that.
 
 **Tests.** `TestStandbyShowsNoEmptyPastOfKeysThatItsBackupGotLate`, `TestPromotedStandbyRevertsNoKeysToBeforeItsBackupHadThem`, `TestPromotedStandbyHidesNoDeletionFromBeforeItsBackupHadTheKeys`.

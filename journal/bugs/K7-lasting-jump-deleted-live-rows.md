@@ -9,10 +9,9 @@
 **Fix.** A node notes the period that its clock passed over, if most clocks agreed with it both before and after. Gossip spreads those periods and saves them, so restarts and new nodes keep them. Every age leaves them out.
 They are periods and not amounts, so a jump that all nodes saw counts once.
 
-**Cost.** If the jump was a correction, deletions are late by at most its length, and at most their own age. That needs no operator, so there is no command to confirm a jump.
+**Cost.** If the jump was a correction, deletions are late by at most its length, and at most their own age.
 
-**Limit.** No program could tell a jump while no node runs from time that has passed: the disks, the wall clocks and the monotonic clocks are the same in both cases.
-If it did pass, the purge is due. Leaving all downtime out of ages would keep rows for ever in a cluster that seldom runs. Nodes from before protocol 6 keep the old rule.
+No program can tell a jump while no node runs from time that has passed. [2114](2114-jump-while-no-node-runs.md) takes both for a jump.
 
 **Not chosen.** Taking the lowest reading of the whole age would be lost at a restart, and one clock that was behind for a moment would hold deletions up for that long.
 

@@ -59,7 +59,7 @@ var importBugs = []bug{
 	},
 	{
 		"T4", "a scheduled purge believes clocks that have just jumped",
-		[]edit{{"internal/jobs/importer/schedule.go", "min(now, s.cfg.DB.Router().Steady(age))", "now"}},
+		[]edit{{"internal/jobs/importer/schedule.go", "min(now, s.cfg.DB.Router().SteadyFor(age, seen.Since))", "now"}},
 		"./test/sim", "TestScheduledPurgesGoOnlyByTimeThatHasLasted",
 	},
 	{

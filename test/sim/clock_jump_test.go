@@ -22,6 +22,7 @@ func TestLastingJumpOfAllClocksMakesNothingOld(t *testing.T) {
 		s.node(1).skew.Add(int64(30 * day))
 		time.Sleep(time.Minute)
 		s.powerCut()
+		require.NoError(t, s.db.SetPurgeSchedule(s.within(patience), purge), "or the stop would hold it back by itself")
 
 		time.Sleep(75 * time.Minute)
 		_, err = s.db.Get(s.within(patience), []byte("r/live"))

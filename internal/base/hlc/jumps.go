@@ -13,7 +13,7 @@ const (
 	maxJumps  = 16
 )
 
-// Jump is a period that most clocks of a cluster passed over while its nodes ran.
+// Jump is a period that most clocks of a cluster passed over.
 type Jump struct{ From, To Timestamp }
 
 // Jumps is a set of those, which count for no age (T4). It is safe for concurrent use. A nil set stays empty.
@@ -21,25 +21,38 @@ type Jumps struct {
 	mu sync.Mutex
 	// all are in order, and do not overlap. The slice is replaced, never changed.
 	all []Jump
+	// confirmed is when an operator last said that the clocks were right.
+	confirmed Timestamp
+	stops
 }
 
-// All returns the periods in order. They must not be changed.
+// All returns, in order, the periods that no operator has confirmed. They must not be changed.
 func (j *Jumps) All() []Jump {
 	if j == nil {
 		return nil
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.all
+	return j.unconfirmed()
+}
+
+func (j *Jumps) unconfirmed() []Jump {
+	all := j.all
+	for len(all) > 0 && all[0].To <= j.confirmed {
+		all = all[1:]
+	}
+	return all
 }
 
 // Add joins a period to the set, so that one which many nodes saw counts once. If there are too many, the shortest goes.
 func (j *Jumps) Add(jump Jump) {
-	if j == nil || jump.From >= jump.To {
+	j.Merge(Record{Jumps: []Jump{jump}})
+}
+
+func (j *Jumps) add(jump Jump) {
+	if jump.From >= jump.To {
 		return
 	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	var all []Jump
 	for _, other := range j.all {
 		if other.To < jump.From || jump.To < other.From {
@@ -58,12 +71,25 @@ func (j *Jumps) Add(jump Jump) {
 // Before returns what the clocks showed when an age had yet to really pass until t.
 func (j *Jumps) Before(t Timestamp, age time.Duration) Timestamp {
 	then := Add(t, -age)
-	for _, jump := range slices.Backward(j.All()) {
+	for _, jump := range slices.Backward(j.until(t)) {
 		if then <= jump.To && jump.From < t {
 			then -= min(min(jump.To, t)-jump.From, then)
 		}
 	}
 	return then
+}
+
+// until is All, with the long stop that may end at t if the node has yet to learn whether others ran.
+func (j *Jumps) until(t Timestamp) []Jump {
+	if j == nil {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if stop, long := j.longStopUntil(t); long && !j.running {
+		return append(slices.Clone(j.unconfirmed()), stop)
+	}
+	return j.unconfirmed()
 }
 
 // noteJump follows the confirmed time, so a minority's jump leaves nothing (T3). This clock need not jump with the others,

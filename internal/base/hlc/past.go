@@ -61,6 +61,7 @@ func (c *Clock) Agree(a Agreement) {
 	defer p.mu.Unlock()
 	now, wall := c.noteStepBack()
 	c.noteJump(a.Confirmed, wall, now)
+	c.Jumps.noteRunning(a, len(p.lows) == 0)
 	p.agreed.Store(int64(a.Time) - int64(now))
 	p.fresh.Store(!a.Stale)
 	p.confirmed = int64(a.Confirmed) - int64(now)

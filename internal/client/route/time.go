@@ -42,6 +42,14 @@ func (r *Router) Steady(age time.Duration) hlc.Timestamp {
 	return r.node.Clock.Steady(age)
 }
 
+// SteadyFor is the same for [hlc.Clock.SteadyFor].
+func (r *Router) SteadyFor(age time.Duration, set hlc.Timestamp) hlc.Timestamp {
+	if r.node == nil {
+		return 0
+	}
+	return r.node.Clock.SteadyFor(age, set)
+}
+
 func (r *Router) offsetOf(clock hlc.Timestamp) int64 {
 	return int64(clock) - int64(time.Since(r.started))
 }

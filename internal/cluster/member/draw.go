@@ -118,6 +118,7 @@ func (t *Table) beginRun(drawn *wire.Run) bool {
 	if t.run.known.Load() != nil {
 		return false
 	}
+	t.Jumps.NoteStop(drawn.Began)
 	t.adoptRun(drawn)
 	return true
 }

@@ -27,6 +27,7 @@ func (t *Table) setPolicy(p *wire.Policy) {
 	}
 	t.sequence++
 	t.policy, t.policySequence = p, t.sequence
+	t.heedConfirmation()
 	t.announce()
 }
 

@@ -51,6 +51,7 @@ func (t *Table) HearRun(news *wire.Gossip) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.disowns(news) {
+		t.hearAges(news) // The stop before a run comes with it.
 		t.adoptRun(news.GetRun())
 	}
 }
@@ -61,6 +62,7 @@ func (t *Table) adoptRun(r *wire.Run) {
 		behind := time.Duration(r.Began - min(r.Began, t.Now()))
 		t.run.usableFrom.Store(t.mono() + int64(min(behind, hlc.MaxOffset)))
 		t.run.known.Store(r)
+		t.Jumps.Run()
 		t.announce()
 	}
 }
@@ -69,5 +71,5 @@ func (t *Table) adoptRun(r *wire.Run) {
 func (t *Table) withRun(news *wire.Gossip) *wire.Gossip {
 	news.Drawing = t.run.drawing.Load() // first, since a draw stores its run before it clears this
 	news.Run, news.RunningMs = t.run.known.Load(), uint64(t.RunningFor().Milliseconds())
-	return news
+	return t.tellAges(news) // last, since a draw notes its stop before it stores its run
 }

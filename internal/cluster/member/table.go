@@ -275,9 +275,7 @@ func (t *Table) Merge(news *wire.Gossip) {
 		return
 	}
 	defer t.renewIfDue()
-	for _, j := range news.Jumps {
-		t.Jumps.Add(hlc.Jump{From: j.From, To: j.To})
-	}
+	t.hearAges(news)
 	t.setPolicy(news.Policy)
 	for _, m := range news.Members {
 		known := t.nodes[wire.NodeOf(m.Store)]
@@ -328,9 +326,7 @@ func (t *Table) Since(sequence uint64) *wire.Gossip {
 	if t.policySequence > sequence {
 		news.Policy = t.policy
 	}
-	for _, j := range t.Jumps.All() {
-		news.Jumps = append(news.Jumps, &wire.ClockJump{From: j.From, To: j.To})
-	}
+	t.tellAges(news)
 	now := time.Now()
 	for _, e := range t.ordered {
 		if e.sequence > sequence {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 // Values holds every setting. Each is explained in [Values.settings].
@@ -24,6 +25,7 @@ type Values struct {
 	MergeAfter, DeadAfter  time.Duration
 	DeadAfterSize          uint64
 	CheckEvery             time.Duration
+	AgesConfirmed          hlc.Timestamp
 	AloneSince             hlc.Timestamp
 }
 
@@ -55,6 +57,7 @@ func (v *Values) settings() []setting {
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},
 		{"check_every", "How often each node reads all its blocks, and each range's replicas are compared", duration{&v.CheckEvery, 10 * time.Second}},
+		{member.AgesConfirmed, "When an operator last found the clocks, history and schedules right. No earlier jump or stop delays deletions", moment{&v.AgesConfirmed}},
 		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
 	}
 }
@@ -145,12 +148,22 @@ func (m moment) set(text string) error {
 	return nil
 }
 
-// Resolve returns the text that Set is to get for what an operator has typed at a time.
-func Resolve(name, text string, now hlc.Timestamp) string {
-	if name == "alone_since" && text == "now" {
-		return hlc.Format(now)
+// SetAt is Set for what an operator has typed at a time.
+func SetAt(p *wire.Policy, name, text string, now hlc.Timestamp) error {
+	if (name == member.AgesConfirmed || name == "alone_since") && text == "now" {
+		text = hlc.Format(now)
 	}
-	return text
+	before := p.Settings[name]
+	if err := Set(p, name, text); err != nil {
+		return err
+	}
+	switch {
+	case name == member.AgesConfirmed && (Values{}).With(p).AgesConfirmed > now:
+		return api.Errorf(api.Code_INVALID, "%s cannot be %q, which is still to come: give now", name, text)
+	case name == "history" && p.Settings[name] != before:
+		p.HistorySet = now
+	}
+	return nil
 }
 
 type size struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 // describe adds what a link of format 4 says beside its versions: the cluster's setup and events, and the state's fingerprint where
@@ -56,7 +57,9 @@ func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {
 	}
 	setup := &chainpb.Setup{}
 	for _, name := range slices.Sorted(maps.Keys(policy.Settings)) {
-		setup.Settings = append(setup.Settings, &chainpb.Setting{Name: name, Value: policy.Settings[name]})
+		if name != member.AgesConfirmed { // It speaks of this cluster's clocks.
+			setup.Settings = append(setup.Settings, &chainpb.Setting{Name: name, Value: policy.Settings[name]})
+		}
 	}
 	if len(chainpb.Set(a.link.Scope).Gaps(keys.Users)) == 0 {
 		for _, r := range policy.Revocations {

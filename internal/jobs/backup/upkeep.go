@@ -44,7 +44,7 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Part) error {
 	}
 	last, failed := seen.Upkeep.GetKind(), failureAfter(seen.Upkeep, nil) != nil
 	// A job that has failed may have left work that the chains do not show.
-	expiry := r.scheduledExpiry(seen.Schedule, now)
+	expiry := r.scheduledExpiry(seen, now)
 	compact, expire := long != 0 || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
 	looked := !expire && expiry != nil && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
 	if looked {
@@ -86,13 +86,13 @@ func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest, now hl
 
 // scheduledExpiry drops a chain as soon as it may. A base costs as much as a full backup, so it waits until the
 // chain is twice as long as it must be. It returns nil if all is kept, or this node cannot tell yet what is old (T4).
-func (c Config) scheduledExpiry(schedule *api.BackupSchedule, now hlc.Timestamp) *api.StartExpiryRequest {
-	keep := time.Duration(schedule.Keep)
-	before := hlc.Add(c.steady(now, keep), -keep)
+func (c Config) scheduledExpiry(row *wire.ScheduleRow, now hlc.Timestamp) *api.StartExpiryRequest {
+	keep := time.Duration(row.Schedule.Keep)
+	before := hlc.Add(min(now, c.DB.Router().SteadyFor(keep, row.Since)), -keep)
 	if keep <= 0 || before == 0 {
 		return nil
 	}
-	return &api.StartExpiryRequest{Url: schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -keep), 1)}
+	return &api.StartExpiryRequest{Url: row.Schedule.Url, Apply: true, Before: before, BaseBefore: max(hlc.Add(before, -keep), 1)}
 }
 
 // steady returns the time by which to judge whether something has reached an age, so that a jump of the clocks deletes nothing (T4).
@@ -118,7 +118,7 @@ func stillKeeps(seen *api.BackupSchedule) func(*kv.Tx) error {
 
 // startUpkeep submits the job that a row has decided on.
 func (s *Service) startUpkeep(ctx context.Context, row *wire.ScheduleRow, now hlc.Timestamp) (err error) {
-	switch j, req := row.Upkeep, s.cfg.scheduledExpiry(row.Schedule, now); {
+	switch j, req := row.Upkeep, s.cfg.scheduledExpiry(row, now); {
 	case !unsubmitted(j):
 	case j.Kind == compactionKind:
 		_, err = s.StartCompaction(ctx, &api.StartCompactionRequest{Job: j.Id, Url: row.Schedule.Url, JoinOnly: true})

@@ -180,7 +180,7 @@ func isDue(s *api.PurgeSchedule, now hlc.Timestamp) bool {
 // start submits a schedule's next purge, unless another node has done so or the schedule has changed.
 func (s *Service) start(ctx context.Context, seen *api.PurgeSchedule, now hlc.Timestamp) error {
 	age := time.Duration(seen.OlderThan)
-	steady := min(now, s.cfg.DB.Router().Steady(age)) // T4
+	steady := min(now, s.cfg.DB.Router().SteadyFor(age, seen.Since)) // T4
 	if steady <= hlc.Timestamp(age) {
 		return nil
 	}

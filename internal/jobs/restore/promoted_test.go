@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 const acrossURL = "s3://test/own"
@@ -41,14 +40,6 @@ func takenAcross(t *testing.T) (primary, c *cluster, empty waybill.Link) {
 	_, err = archive.Publish(t.Context(), store, across)
 	require.NoError(t, err)
 	return primary, c, empty
-}
-
-func TestChainOfSomeKeysThatWasTakenAcrossAPromotionIsDamagedWithoutItsCluster(t *testing.T) {
-	if known.Issue(t, "A chain of some keys that the release of protocol 5 took across a promotion passes for whole", `the chain lacks the standby's rows`) {
-		return
-	}
-	_, c, _ := takenAcross(t)
-	require.Error(t, failureOf(archive.Verify(t.Context(), c.store(acrossURL))), "the chain lacks the standby's rows")
 }
 
 // B10.

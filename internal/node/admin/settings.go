@@ -90,8 +90,8 @@ func (s *Service) ListSettings(ctx context.Context, _ *api.ListSettingsRequest) 
 
 // SetSetting implements api.Admin.
 func (s *Service) SetSetting(ctx context.Context, req *api.SetSettingRequest) (*api.Setting, error) {
-	value := policy.Resolve(req.Name, req.Value, s.cfg.DB.Router().Time())
-	p, err := s.amender(req.NextRevision)(ctx, func(p *wire.Policy) error { return policy.Set(p, req.Name, value) })
+	now := s.cfg.DB.Router().Time()
+	p, err := s.amender(req.NextRevision)(ctx, func(p *wire.Policy) error { return policy.SetAt(p, req.Name, req.Value, now) })
 	if err != nil {
 		return nil, err
 	}

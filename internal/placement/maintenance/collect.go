@@ -80,7 +80,7 @@ func (c *collector) runCycle(ctx context.Context) {
 		return
 	}
 	history := c.settings().History
-	limit := cutoff{now: c.Router.Steady(history), history: history}
+	limit := cutoff{now: c.Router.SteadyFor(history, c.Members.Policy().GetHistorySet()), history: history}
 	if c.Garbage != nil {
 		limit.sampledBytes = c.Garbage.SampledBytes()
 	}
@@ -115,7 +115,7 @@ func (c *collector) confirm(ctx context.Context, limit *cutoff) error {
 		return err
 	}
 	limit.history = c.Defaults.With(policy).History
-	limit.now = min(c.Router.Steady(limit.history), seen.Timestamp)
+	limit.now = min(c.Router.SteadyFor(limit.history, policy.GetHistorySet()), seen.Timestamp)
 	limit.holds, err = c.ReadHolds(ctx)
 	return err
 }

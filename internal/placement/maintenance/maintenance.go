@@ -62,7 +62,7 @@ type Router interface {
 	Do(context.Context, *wire.Request) (*wire.Response, error)
 	Cut(ctx context.Context, key []byte, pinned bool) error
 	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
-	Steady(age time.Duration) hlc.Timestamp
+	SteadyFor(age time.Duration, set hlc.Timestamp) hlc.Timestamp
 }
 
 // Engine measures this store's data, as far as that is flushed.

@@ -119,7 +119,7 @@ func (w *world) Lost() time.Duration                { return min(time.Since(w.st
 func (w *world) Stirred() bool                      { return true }
 func (w *world) Flush() error                       { return nil }
 func (w *world) Time() hlc.Timestamp                { return hlc.Timestamp(time.Now().UnixNano()) }
-func (w *world) Steady(time.Duration) hlc.Timestamp { return w.Time() }
+func (w *world) SteadyFor(time.Duration, hlc.Timestamp) hlc.Timestamp { return w.Time() }
 
 // Sample gives keys that rise with time.
 func (w *world) Sample(_ []byte, _ uint64, into chan<- []byte) func() {
