@@ -15,11 +15,11 @@ import (
 )
 
 // importStream sends the rows, as often as the job asks for them, while it follows the job, which alone knows how the import ended.
-func (db *DB) importStream(ctx context.Context, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (*api.Job, error) {
+func (db *DB) importStream(ctx context.Context, id uint64, spec *api.ImportSpec, opts ImportOptions, produce produceRows) (*api.Job, error) {
 	spec.Resends = true
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
-	up := &upload{id: api.NewJobID(), spec: spec, produce: produce, stop: func() {}}
+	up := &upload{id: id, spec: spec, produce: produce, stop: func() {}}
 	if err := db.callNodes(ctx, db.nodeForStream, func(try context.Context, conn grpc.ClientConnInterface) error {
 		return up.start(sending, try, conn)
 	}); err != nil {

@@ -20,17 +20,21 @@ func (db *DB) runImport(ctx context.Context, spec *api.ImportSpec, opts ImportOp
 	if err := db.checkImport(ctx, spec); err != nil {
 		return ImportResult{}, err
 	}
+	id := api.NewJobID()
+	ctx, err := db.inThisRun(ctx, id)
+	if err != nil {
+		return ImportResult{}, err
+	}
 	var j *api.Job
-	var err error
 	switch {
 	case produce == nil:
-		j, err = db.importBlobs(ctx, spec, opts)
+		j, err = db.importBlobs(ctx, id, spec, opts)
 	case opts.Repeatable:
-		j, err = db.importStream(ctx, spec, opts, toItsEnd(ctx, produce))
+		j, err = db.importStream(ctx, id, spec, opts, toItsEnd(ctx, produce))
 	default:
 		kept := newSpool(ctx, toItsEnd(ctx, produce))
 		defer kept.close()
-		j, err = db.importStream(ctx, spec, opts, kept.produce)
+		j, err = db.importStream(ctx, id, spec, opts, kept.produce)
 	}
 	if err != nil {
 		return ImportResult{}, err
@@ -76,8 +80,7 @@ func startImport(ctx context.Context, conn grpc.ClientConnInterface, id uint64, 
 	return stream, nil
 }
 
-func (db *DB) importBlobs(ctx context.Context, spec *api.ImportSpec, opts ImportOptions) (j *api.Job, err error) {
-	id := api.NewJobID()
+func (db *DB) importBlobs(ctx context.Context, id uint64, spec *api.ImportSpec, opts ImportOptions) (j *api.Job, err error) {
 	if err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		stream, err := startImport(ctx, conn, id, spec)
 		if err == nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,9 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
-	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 // JobID names an import, a backup or a restore. In JSON it is a string of decimal digits.
@@ -146,7 +143,7 @@ func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, erro
 
 // CancelJob stops a job, and returns once its work is undone. For a job that has taken effect it
 // changes nothing and fails with [ErrRefused]. If the undoing is stuck, it fails with [ErrOutcomeUnknown] and
-// the reason, and the cluster goes on trying. So it does while a URL that the cluster backs up to cannot record the abort.
+// the reason, and the cluster goes on trying.
 func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	answered := func(j *api.Job) bool { return finished(j) || j.TookEffect && !j.Parked || stuckUndoing(j) }
 	j, err := db.decideJob(ctx, id, answered, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
@@ -167,39 +164,23 @@ func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
 	if !finished(j) {
 		return newJob(j), api.Errorf(api.Code_OUTCOME_UNKNOWN, "the cancel is recorded, but the work is not undone yet. %s", j.StallNote())
 	}
-	return newJob(j), db.confirmAbort(ctx, id)
+	return newJob(j), nil
 }
 
-// confirmAbort keeps an abort that only the cluster's disks have from passing for final.
-func (db *DB) confirmAbort(ctx context.Context, id JobID) error {
-	const patience = 3 * time.Second // Meanwhile other nodes try, which may be able to use the storage.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var first time.Time
-	var refusal error
+// inThisRun returns a context whose orders can begin a new job only until all nodes have been down at once.
+func (db *DB) inThisRun(ctx context.Context, id uint64) (context.Context, error) {
+	var header metadata.MD
 	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		var header metadata.MD
-		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), ConfirmAbort: true}, grpc.Header(&header))
-		if api.HasCode(err, api.Code_REFUSED) {
-			refusal = api.Errorf(api.Code_UNAVAILABLE, "%s", api.AsError(err).Message)
-		} else if err != nil || rpc.NewestOf(header) >= protocol.V6 {
-			return err
-		}
-		if first.IsZero() {
-			first = time.Now()
-		} else if time.Since(first) > patience {
-			if refusal != nil {
-				cancel()
-			}
-			return refusal // If there is none, all nodes that answered are of an earlier release, and can say no more.
-		}
-		return cmp.Or[error](refusal, api.Errorf(api.Code_UNAVAILABLE, "a node of an earlier release cannot tell"))
+		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: id}, grpc.Header(&header))
+		return err
 	})
-	if api.HasCode(err, api.Code_UNAVAILABLE) {
-		return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d is undone, but a backup may lack that, so it could go on if all disks were put back: "+
-			"repeat this once the storage works, or cancel its running backups and run `waybill backup release` (%v)", id, err)
+	if !api.HasCode(err, api.Code_NOT_FOUND) {
+		return ctx, err
 	}
-	return err
+	for _, run := range header.Get(api.RunHeader) { // A node of protocol 6 names none.
+		ctx = metadata.AppendToOutgoingContext(ctx, api.RunHeader, run)
+	}
+	return ctx, nil
 }
 
 func finished(j *api.Job) bool { return j.State.Finished() }
@@ -207,8 +188,7 @@ func finished(j *api.Job) bool { return j.State.Finished() }
 // stuckUndoing allows for an outage that ends by itself, such as a node's restart.
 func stuckUndoing(j *api.Job) bool {
 	const patience = 45 * time.Second
-	p := j.Progress
-	return (p.GetPhase() == api.PhaseUndoing || strings.HasPrefix(p.GetPhase(), api.PhaseBlocked)) && time.Duration(p.GetStalledFor()) >= patience
+	return j.Progress.GetPhase() == api.PhaseUndoing && time.Duration(j.Progress.GetStalledFor()) >= patience
 }
 
 // decideJob sends a decision, and returns the job once enough says so.

@@ -85,7 +85,11 @@ func (db *DB) StartRestore(ctx context.Context, url string, o RestoreOptions) (J
 		Job: api.NewJobID(), Url: url, AsOf: uint64(o.AsOf), Span: o.Span.message(), IntoPrefix: o.IntoPrefix, DryRun: o.DryRun, Expect: o.Expect,
 		ReplaceSpan: o.ReplaceSpan,
 	}
-	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+	ctx, err := db.inThisRun(ctx, req.Job)
+	if err != nil {
+		return 0, err
+	}
+	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := api.NewRestoresClient(conn).StartRestore(ctx, req)
 		return err
 	})

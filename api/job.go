@@ -39,9 +39,6 @@ const PhaseAwaitingInput = "waiting for its input"
 // PhaseUndoing is that of any job that has failed or was cancelled, until its work is undone.
 const PhaseUndoing = "undoing"
 
-// PhaseBlocked starts the phase of an import or a restore whose decision waits for an operator. The reason follows.
-const PhaseBlocked = "blocked: "
-
 // KindImport is the Job.Kind of imports.
 const KindImport = "import"
 
@@ -76,3 +73,12 @@ func (j *Job) StallNote() string {
 func (j *Job) ParkedNote() string {
 	return fmt.Sprintf("Job %d (%s) is parked, because it kept crashing: see the nodes' logs. Run 'waybill job cancel %[1]d' to try again to end it.", j.Id, j.Kind)
 }
+
+// ImportsHeldFor is how long an import may be held before it fails.
+const ImportsHeldFor = 24 * time.Hour
+
+// PhaseBlocked starts the phase of a job that a node of protocol 6 holds up. The reason follows.
+const PhaseBlocked = "blocked: "
+
+// RunHeader is the metadata with which GetJob's NOT_FOUND names the cluster's run. An order that has it begins its job in no other.
+const RunHeader = "waybill-run"

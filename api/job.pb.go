@@ -358,8 +358,9 @@ type GetJobRequest struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Wait up to half a second for the job to stop running.
 	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	// Fail with REFUSED if the job was aborted, and a URL that the cluster backs up to cannot be seen to
-	// have that. Only there does an abort outlast all disks being put back.
+	// Has no effect. An abort is final once its job has ended.
+	//
+	// Deprecated: Marked as deprecated in api/job.proto.
 	ConfirmAbort  bool `protobuf:"varint,3,opt,name=confirm_abort,json=confirmAbort,proto3" json:"confirm_abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -409,6 +410,7 @@ func (x *GetJobRequest) GetWait() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in api/job.proto.
 func (x *GetJobRequest) GetConfirmAbort() bool {
 	if x != nil {
 		return x.ConfirmAbort
@@ -498,11 +500,11 @@ const file_api_job_proto_rawDesc = "" +
 	"stalledFor\x120\n" +
 	"\n" +
 	"last_error\x18\x06 \x01(\v2\x11.waybill.v1.ErrorR\tlastError\"\x11\n" +
-	"\x0fListJobsRequest\"X\n" +
+	"\x0fListJobsRequest\"\\\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\x12#\n" +
-	"\rconfirm_abort\x18\x03 \x01(\bR\fconfirmAbort\"\"\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12'\n" +
+	"\rconfirm_abort\x18\x03 \x01(\bB\x02\x18\x01R\fconfirmAbort\"\"\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id2\xb4\x01\n" +
 	"\x04Jobs\x12:\n" +

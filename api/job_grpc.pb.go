@@ -32,10 +32,11 @@ const (
 type JobsClient interface {
 	// ListJobs returns every job, oldest first.
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Job], error)
-	// GetJob returns one job.
+	// GetJob returns one job. NOT_FOUND comes with the header waybill-run. Send that with the order that begins the job:
+	// a repeat then cannot begin it anew after it was aborted, and all disks were put back.
 	GetJob(ctx context.Context, in *GetJobRequest, opts ...grpc.CallOption) (*Job, error)
 	// CancelJob asks a job to stop and undo its work, and returns at once. A job that has already
-	// taken effect succeeds all the same. Once the job has ended, call GetJob with confirm_abort.
+	// taken effect succeeds all the same.
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Job, error)
 }
 
@@ -94,10 +95,11 @@ func (c *jobsClient) CancelJob(ctx context.Context, in *CancelJobRequest, opts .
 type JobsServer interface {
 	// ListJobs returns every job, oldest first.
 	ListJobs(*ListJobsRequest, grpc.ServerStreamingServer[Job]) error
-	// GetJob returns one job.
+	// GetJob returns one job. NOT_FOUND comes with the header waybill-run. Send that with the order that begins the job:
+	// a repeat then cannot begin it anew after it was aborted, and all disks were put back.
 	GetJob(context.Context, *GetJobRequest) (*Job, error)
 	// CancelJob asks a job to stop and undo its work, and returns at once. A job that has already
-	// taken effect succeeds all the same. Once the job has ended, call GetJob with confirm_abort.
+	// taken effect succeeds all the same.
 	CancelJob(context.Context, *CancelJobRequest) (*Job, error)
 	mustEmbedUnimplementedJobsServer()
 }

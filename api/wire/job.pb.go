@@ -177,7 +177,9 @@ type JobRecord struct {
 	// How many owners in a row have ended while they ran the job.
 	OwnersLost uint32 `protobuf:"varint,9,opt,name=owners_lost,json=ownersLost,proto3" json:"owners_lost,omitempty"`
 	// How often the job was passed on for showing no progress.
-	Silences      uint32 `protobuf:"varint,10,opt,name=silences,proto3" json:"silences,omitempty"`
+	Silences uint32 `protobuf:"varint,10,opt,name=silences,proto3" json:"silences,omitempty"`
+	// The ID of the cluster's run in which the job began. A node of protocol 6 leaves it zero.
+	Run           uint64 `protobuf:"fixed64,11,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *JobRecord) GetOwnersLost() uint32 {
 func (x *JobRecord) GetSilences() uint32 {
 	if x != nil {
 		return x.Silences
+	}
+	return 0
+}
+
+func (x *JobRecord) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -420,7 +429,9 @@ type ImportEntry struct {
 	// The keys whose ranges lost their part of a committed import, as in a recovery.
 	Lost []*Span `protobuf:"bytes,13,rep,name=lost,proto3" json:"lost,omitempty"`
 	// A recovery has reverted its rows, with all other writes of that time.
-	Undone        bool `protobuf:"varint,14,opt,name=undone,proto3" json:"undone,omitempty"`
+	Undone bool `protobuf:"varint,14,opt,name=undone,proto3" json:"undone,omitempty"`
+	// The decision to commit was read back, so it has had a majority. A node of protocol 6 never sets this.
+	Confirmed     bool `protobuf:"varint,15,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +560,13 @@ func (x *ImportEntry) GetLost() []*Span {
 func (x *ImportEntry) GetUndone() bool {
 	if x != nil {
 		return x.Undone
+	}
+	return false
+}
+
+func (x *ImportEntry) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -821,7 +839,9 @@ type JobRoster_Claim struct {
 	// The owner should interrupt the job, which was cancelled.
 	Interrupt bool `protobuf:"varint,6,opt,name=interrupt,proto3" json:"interrupt,omitempty"`
 	// The node that a job was passed to. The others leave it to that one for a while.
-	Heir          uint32 `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir uint32 `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	// For a held job, how many nanoseconds before its due time the hold began. A node of protocol 6 leaves it zero.
+	HeldFor       int64 `protobuf:"varint,9,opt,name=held_for,json=heldFor,proto3" json:"held_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +925,13 @@ func (x *JobRoster_Claim) GetHeir() uint32 {
 	return 0
 }
 
+func (x *JobRoster_Claim) GetHeldFor() int64 {
+	if x != nil {
+		return x.HeldFor
+	}
+	return 0
+}
+
 type JobOwner_Running struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the job's claim.
@@ -975,7 +1002,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x0eRunsJobRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"%\n" +
 	"\x0fRunsJobResponse\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\bR\x04runs\"\xab\x02\n" +
+	"\x04runs\x18\x01 \x01(\bR\x04runs\"\xbd\x02\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -990,10 +1017,11 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\vowners_lost\x18\t \x01(\rR\n" +
 	"ownersLost\x12\x1a\n" +
 	"\bsilences\x18\n" +
-	" \x01(\rR\bsilences\"\x80\x02\n" +
+	" \x01(\rR\bsilences\x12\x10\n" +
+	"\x03run\x18\v \x01(\x06R\x03run\"\x9b\x02\n" +
 	"\tJobRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xa1\x01\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1d.waybill.wire.JobRoster.ClaimR\x06claims\x1a\xbc\x01\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -1001,7 +1029,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x06R\x03due\x12\x1c\n" +
 	"\tinterrupt\x18\x06 \x01(\bR\tinterrupt\x12\x12\n" +
-	"\x04heir\x18\b \x01(\rR\x04heirJ\x04\b\a\x10\b\"\xe8\x01\n" +
+	"\x04heir\x18\b \x01(\rR\x04heir\x12\x19\n" +
+	"\bheld_for\x18\t \x01(\x03R\aheldForJ\x04\b\a\x10\b\"\xe8\x01\n" +
 	"\bJobOwner\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x06R\arenewed\x128\n" +
@@ -1009,7 +1038,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aRunning\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\x8a\x04\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xa8\x04\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1028,7 +1057,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\askipped\x18\v \x01(\x04R\askipped\x12\x17\n" +
 	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\x12&\n" +
 	"\x04lost\x18\r \x03(\v2\x12.waybill.wire.SpanR\x04lost\x12\x16\n" +
-	"\x06undone\x18\x0e \x01(\bR\x06undone\"4\n" +
+	"\x06undone\x18\x0e \x01(\bR\x06undone\x12\x1c\n" +
+	"\tconfirmed\x18\x0f \x01(\bR\tconfirmed\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

@@ -68,6 +68,7 @@ func (m *JobRecord) CloneVT() *JobRecord {
 	r.Token = m.Token
 	r.OwnersLost = m.OwnersLost
 	r.Silences = m.Silences
+	r.Run = m.Run
 	if rhs := m.Job; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Job }); ok {
 			r.Job = vtpb.CloneVT()
@@ -108,6 +109,7 @@ func (m *JobRoster_Claim) CloneVT() *JobRoster_Claim {
 	r.Due = m.Due
 	r.Interrupt = m.Interrupt
 	r.Heir = m.Heir
+	r.HeldFor = m.HeldFor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -208,6 +210,7 @@ func (m *ImportEntry) CloneVT() *ImportEntry {
 	r.Counted = m.Counted
 	r.Skipped = m.Skipped
 	r.Undone = m.Undone
+	r.Confirmed = m.Confirmed
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -467,6 +470,12 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.Silences != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Silences))
 		i--
@@ -586,6 +595,11 @@ func (m *JobRoster_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldFor))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Heir != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Heir))
@@ -841,6 +855,16 @@ func (m *ImportEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Confirmed {
+		i--
+		if m.Confirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Undone {
 		i--
@@ -1294,6 +1318,9 @@ func (m *JobRecord) SizeVT() (n int) {
 	if m.Silences != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Silences))
 	}
+	if m.Run != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1325,6 +1352,9 @@ func (m *JobRoster_Claim) SizeVT() (n int) {
 	}
 	if m.Heir != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Heir))
+	}
+	if m.HeldFor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1448,6 +1478,9 @@ func (m *ImportEntry) SizeVT() (n int) {
 		}
 	}
 	if m.Undone {
+		n += 2
+	}
+	if m.Confirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1962,6 +1995,16 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2129,6 +2172,25 @@ func (m *JobRoster_Claim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldFor", wireType)
+			}
+			m.HeldFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2825,6 +2887,26 @@ func (m *ImportEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Undone = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3811,6 +3893,16 @@ func (m *JobRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3982,6 +4074,25 @@ func (m *JobRoster_Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldFor", wireType)
+			}
+			m.HeldFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4672,6 +4783,26 @@ func (m *ImportEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Undone = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

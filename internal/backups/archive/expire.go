@@ -142,11 +142,6 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		return nil, s.strays[0]
 	}
 	s.catalog = s.catalog.Expect(x.Known...)
-	if x.Apply {
-		if err := markListedAborts(ctx, store, s.catalog); err != nil {
-			return nil, err
-		}
-	}
 	locks, err := ReadLocks(ctx, store, s.catalog, x.Before, x.Now)
 	if err != nil {
 		return nil, err

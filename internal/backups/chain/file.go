@@ -40,7 +40,6 @@ const (
 	JoinedPrefix  = "joined/"
 	ExpiredPrefix = "expired/"
 	FlawsPrefix   = "damaged/"
-	AbortsPrefix  = "aborted/"
 	PinsPrefix    = "pins/"
 	ProbesPrefix  = "probes/"
 	ObjectsPrefix = "data/"

@@ -88,9 +88,6 @@ func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupReque
 	if err != nil {
 		return nil, err
 	}
-	if err := s.cfg.heedAborts(ctx, location); err != nil {
-		return nil, err
-	}
 	var released bool
 	var hold *wire.Protection
 	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {

@@ -128,9 +128,6 @@ func New(cfg Config) *Service {
 	cfg.Limits.Pack.Spool = cfg.Spool
 	s := &Service{cfg: cfg, merges: semaphore.NewWeighted(mergesPerNode)}
 	s.exports, s.mergePace = newExportRoom(cfg.Limits.exports(), pace.NewThrottle(cfg.Idle, cfg.Rate)), pace.NewThrottle(cfg.Idle, cfg.Rate)
-	cfg.Protocol.AskBackups = cfg.testify
-	cfg.Protocol.TellBackups = cfg.tellOfAbort
-	cfg.Jobs.ConfirmAbort = cfg.confirmAbort
 	cfg.Jobs.Register(kind, runner{cfg})
 	cfg.Jobs.Register(compactionKind, compactor{cfg})
 	cfg.Jobs.Register(expiryKind, expirer{cfg})

@@ -214,6 +214,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 func TestHeldImportAbortsItselfAfterADay(t *testing.T) {
 	var ahead atomic.Int64
 	e := start(t, 1, func(cfg *server.Config) {
+		cfg.Limits.SteadyTime = time.Millisecond // So a jump stands for time that has passed.
 		cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	})
 	held, err := e.db.ImportRows(e.ctx, shuffled(50), waybill.ImportOptions{Hold: true})
@@ -229,6 +230,21 @@ func TestHeldImportAbortsItselfAfterADay(t *testing.T) {
 	_, err = e.db.CommitImport(e.ctx, held.Job)
 	require.ErrorIs(t, err, waybill.ErrRefused)
 	require.Empty(t, e.state())
+}
+
+// T4
+func TestHeldImportOutlastsAJumpOfAllClocks(t *testing.T) {
+	var ahead atomic.Int64
+	e := start(t, 3, func(cfg *server.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	}).replicated()
+	held, err := e.db.ImportRows(e.ctx, shuffled(50), waybill.ImportOptions{Hold: true})
+	require.NoError(t, err)
+	ahead.Store(int64(25 * time.Hour))
+	time.Sleep(30 * time.Second)
+	at, err := e.db.CommitImport(e.ctx, held.Job)
+	require.NoError(t, err)
+	e.requireShuffled(50, at)
 }
 
 func TestHeldImportTakesOneDecision(t *testing.T) {
@@ -285,12 +301,11 @@ func TestKeyThatAppearsBeforeTheCommitFailsTheImportAtItsLine(t *testing.T) {
 
 // The row has moved up past a deletion by then, and no node has the input any more.
 func TestKeyWrittenWhileAnImportIsHeldFailsItAtItsLine(t *testing.T) {
-	e := start(t, 1)
+	e := start(t, 3).replicated()
 	files := []string{e.file("first.csv", "key,value\na,1"), e.blob("second.csv", "key,value\nd,2\n\nb,2\nc,2")}
 	held, err := e.db.ImportFiles(e.ctx, files, waybill.ImportOptions{Hold: true})
 	require.NoError(t, err)
-	e.cluster.Crash(0)
-	e.cluster.Launch(0)
+	e.crashInTurn()
 	_, err = e.db.Delete(e.ctx, []byte("b"))
 	require.NoError(t, err)
 	_, err = e.cluster.KV(0).Router().Do(e.ctx, &wire.Request{
@@ -441,16 +456,19 @@ func TestStreamedImportStartsOverWhenItsNodeIsLost(t *testing.T) {
 	e.requireShuffled(1000, result.Timestamp)
 }
 
-func TestHeldImportSurvivesARestartOfEveryNode(t *testing.T) {
+// crashInTurn restarts each node while the others run, so the cluster's run goes on.
+func (e *env) crashInTurn() {
+	for i := range e.cluster.Endpoints() {
+		e.cluster.Crash(i)
+		e.cluster.Restart(i)
+	}
+}
+
+func TestHeldImportSurvivesARestartOfEveryNodeInTurn(t *testing.T) {
 	e := start(t, 3).replicated()
 	held, err := e.db.ImportRows(e.ctx, shuffled(2000), waybill.ImportOptions{Hold: true})
 	require.NoError(t, err)
-	for i := range 3 {
-		e.cluster.Crash(i)
-	}
-	for i := range 3 {
-		e.cluster.Launch(i)
-	}
+	e.crashInTurn()
 	at, err := e.db.CommitImport(e.ctx, held.Job)
 	require.NoError(t, err)
 	e.requireShuffled(2000, at)

@@ -18,8 +18,6 @@ import (
 
 const (
 	checkpointVersion = 2
-	// holdLimit is how long an import may stay undecided.
-	holdLimit = 24 * time.Hour
 	// An import fails once it has lost sorted rows so many times with no partition done in between.
 	maxSetbacks  = 10
 	setbackPause = 250 * time.Millisecond
@@ -47,8 +45,8 @@ type task struct {
 func (r runner) Retire(tx *kv.Tx, id uint64) (bool, error) { return r.cfg.Protocol.Retire(tx, id) }
 
 func (r runner) Undo(ctx context.Context, h *job.Handle) error {
-	// The checkpoint is saved before the import begins, and the save is fenced. Even before then, backups must list the end
-	// of an import that could succeed if lost history brought it back (I9).
+	// The checkpoint is saved before the import begins, and the save is fenced. Even before then, backups list the end
+	// of an import that could have succeeded.
 	var spec api.ImportSpec
 	dry := spec.UnmarshalVT(h.Spec()) == nil && spec.DryRun
 	badInput := slices.Contains([]api.Code{api.Code_INVALID, api.Code_NOT_FOUND, api.Code_ALREADY_EXISTS}, h.Failure().GetCode())
@@ -94,7 +92,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	switch {
 	case t.spec.DryRun:
 	case holds:
-		hold = job.Hold(holdLimit)
+		hold = job.Hold(api.ImportsHeldFor)
 	default:
 		if result, err = t.commit(ctx, result); err != nil {
 			return nil, err

@@ -195,8 +195,12 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	switch {
 	case err != nil && !api.HasCode(err, api.Code_NOT_FOUND):
 		return err
-	case err == nil && record.Job.State == api.Job_RUNNING && !record.Job.Parked, held && !doubted:
+	case err == nil && record.Job.State == api.Job_RUNNING && !record.Job.Parked:
 		return nil
+	case held && !doubted:
+		if otherRun, err := p.inOtherRun(ctx, record); !otherRun {
+			return err
+		}
 	}
 	f, err := p.recall(ctx, id, !held)
 	if err != nil {
@@ -210,15 +214,7 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 		_, err = m.Jobs.Release(ctx, id) // The order was given, and lost.
 		return err
 	case held:
-		ranIntoLoss, err := p.RanIntoLoss(ctx, id)
-		if e := (evidence{history: historyOfJob(ranIntoLoss, false, false), ranges: &f}); err != nil || e.rule() == goOn {
-			return err
-		}
-		// The order that the ranges follow may have only just come.
-		if record, err = job.Record(ctx, p.statuses.db, id); err == nil && record.Job.State == api.Job_HELD {
-			_, err = m.Jobs.Cancel(ctx, id)
-		}
-		return err
+		return m.mendHeld(ctx, id, f)
 	}
 	if entry, err = p.abort(ctx, id); err != nil {
 		return err
@@ -237,4 +233,21 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 		return err
 	}
 	return m.Jobs.Overrule(ctx, lost, api.Errorf(api.Code_ABORTED, "job %d had committed, but a recovery has undone it", id))
+}
+
+// mendHeld ends a held import that could never commit, so that its rows and its span are freed without an order.
+func (m *Mender) mendHeld(ctx context.Context, id uint64, f findings) error {
+	e, err := m.Protocol.evidenceOfJob(ctx, id)
+	if e.ranges = &f; err != nil || e.rule() == goOn {
+		return err
+	}
+	if e.otherRun && !e.lost {
+		return m.Jobs.FailHeld(ctx, id, errGivenUp(id, e))
+	}
+	// The order that the ranges follow may have only just come.
+	record, err := job.Record(ctx, m.Protocol.statuses.db, id)
+	if err == nil && record.Job.State == api.Job_HELD {
+		_, err = m.Jobs.Cancel(ctx, id)
+	}
+	return err
 }

@@ -29,6 +29,9 @@ func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chai
 			asOf = max(asOf, resp.Timestamp)
 			return nil
 		})
+	if err == nil {
+		err = p.reviewRunning(ctx) // A decision that has come meanwhile could be taken back in another run.
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -41,27 +44,6 @@ func (p *Protocol) Outcomes(ctx context.Context, since hlc.Timestamp) (_ []*chai
 		err = found.addScan(ctx, p.statuses.db, table, since, asOf)
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b *chainpb.Outcome) int { return cmp.Compare(a.Import, b.Import) }), asOf, err
-}
-
-// Aborts returns when each of the status table's aborted imports was decided.
-func (p *Protocol) Aborts(ctx context.Context) (map[uint64]hlc.Timestamp, error) {
-	found, aborts := outcomes{}, map[uint64]hlc.Timestamp{}
-	err := found.addScan(ctx, p.statuses.db, keys.Table(statusTableName), 0, 0)
-	for id, o := range found {
-		if o.GetAborted() != 0 {
-			aborts[id] = o.GetAborted()
-		}
-	}
-	return aborts, err
-}
-
-// AbortedAt returns a time at or above that of an import's abort, or zero if it has none.
-func (p *Protocol) AbortedAt(ctx context.Context, id uint64) (hlc.Timestamp, error) {
-	row, err := p.statuses.db.Get(ctx, entryKey(id), 0)
-	if entry, err := decodeEntry(row, err); entry.GetOutcome() != wire.ImportEntry_ABORTED {
-		return 0, err
-	}
-	return row.Timestamp, nil
 }
 
 // NoteUndone has the backups say that a recovery has reverted a committed import's rows.

@@ -3,93 +3,41 @@ package ingest
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-const decidedAt = 10
-
-// signs are the raw facts from which evidence is made.
-type signs struct {
-	lostUntil           hlc.Timestamp
-	restarted, newOwner bool
-	word                Testimony
-	found               findings
-}
-
-func allSigns() (all []signs) {
-	times, someKeys := []hlc.Timestamp{0, decidedAt - 1, decidedAt, decidedAt + 1}, []span.Span{{}}
-	for n := range 1 << 11 {
-		bit := func(i int) int { return n >> i & 1 }
-		all = append(all, signs{
-			lostUntil: times[n&3], restarted: bit(4) == 1, newOwner: bit(5) == 1,
-			word:  Testimony{Aborted: times[n>>2&3], Unread: "?"[:bit(6)]},
-			found: findings{shown: hlc.Timestamp(bit(7)), forgotten: someKeys[:bit(8)], promised: someKeys[:bit(9)], fenced: bit(10) == 1},
-		})
-	}
-	return all
-}
-
-// The next three are the conditions of the release 72cf4eef, in the order in which it met them between its calls.
-
-func (s signs) releasedResume() ruling {
-	asked := s.restarted || s.newOwner
-	if asked && s.word.Aborted != 0 || s.word.Unread != "" && s.restarted && s.newOwner || s.lostUntil != 0 {
-		return giveUp
-	}
-	return goOn
-}
-
-func (s signs) releasedMend() ruling {
-	if s.lostUntil == 0 && !s.found.fenced && len(s.found.promised) == 0 {
-		return goOn
-	}
-	return giveUp
-}
-
-func (s signs) releasedReview() (_ ruling, askedRanges bool) {
-	doubted := s.restarted || s.lostUntil >= decidedAt
-	if !doubted && !s.newOwner {
-		return goOn, false
-	}
-	unread, until := doubted && s.word.Unread != "", max(s.lostUntil, s.word.Aborted)
-	switch {
-	case decidedAt > until && !unread:
-		return goOn, false
-	case s.found.shown != 0:
-		return goOn, true
-	case unread && (decidedAt > until || len(s.found.forgotten) > 0):
-		return wait, true
-	case len(s.found.forgotten) > 0 && decidedAt > s.word.Aborted:
-		return inPart, true
-	}
-	return giveUp, true
-}
-
-// evidence has the backups' word only if the history calls for it.
-func (s signs) evidence(h history, decided hlc.Timestamp) evidence {
-	if h == intact {
-		return evidence{decided: decided}
-	}
-	return evidence{history: h, decided: decided, backups: s.word}
-}
-
 // I8, I9.
-func TestRulingsAreThoseOfTheLastReleaseInEveryCase(t *testing.T) {
+func TestRulings(t *testing.T) {
 	t.Parallel()
-	seen := map[ruling]bool{}
-	for _, s := range allSigns() {
-		require.Equal(t, s.releasedResume(), s.evidence(historyOfJob(s.lostUntil != 0, s.restarted, s.newOwner), 0).rule(), "running: %+v", s)
-		require.Equal(t, s.releasedMend(), evidence{history: historyOfJob(s.lostUntil != 0, false, false), ranges: &s.found}.rule(), "held: %+v", s)
-
-		want, askedRanges := s.releasedReview()
-		e := s.evidence(historyOfDecision(decidedAt, s.lostUntil, s.restarted, s.newOwner), decidedAt)
-		require.Equal(t, askedRanges, e.rule() == askRanges, "decided: %+v", s)
-		e.ranges = &s.found
-		require.Equal(t, want, e.rule(), "decided: %+v", s)
-		seen[want] = true
+	someKeys := []span.Span{{}}
+	staged, promised, fenced := &findings{}, &findings{promised: someKeys}, &findings{fenced: true}
+	shown, forgotten := &findings{shown: 1, promised: someKeys, forgotten: someKeys}, &findings{promised: someKeys, forgotten: someKeys}
+	for name, test := range map[string]struct {
+		evidence
+		want ruling
+	}{
+		"undecided":                        {evidence{}, goOn},
+		"undecided, in another run":        {evidence{otherRun: true}, giveUp},
+		"undecided, after a loss":          {evidence{lost: true}, giveUp},
+		"held":                             {evidence{ranges: staged}, goOn},
+		"held, but promised":               {evidence{ranges: promised}, giveUp},
+		"held, but fenced":                 {evidence{ranges: fenced}, giveUp},
+		"decided":                          {evidence{decided: true}, goOn},
+		"decided, and promised":            {evidence{decided: true, ranges: promised}, goOn},
+		"decided in another run":           {evidence{decided: true, otherRun: true}, askRanges},
+		"decided in another run, shown":    {evidence{decided: true, otherRun: true, ranges: shown}, goOn},
+		"decided in another run, promised": {evidence{decided: true, otherRun: true, ranges: promised}, giveUp},
+		"decided in another run, dropped":  {evidence{decided: true, otherRun: true, ranges: forgotten}, inPart},
+		"confirmed in another run":         {evidence{decided: true, confirmed: true, otherRun: true}, goOn},
+		"decided before a loss":            {evidence{decided: true, lost: true}, askRanges},
+		"confirmed before a loss":          {evidence{decided: true, confirmed: true, lost: true}, askRanges},
+		"decided before a loss, shown":     {evidence{decided: true, lost: true, ranges: shown}, goOn},
+		"decided before a loss, promised":  {evidence{decided: true, lost: true, ranges: promised}, giveUp},
+		"decided before a loss, fenced":    {evidence{decided: true, lost: true, ranges: fenced}, giveUp},
+		"decided before a loss, dropped":   {evidence{decided: true, lost: true, ranges: forgotten}, inPart},
+	} {
+		assert.Equal(t, test.want, test.rule(), name)
 	}
-	require.Len(t, seen, 4)
 }

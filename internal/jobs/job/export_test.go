@@ -10,7 +10,7 @@ import (
 func (m *Manager) SubmitAfter(ctx context.Context, req Request, first func(*kv.Tx)) error {
 	_, err := m.claim(ctx, req.ID, func(tx *kv.Tx, s *state, by owner) error {
 		first(tx)
-		return s.submit(req, by)
+		return s.submit(req, by, 1)
 	})
 	return err
 }

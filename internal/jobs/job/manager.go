@@ -54,8 +54,6 @@ type Config struct {
 type Manager struct {
 	api.UnimplementedJobsServer
 	wire.UnimplementedJobOwnersServer
-	// ConfirmAbort fails if a job was aborted, and a backup may lack that. Set it before Start.
-	ConfirmAbort func(ctx context.Context, id uint64) error
 
 	table    *table
 	node     uint32
@@ -126,15 +124,23 @@ func (m *Manager) Submit(ctx context.Context, req Request) (*api.Job, error) {
 		return nil, api.Errorf(api.Code_INVALID, "a job needs an ID other than zero and a known kind, not %d and %q", req.ID, req.Kind)
 	}
 	req.Author = cmp.Or(req.Author, auth.CallerOf(ctx).Name)
+	current, err := m.table.db.Router().AwaitRun(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stale := checkOrder(ctx, req.ID, current.ID)
 	var isNew atomic.Bool
 	job, err := m.claim(ctx, req.ID, func(tx *kv.Tx, s *state, by owner) error {
 		isNew.Store(s.record == nil)
+		if s.record == nil && stale != nil {
+			return stale
+		}
 		if s.record == nil && req.Decide != nil {
 			if err := req.Decide(tx); err != nil {
 				return err
 			}
 		}
-		return s.submit(req, by)
+		return s.submit(req, by, current.ID)
 	})
 	if err == nil && isNew.Load() {
 		m.note(job, "started")
@@ -153,11 +159,17 @@ func (m *Manager) Cancel(ctx context.Context, id uint64) (*api.Job, error) {
 	return m.claim(ctx, id, existing(id, (*state).cancel))
 }
 
+// FailHeld has a job undone for a cause, provided that it is held.
+func (m *Manager) FailHeld(ctx context.Context, id uint64, cause error) error {
+	_, err := m.claim(ctx, id, existing(id, func(s *state, by owner) { s.failHeld(by, cause) }))
+	return err
+}
+
 // Overrule makes a [Partial] the end of a job that has finished. If the cluster has lost its record, the request stands in for that.
 func (m *Manager) Overrule(ctx context.Context, req Request, partial error) error {
 	_, err := m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) (err error) {
 		if s.record == nil {
-			err = s.submit(req, by)
+			err = s.submit(req, by, 0)
 			s.endInPart(partial)
 		} else if s.claim == nil {
 			s.record.Job.State, s.record.Job.Result, s.record.Job.Error = api.Job_FAILED, nil, api.AsError(partial)
@@ -274,7 +286,7 @@ func (m *Manager) adoptLapsed(ctx context.Context) error {
 	m.mu.Unlock()
 	owners, err := m.table.owners(ctx, others...)
 	lapsing := slices.DeleteFunc(others, func(c *wire.JobRoster_Claim) bool {
-		return hlc.Add(now, secondLook) < lapsesAt(c, owners[c.Node], m.node)
+		return !hasLapsed(c, owners[c.Node], m.node, hlc.Add(now, secondLook), func(age time.Duration) hlc.Timestamp { return hlc.Add(m.steady(age), secondLook) })
 	})
 	if err != nil || len(lapsing) == 0 || !pace.Sleep(ctx, secondLook) {
 		return err
@@ -282,14 +294,16 @@ func (m *Manager) adoptLapsed(ctx context.Context) error {
 	var adoptions errgroup.Group
 	for _, c := range lapsing {
 		adoptions.Go(func() error {
-			_, err := m.claim(ctx, c.Job, adopt)
+			_, err := m.claim(ctx, c.Job, m.adopt)
 			return err
 		})
 	}
 	return adoptions.Wait()
 }
 
-func adopt(tx *kv.Tx, s *state, by owner) error {
+func (m *Manager) steady(age time.Duration) hlc.Timestamp { return m.table.db.Router().Steady(age) }
+
+func (m *Manager) adopt(tx *kv.Tx, s *state, by owner) error {
 	if s.claim == nil {
 		return nil
 	}
@@ -297,7 +311,7 @@ func adopt(tx *kv.Tx, s *state, by owner) error {
 	if err != nil {
 		return err
 	}
-	s.adopt(by, from)
+	s.adopt(by, from, m.steady)
 	if s.claim.Token == by.token {
 		probeAdopted.Hit()
 	}

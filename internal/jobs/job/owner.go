@@ -1,11 +1,13 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -53,6 +55,21 @@ func lapsesAt(c *wire.JobRoster_Claim, row *wire.JobOwner, heir uint32) hlc.Time
 	default:
 		return max(c.Due, hlc.Add(row.Renewed, claimFor))
 	}
+}
+
+// steadyClock gives the time by which to judge whether something has reached an age, as [hlc.Clock.Steady] does.
+type steadyClock func(age time.Duration) hlc.Timestamp
+
+// hasLapsed reports whether a node may adopt a job now. Where that would cost the job its rows or its input, a jump of the
+// clocks counts for nothing (T4).
+func hasLapsed(c *wire.JobRoster_Claim, row *wire.JobOwner, heir uint32, now hlc.Timestamp, steady steadyClock) bool {
+	switch held := c.Token == 0 && c.Node == 0; {
+	case held:
+		now = min(now, steady(cmp.Or(time.Duration(c.HeldFor), api.ImportsHeldFor)))
+	case runningIn(row, c).GetSoleCopy() && heir != c.Node:
+		now = min(now, steady(soleCopyClaimFor))
+	}
+	return now >= lapsesAt(c, row, heir)
 }
 
 // owners reads the rows of the nodes that have some claims.

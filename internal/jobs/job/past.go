@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
@@ -26,6 +27,15 @@ func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, e
 	return record != nil && !record.Job.State.Finished(), err
 }
 
+// BeganIn reports whether a job began in a run of the cluster. A record that names none is judged by its time, which
+// is that of the tables' holder, like the run's.
+func BeganIn(record *wire.JobRecord, r run.Run) bool {
+	if began := run.ID(record.GetRun()); began != 0 {
+		return began == r.ID
+	}
+	return record.GetJob().GetCreated() > r.Began
+}
+
 // UnfinishedIDs returns the jobs of all kinds that are running or held.
 func UnfinishedIDs(ctx context.Context, db *kv.DB) (ids []uint64, err error) {
 	roster, err := (&table{db: db}).roster(ctx)
@@ -34,9 +44,6 @@ func UnfinishedIDs(ctx context.Context, db *kv.DB) (ids []uint64, err error) {
 	}
 	return ids, err
 }
-
-// Adopted reports whether this owner took the job over from one that had gone, and not on anybody's order.
-func (h *Handle) Adopted() bool { return h.record.Load().OwnersLost > 0 }
 
 // Created returns when the job began.
 func (h *Handle) Created() hlc.Timestamp { return h.record.Load().Job.Created }

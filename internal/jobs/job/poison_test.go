@@ -13,7 +13,7 @@ import (
 func (s *state) outlive() bool {
 	heir := owner{node: 2, token: s.claim.Token + 2}
 	s.now = hlc.Add(s.now, claimFor)
-	s.adopt(heir, nil)
+	s.adopt(heir, nil, noJump)
 	return s.claim.Token == heir.token
 }
 

@@ -17,8 +17,8 @@ const (
 
 // tracker knows how far one owner has taken its job, and whether it still moves. It is the retry.Watcher of the job's work.
 type tracker struct {
-	mu                sync.Mutex
-	reported, blocked *api.Progress
+	mu       sync.Mutex
+	reported *api.Progress
 	// furthest is the most that was done in each phase. A job that keeps starting over gets no further.
 	furthest map[string]uint64
 	moved    time.Time
@@ -40,16 +40,6 @@ func (h *Handle) Report(phase string, done, total uint64, unit string) {
 	t.reported = &api.Progress{Phase: phase, Done: done, Total: total, Unit: unit}
 	if most, reached := t.furthest[phase]; !reached || done > most {
 		t.furthest[phase], t.failure = done, nil
-	}
-}
-
-// SetBlocked says why the job cannot go on until an operator acts, or that it can. Users see that in place of its progress.
-func (h *Handle) SetBlocked(why error) {
-	t := h.tracker
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.blocked = nil; why != nil {
-		t.blocked = &api.Progress{Phase: api.PhaseBlocked + printable(why.Error())}
 	}
 }
 
@@ -84,13 +74,10 @@ func (t *tracker) Moved() {
 
 func (t *tracker) failing() bool { return t.failure != nil && time.Since(t.failedLast) < failureLasts }
 
-// silence returns for how long the job has given no sign. One that is blocked waits for an operator.
+// silence returns for how long the job has given no sign.
 func (t *tracker) silence() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.blocked != nil {
-		return 0
-	}
 	return min(time.Since(t.moved), time.Since(t.failedLast))
 }
 
@@ -98,8 +85,7 @@ func (t *tracker) silence() time.Duration {
 func (t *tracker) progress() *api.Progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	shown := cmp.Or(t.blocked, t.reported)
-	stalled := cmp.Or(shown.CloneVT(), new(api.Progress))
+	stalled := cmp.Or(t.reported.CloneVT(), new(api.Progress))
 	switch silent := time.Since(t.moved); {
 	case t.failing() && (t.failedLast.Sub(t.failedFirst) >= failingFor || silent >= silentFor):
 		stalled.StalledFor = int64(max(time.Since(t.failedFirst), silent))
@@ -107,7 +93,7 @@ func (t *tracker) progress() *api.Progress {
 	case silent >= silentFor:
 		stalled.StalledFor = int64(silent)
 	default:
-		return shown
+		return t.reported
 	}
 	return stalled
 }

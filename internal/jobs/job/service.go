@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -71,11 +72,6 @@ func (m *Manager) Running(ctx context.Context) (ids []uint64, err error) {
 
 // GetJob implements api.JobsServer.
 func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job, error) {
-	if req.ConfirmAbort && m.ConfirmAbort != nil {
-		if err := m.ConfirmAbort(ctx, req.Id); err != nil {
-			return nil, err
-		}
-	}
 	m.waiters.Add(1)
 	defer m.waiters.Add(-1)
 	for start := time.Now(); req.Wait && time.Since(start) < longestWait; {
@@ -90,7 +86,11 @@ func (m *Manager) GetJob(ctx context.Context, req *api.GetJobRequest) (*api.Job,
 			return record.Job, nil
 		}
 	}
-	return m.Get(ctx, req.Id)
+	job, err := m.Get(ctx, req.Id)
+	if api.HasCode(err, api.Code_NOT_FOUND) {
+		return nil, cmp.Or(m.nameRun(ctx), err)
+	}
+	return job, err
 }
 
 // ListJobs implements api.JobsServer.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 )
 
 // owner identifies one node's one execution of a job.
@@ -26,7 +27,7 @@ type state struct {
 }
 
 // submit creates the job, unless the same request already did.
-func (s *state) submit(req Request, by owner) error {
+func (s *state) submit(req Request, by owner, in run.ID) error {
 	if s.record != nil {
 		if s.record.Job.Kind != req.Kind || !bytes.Equal(s.record.Spec, req.Spec) {
 			return api.Errorf(api.Code_ID_REUSED, "job %d already exists and does something else; pick a new ID", req.ID)
@@ -34,7 +35,7 @@ func (s *state) submit(req Request, by owner) error {
 		return nil
 	}
 	s.record = &wire.JobRecord{
-		Version: formatVersion, Spec: req.Spec,
+		Version: formatVersion, Spec: req.Spec, Run: uint64(in),
 		Job: &api.Job{Id: req.ID, Kind: req.Kind, Description: printable(req.Description), Created: s.now, Author: req.Author},
 	}
 	s.claim = &wire.JobRoster_Claim{Job: req.ID, Kind: req.Kind}
@@ -44,14 +45,15 @@ func (s *state) submit(req Request, by owner) error {
 
 func (s *state) take(by owner) {
 	s.record.Job.State = api.Job_RUNNING
-	s.claim.Node, s.claim.Token, s.claim.Due, s.claim.Heir = by.node, by.token, hlc.Add(s.now, claimFor), 0
+	s.claim.Node, s.claim.Token, s.claim.Due = by.node, by.token, hlc.Add(s.now, claimFor)
+	s.claim.Heir, s.claim.HeldFor = 0, 0
 }
 
 func (s *state) held() bool { return s.record.Job.State == api.Job_HELD }
 
 // adopt takes a job whose claim or hold has lapsed, given its owner's row.
-func (s *state) adopt(by owner, from *wire.JobOwner) {
-	if s.claim == nil || s.now < lapsesAt(s.claim, from, by.node) {
+func (s *state) adopt(by owner, from *wire.JobOwner, steady steadyClock) {
+	if s.claim == nil || !hasLapsed(s.claim, from, by.node, s.now, steady) {
 		return
 	}
 	s.inherit(by)
@@ -75,7 +77,7 @@ func (s *state) hold(result []byte, limit time.Duration) {
 		return
 	}
 	s.record.Job.State, s.record.Job.Result, s.record.OwnersLost = api.Job_HELD, result, 0
-	s.claim = &wire.JobRoster_Claim{Job: s.claim.Job, Kind: s.claim.Kind, Due: hlc.Add(s.now, limit)}
+	s.claim = &wire.JobRoster_Claim{Job: s.claim.Job, Kind: s.claim.Kind, Due: hlc.Add(s.now, limit), HeldFor: int64(limit)}
 }
 
 func (s *state) release(by owner) {
@@ -84,6 +86,13 @@ func (s *state) release(by owner) {
 	}
 	s.record.Released = true
 	if s.held() {
+		s.take(by)
+	}
+}
+
+func (s *state) failHeld(by owner, cause error) {
+	if s.held() {
+		s.fail(cause)
 		s.take(by)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 )
 
 var (
@@ -17,33 +18,35 @@ var (
 	request       = Request{ID: 7, Kind: "test", Spec: []byte("spec")}
 )
 
+func noJump(time.Duration) hlc.Timestamp { return hlc.Max }
+
 func submitted(t *testing.T) *state {
 	s := &state{now: 1000}
-	require.NoError(t, s.submit(request, first))
+	require.NoError(t, s.submit(request, first, 1))
 	return s
 }
 
 func TestSubmittingAgainChangesNothing(t *testing.T) {
 	s := submitted(t)
-	require.NoError(t, s.submit(request, second))
+	require.NoError(t, s.submit(request, second, 1))
 	require.Equal(t, first.token, s.claim.Token)
 
 	s.succeed([]byte("result"))
-	require.NoError(t, s.submit(request, second))
+	require.NoError(t, s.submit(request, second, 1))
 	require.Nil(t, s.claim)
 
 	other := request
 	other.Spec = []byte("other")
-	require.True(t, api.HasCode(s.submit(other, second), api.Code_ID_REUSED))
+	require.True(t, api.HasCode(s.submit(other, second, 1), api.Code_ID_REUSED))
 }
 
 func TestOnlyALapsedClaimIsAdopted(t *testing.T) {
 	s := submitted(t)
 	s.now = hlc.Add(s.now, claimFor-1)
-	s.adopt(second, nil)
+	s.adopt(second, nil, noJump)
 	require.Equal(t, first.token, s.claim.Token)
 	s.now++
-	s.adopt(second, nil)
+	s.adopt(second, nil, noJump)
 	require.Equal(t, second.token, s.claim.Token)
 	require.Nil(t, s.record.Job.Error)
 }
@@ -64,13 +67,43 @@ func TestHoldEndsInFailureAfterItsLimit(t *testing.T) {
 	s.hold(nil, time.Hour)
 	require.Zero(t, s.claim.Token)
 	s.now = hlc.Add(s.now, time.Hour-1)
-	s.adopt(second, nil)
+	s.adopt(second, nil, noJump)
 	require.Equal(t, api.Job_HELD, s.view().State)
 	s.now++
-	s.adopt(second, nil)
+	s.adopt(second, nil, noJump)
 	require.ErrorContains(t, s.view().Error, "held for too long")
 	s.undone()
 	require.Equal(t, api.Job_FAILED, s.view().State)
+}
+
+// T4
+func TestJumpOfTheClocksEndsNoHoldAndTakesNoSoleCopy(t *testing.T) {
+	const jump = 25 * time.Hour
+	held, running := submitted(t), submitted(t)
+	held.hold(nil, time.Hour)
+	byOldNode := held.claim.CloneVT()
+	byOldNode.Due, byOldNode.HeldFor = hlc.Add(held.now, api.ImportsHeldFor), 0
+	soleCopy := &wire.JobOwner{Renewed: running.now, Running: []*wire.JobOwner_Running{{Token: first.token, SoleCopy: true}}}
+	for limit, c := range map[time.Duration]*wire.JobRoster_Claim{time.Hour: held.claim, api.ImportsHeldFor: byOldNode, soleCopyClaimFor: running.claim} {
+		lapsedAfter := func(passed time.Duration) bool {
+			return hasLapsed(c, soleCopy, second.node, hlc.Add(held.now, jump+passed), func(age time.Duration) hlc.Timestamp {
+				require.Equal(t, limit, age)
+				return hlc.Add(held.now, passed)
+			})
+		}
+		require.False(t, lapsedAfter(limit-1), limit)
+		require.True(t, lapsedAfter(limit), limit)
+	}
+}
+
+// I9
+func TestJobThatNamesNoRunIsJudgedByItsTime(t *testing.T) {
+	record := submitted(t).record
+	require.True(t, BeganIn(record, run.Run{ID: 1, Began: hlc.Max}))
+	require.False(t, BeganIn(record, run.Run{ID: 2}), "the clocks were set back")
+	record.Run = 0
+	require.True(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created - 1}))
+	require.False(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created}))
 }
 
 func TestDecisionThatOvertakesTheHoldIsNotLost(t *testing.T) {

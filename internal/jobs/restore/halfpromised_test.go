@@ -50,7 +50,12 @@ func TestImportWhosePromiseWasPutBackInPartIsReported(t *testing.T) {
 	written := state{"m/2": "written"}
 	c.write(written)
 	c.step(id, "m/1", wire.ImportStep_PROMISE)
-	saved := ofUsers(c.coldCopy())
+	users := []int{3, 4, 5} // A stop of the other nodes too would end the import.
+	for _, i := range users {
+		c.Stop(i)
+	}
+	saved := c.copyDisks(users...)
+	c.putBack(c.copyDisks(users...))
 	require.NoError(t, failureOf(c.db.CommitImport(t.Context(), id)))
 	c.awaitGossipOfRuns()
 

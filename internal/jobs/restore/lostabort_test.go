@@ -1,15 +1,12 @@
 package restore_test
 
 import (
-	"context"
 	"errors"
+	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
@@ -18,10 +15,8 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/node/server"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // stalledRestore starts a restore into m/ that has reserved its keys, and waits at a gate.
@@ -55,29 +50,9 @@ func TestJobWhoseCancelWasLostDoesNotCommit(t *testing.T) {
 		loseLater func(*cluster) func()
 	}{
 		"in a recovery": {3, func(c *cluster) func() { return c.lag(2) }},
-		"with all disks, where only a backup has it": {1, func(c *cluster) func() {
+		"with all disks": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
-			return func() {
-				c.remove(c.awaitAbortMarker())
-				c.backUp()
-				c.putBack(saved)
-			}
-		}},
-		"with all disks, and that backup cannot be read at first": {1, func(c *cluster) func() {
-			saved := c.copyDisks(0)
-			return func() {
-				c.remove(c.awaitAbortMarker())
-				c.backUp()
-				c.Stop(0)
-				var asked atomic.Bool
-				c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
-					if call.Op == blobtest.OpList && !asked.Swap(true) {
-						return blobtest.Unreachable()
-					}
-					return nil
-				})
-				c.putBack(saved)
-			}
+			return func() { c.putBack(saved) }
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +92,6 @@ func TestImportCancelledBeforeItStagedARowStaysCancelled(t *testing.T) {
 			c.cancel(started.Job)
 			c.blobs.SetFault(nil)
 			reading.open()
-			c.remove(c.awaitAbortMarker())
 			c.backUp()
 			for _, link := range lostLinks {
 				c.remove(chain.ID{Chain: 1, Link: link}.ManifestName(), chain.ID{Chain: 1, Link: link}.HeadName())
@@ -155,7 +129,6 @@ func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, where only a backup has it": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
-				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.putBack(saved)
 			}
@@ -163,7 +136,6 @@ func TestHeldImportWhoseAbortWasLostDoesNotCommit(t *testing.T) {
 		"with all disks, where only an older chain has it": {1, func(c *cluster) func() {
 			saved := c.copyDisks(0)
 			return func() {
-				c.remove(c.awaitAbortMarker())
 				c.backUp()
 				c.putBack(saved)
 				require.EqualValues(c.t, 2, c.backUp().Chain)
@@ -216,142 +188,6 @@ func TestImportThatWasHeldAtARecoveryEndsByItself(t *testing.T) {
 	c.awaitState(id, waybill.JobCancelled)
 }
 
-// awaitAbortMarker returns the name of the one abort that has been recorded ahead of a link.
-func (c *cluster) awaitAbortMarker() (name string) {
-	c.eventually("the abort's marker", func() bool {
-		for object, err := range c.store(chainURL).List(c.t.Context(), chain.AbortsPrefix) {
-			require.NoError(c.t, err)
-			name = object.Name
-		}
-		return name != ""
-	})
-	return name
-}
-
-func TestAbortIsRecordedWithTheBackupAheadOfAnyLinkThoughItsStorageHangs(t *testing.T) {
-	c := seeded(t, 1)
-	c.backUp()
-	id := c.hold(numbered("m/", 20, 1, "imported"))
-	saved := c.copyDisks(0)
-	slow := c.gate(1, func(call blobtest.Call) bool { return call.Op == blobtest.OpPutIfAbsent })
-	require.ErrorIs(t, c.db.AbortImport(c.patience(), id), waybill.ErrOutcomeUnknown)
-	c.awaitState(id, waybill.JobCancelled)
-	slow.await(t)
-	slow.open()
-	c.awaitAbortMarker()
-
-	c.putBack(saved)
-	_, err := c.db.CommitImport(c.patience(), id)
-	require.ErrorIs(t, err, waybill.ErrRefused)
-	require.Empty(t, c.scan("m/"))
-}
-
-func TestAbortOutlastsTheLinksThatListIt(t *testing.T) {
-	t.Parallel()
-	for _, scene := range []string{"disks first", "disks first, unmarked", "expiry first", "expiry first, unmarked, rebased"} {
-		t.Run(scene, func(t *testing.T) {
-			c := seeded(t, 1)
-			c.backUp()
-			id := c.hold(numbered("m/", 20, 1, "imported"))
-			saved := c.copyDisks(0)
-			require.NoError(t, c.db.AbortImport(t.Context(), id))
-			if strings.Contains(scene, "unmarked") {
-				c.remove(c.awaitAbortMarker())
-			}
-			lists := c.backUp()
-			if strings.Contains(scene, "disks first") {
-				c.putBack(saved)
-			}
-			next := c.backUpInFull
-			if strings.Contains(scene, "rebased") {
-				next = c.backUp
-			}
-			next()
-			c.expire(next().End, true)
-			_, err := c.store(chainURL).Get(t.Context(), chain.ID{Chain: 1, Link: lists.Link}.ManifestName())
-			require.ErrorIs(t, err, waybill.ErrNotFound)
-			if strings.Contains(scene, "expiry first") {
-				c.putBack(saved)
-			}
-			require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
-			require.Empty(t, c.scan("m/"))
-		})
-	}
-}
-
-func TestAbortIsWithTheBackupOnceItIsAcknowledged(t *testing.T) {
-	c := seeded(t, 1)
-	c.backUp()
-	id := c.hold(numbered("m/", 20, 1, "imported"))
-	saved := c.copyDisks(0)
-	c.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
-		if call.Op == blobtest.OpPutIfAbsent {
-			pace.Sleep(ctx, 500*time.Millisecond) // The storage is far away.
-		}
-		return ctx.Err()
-	})
-	require.NoError(t, c.db.AbortImport(t.Context(), id))
-
-	c.putBack(saved)
-	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
-	require.Empty(t, c.scan("m/"))
-}
-
-func TestAbortReachesABackupThatRefusedItAtFirst(t *testing.T) {
-	t.Parallel()
-	for name, restarts := range map[string]bool{"running on": false, "after a restart": true} {
-		t.Run(name, func(t *testing.T) {
-			c := seeded(t, 1)
-			c.backUp()
-			id := c.hold(state{"m": "v"})
-			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
-			require.ErrorIs(t, c.db.AbortImport(t.Context(), id), waybill.ErrOutcomeUnknown)
-			c.awaitState(id, waybill.JobCancelled)
-			if restarts {
-				c.coldCopy()
-			}
-			c.blobs.SetFault(nil)
-			c.awaitAbortMarker()
-		})
-	}
-}
-
-func TestHeldImportAwaitsTheBackupThatMayHaveItsAbort(t *testing.T) {
-	c := seeded(t, 1)
-	c.backUp()
-	aborted, wanted := c.hold(state{"m/aborted": "v"}), c.hold(state{"m/wanted": "v"})
-	saved := c.copyDisks(0)
-	require.NoError(t, c.db.AbortImport(t.Context(), aborted))
-	c.awaitAbortMarker()
-	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return blobtest.Unreachable() })
-	c.putBack(saved)
-
-	var commits sync.WaitGroup
-	commits.Go(func() { assert.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), aborted)), waybill.ErrRefused) })
-	commits.Go(func() { assert.NoError(t, failureOf(c.db.CommitImport(c.patience(), wanted))) })
-	c.eventually("two commits that wait", func() bool {
-		problems, _ := c.health()
-		return t.Failed() || strings.Count(problems, "was held during a restart") >= 2
-	})
-	c.blobs.SetFault(nil)
-	commits.Wait()
-	require.Len(t, c.scan("m/"), 1)
-}
-
-// Nothing on the disks differs from what a power cut leaves, and the cluster backs up to no URL.
-func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
-	if known.Assumption(t, "At most one disk of a range is lost or put back at a time", `does not allow the request" in chain but got nil`) {
-		return
-	}
-	c := seeded(t, 1)
-	id := c.hold(numbered("m/", 20, 1, "imported"))
-	saved := c.copyDisks(0)
-	require.NoError(t, c.db.AbortImport(t.Context(), id))
-	c.putBack(saved)
-	_, err := c.db.CommitImport(c.patience(), id)
-	require.ErrorIs(t, err, waybill.ErrRefused)
-}
-
 func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, blobtest.NewFaulty(blob.Open)).served()
@@ -361,33 +197,7 @@ func TestAuditKeepsAnAbortThatTheClusterLost(t *testing.T) {
 	c.link(waybill.BackupOptions{})
 
 	c.putBack(saved)
-	c.link(waybill.BackupOptions{})
-	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportUndecided}, c.states(id))
-	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
-	_, err := c.db.ReleaseBackup(t.Context(), c.url)
-	require.NoError(t, err)
-	c.blobs.SetFault(nil)
-	_, err = c.db.CommitImport(c.patience(), id)
-	require.NoError(t, err, "the cluster no longer knows of the URL that has the abort")
-	c.link(waybill.BackupOptions{})
-	require.Equal(t, []waybill.ImportState{waybill.ImportAborted, waybill.ImportCommitted}, c.states(id))
-}
-
-// All disks may be put back before the storage returns. So until then nobody is told that the abort has succeeded.
-func TestAbortSucceedsOnlyOnceTheBackupHasIt(t *testing.T) {
-	c := seeded(t, 1)
-	c.backUp()
-	id := c.hold(state{"m/1": "imported"})
-	saved := c.copyDisks(0)
-	c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
-	err := c.db.AbortImport(c.patience(), id)
-	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
-	require.ErrorContains(t, err, "backup release")
-	c.awaitState(id, waybill.JobCancelled)
-
-	c.blobs.SetFault(nil)
-	require.NoError(t, c.db.AbortImport(c.patience(), id))
-	c.putBack(saved)
 	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
-	require.Empty(t, c.scan("m/"))
+	c.link(waybill.BackupOptions{})
+	require.Equal(t, []waybill.ImportState{waybill.ImportAborted}, slices.Compact(c.states(id)))
 }

@@ -9,18 +9,8 @@ import (
 func TestMain(m *testing.M) {
 	simulate.Main(m,
 		// These use real sockets.
-		"TestImportThatTheRangesShowIsNotHeldAfterARecovery",
-		"TestPlanNamesATimeBeforeAnyWriteThatItMayRevive",
-		"TestRecoveryRevivesNoWriteThatWasCalledAborted",
-		"TestLinkListsNoRevivedDecision",
-		"TestRevivedDecisionWaitsForABackupThatCannotBeRead",
-		"TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort",
-		"TestBackupRightAfterARecoveryKeepsAListedAbort",
-		"TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten",
-		"TestLostHistoryDoesNotReviveADecisionThatAnAbortOvertook",
 		"TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows",
 		"TestScanThatBeganDuringARestoreDoesNotPassOverItsRows",
-		"TestImportThatWaitsForABackupIsAProblemAndEndsWithItsTrueCause",
 		"TestNoNodeIsReadyWhileAllKeysAreRestored",
 		// This one waits under a lock.
 		"TestVerifyGoesOnWithWhatHasReplacedTheLinksThatItBeganWith",

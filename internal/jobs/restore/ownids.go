@@ -72,15 +72,12 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 }
 
 // mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
-// history that it has lost. Its nodes have then started since, and it has lost the record of the link too.
+// history that it has lost. That history is of an earlier run, and the cluster has lost the record of the link too.
 func (r *run) mayBeForeign(ctx context.Context, chains chain.Part, plan *chainpb.Plan) (bool, error) {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
-	if down, _ := r.InOutage(ctx, plan.AsOf); down { // If the nodes cannot tell, the link's record does.
-		return true, ctx.Err()
-	}
-	if restarted, err := r.Protocol.StartedAfter(ctx, plan.AsOf); !restarted {
+	if current, err := r.DB.Router().AwaitRun(ctx); err != nil || plan.AsOf > current.Began {
 		return false, err
 	}
 	own, err := backup.Remembers(ctx, r.DB, r.req.Url, chains, plan.Chain, plan.AsOf)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -43,7 +42,7 @@ func (w *lastWords) listen(cfg *server.Config) {
 	own := cfg.Listener.Addr().String()
 	cfg.Listener = mutableListener{cfg.Listener, w}
 	cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := socket.Dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -176,21 +175,15 @@ func (c *cluster) abortPastDecision(w *lastWords) (id waybill.JobID, saved copie
 	decision, err := (&wire.ImportEntry{Id: entry.Id, Start: entry.Start, End: entry.End, Outcome: wire.ImportEntry_COMMITTED}).MarshalVT()
 	require.NoError(t, err)
 
-	adopted := c.gate(1, func(blobtest.Call) bool { return true })
-	conn := c.dial(0)
+	conn, jobs := c.dial(0), api.NewJobsClient(c.dial(1))
 	saved = c.strand(w, key, decision, func(ctx context.Context) {
 		_, _ = api.NewImportsClient(conn).CommitImport(ctx, &api.CommitImportRequest{Job: uint64(id)})
 	})
-	adopted.await(t)
-	// The storage hangs, so the abort takes effect but cannot be confirmed.
-	jobs := api.NewJobsClient(c.dial(1))
+	// This needs only the tables. An heir also waits for the claim to lapse, and then looks at it again.
 	c.eventually("the cancel's record", func() bool {
 		return failureOf(jobs.CancelJob(t.Context(), &api.CancelJobRequest{Id: uint64(id)})) == nil
 	})
 	c.awaitState(id, waybill.JobCancelled)
-	c.blobs.SetFault(nil)
-	adopted.open()
-	c.remove(c.awaitAbortMarker()) // It may never be written, and the other guards must do without it.
 	return id, saved
 }
 
@@ -208,7 +201,7 @@ func overtakeDecision(t *testing.T, lose func(*cluster, copies)) {
 	c.requireRestores(aborted, c.at("after the recovery", c.backUp().End))
 }
 
-// The import's range is sound, and has long forgotten the abort. Without its marker, nothing tells that from a commit.
+// The import's range is sound, and has long forgotten the abort. Nothing tells that from a commit.
 func TestRevivedDecisionIsNoSuccessWhereItsRangeHasForgotten(t *testing.T) {
 	var w lastWords
 	c := apart(t, w.listen)
@@ -244,16 +237,6 @@ func (c *cluster) requireAborted(id waybill.JobID) {
 	require.Equal(c.t, c.record, c.scan(""))
 }
 
-func TestBackupRightAfterARecoveryKeepsAListedAbort(t *testing.T) {
-	var w lastWords
-	c := apart(t, w.listen)
-	id, _ := c.abortPastDecision(&w)
-	c.backUp()
-	c.forget(id)
-	c.recoverWithout(1, 2)
-	c.requireAborted(id)
-}
-
 func TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort(t *testing.T) {
 	t.Parallel()
 	var w lastWords
@@ -267,35 +250,24 @@ func TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort(t *testing.T) {
 	c.requireAborted(id)
 }
 
-func TestRevivedDecisionWaitsForABackupThatCannotBeRead(t *testing.T) {
+func TestRevivedDecisionFailsThoughNoBackupCanBeRead(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		end  func(*cluster)
-		rows int
-	}{
-		"until it is back": {func(c *cluster) { c.blobs.SetFault(nil) }, 0},
-		"or released": {func(c *cluster) {
-			_, err := c.db.ReleaseBackup(c.patience(), chainURL)
-			require.NoError(c.t, err)
-		}, 20},
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, cause := range []string{"lost history", "was cancelled"} {
+		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			var w lastWords
 			c := start(t, 3, blobtest.NewMemory().Faulty, w.listen)
 			id, saved := c.abortPastDecision(&w)
-			c.backUp()
-			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return errors.New("access denied") })
+			c.blobs.SetFault(func(context.Context, blobtest.Call) error { return waybill.ErrPermissionDenied })
 			c.putBack(saved)
-			c.eventually("a job that says why it waits", func() bool {
-				j, err := c.db.Job(t.Context(), id)
-				require.NotEqual(t, waybill.JobSucceeded, j.State)
-				return err == nil && strings.Contains(j.Progress.Phase, "backup release")
-			})
-			test.end(c)
-			_, err := c.db.WaitImport(c.patience(), id, nil)
-			require.Equal(t, test.rows > 0, err == nil, "%v", err)
-			require.Len(t, c.scan("m/"), test.rows)
+			if cause == "was cancelled" {
+				j, err := c.db.CancelJob(c.patience(), id)
+				require.NoError(t, err)
+				require.ErrorIs(t, j.Err, waybill.ErrAborted)
+			} else {
+				require.ErrorContains(t, failureOf(c.db.WaitImport(c.patience(), id, nil)), cause)
+			}
+			require.Empty(t, c.scan("m/"))
 		})
 	}
 }
@@ -315,7 +287,6 @@ func TestLinkListsNoRevivedDecision(t *testing.T) {
 	var w lastWords
 	c := apart(t, w.listen)
 	id, _ := c.abortPastDecision(&w)
-	defer c.gate(1, func(blobtest.Call) bool { return true }).open()
 	c.recoverWithout(1, 2)
 	listed, _, err := ingest.New(c.KV(0), ingest.Limits{}).Outcomes(c.patience(), 0)
 	require.NoError(t, err)
