@@ -1275,6 +1275,86 @@ func (*AbandonNodeResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_api_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
+}
+
+type FinishUpgradeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeResponse) Reset() {
+	*x = FinishUpgradeResponse{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FinishUpgradeResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1287,7 +1367,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1379,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1392,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Setting) GetName() string {
@@ -1351,7 +1431,7 @@ type ListSettingsRequest struct {
 
 func (x *ListSettingsRequest) Reset() {
 	*x = ListSettingsRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *ListSettingsRequest) String() string {
 func (*ListSettingsRequest) ProtoMessage() {}
 
 func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ListSettingsResponse struct {
@@ -1390,7 +1470,7 @@ type ListSettingsResponse struct {
 
 func (x *ListSettingsResponse) Reset() {
 	*x = ListSettingsResponse{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1482,7 @@ func (x *ListSettingsResponse) String() string {
 func (*ListSettingsResponse) ProtoMessage() {}
 
 func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1495,7 @@ func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSettingsResponse) GetSettings() []*Setting {
@@ -1446,7 +1526,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1538,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1551,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetSettingRequest) GetName() string {
@@ -1503,7 +1583,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1595,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1608,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 // StatusResponse describes a cluster, which is healthy if it has no problems.
@@ -1550,7 +1630,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1642,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1655,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -1643,7 +1723,7 @@ type Node_Certificate struct {
 
 func (x *Node_Certificate) Reset() {
 	*x = Node_Certificate{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1735,7 @@ func (x *Node_Certificate) String() string {
 func (*Node_Certificate) ProtoMessage() {}
 
 func (x *Node_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1880,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tremaining\x18\x01 \x01(\tR\tremaining\"(\n" +
 	"\x12AbandonNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x15\n" +
-	"\x13AbandonNodeResponse\"r\n" +
+	"\x13AbandonNodeResponse\"\x16\n" +
+	"\x14FinishUpgradeRequest\"1\n" +
+	"\x15FinishUpgradeResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"r\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
@@ -1824,7 +1907,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
 	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges2B\n" +
 	"\x05Setup\x129\n" +
-	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\x88\a\n" +
+	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\xde\a\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.waybill.v1.StatusRequest\x1a\x1a.waybill.v1.StatusResponse\x12H\n" +
 	"\tListNodes\x12\x1c.waybill.v1.ListNodesRequest\x1a\x1d.waybill.v1.ListNodesResponse\x12A\n" +
@@ -1837,7 +1920,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tOrderNode\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1d.waybill.v1.OrderNodeResponse\x12J\n" +
 	"\n" +
 	"CheckOrder\x12\x1c.waybill.v1.OrderNodeRequest\x1a\x1e.waybill.v1.CheckOrderResponse\x12N\n" +
-	"\vAbandonNode\x12\x1e.waybill.v1.AbandonNodeRequest\x1a\x1f.waybill.v1.AbandonNodeResponse\x12Q\n" +
+	"\vAbandonNode\x12\x1e.waybill.v1.AbandonNodeRequest\x1a\x1f.waybill.v1.AbandonNodeResponse\x12T\n" +
+	"\rFinishUpgrade\x12 .waybill.v1.FinishUpgradeRequest\x1a!.waybill.v1.FinishUpgradeResponse\x12Q\n" +
 	"\fListSettings\x12\x1f.waybill.v1.ListSettingsRequest\x1a .waybill.v1.ListSettingsResponse\x12@\n" +
 	"\n" +
 	"SetSetting\x12\x1d.waybill.v1.SetSettingRequest\x1a\x13.waybill.v1.SettingB#Z!github.com/tallowmere/waybill/apib\x06proto3"
@@ -1855,7 +1939,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_admin_proto_goTypes = []any{
 	(OrderNodeRequest_Order)(0),   // 0: waybill.v1.OrderNodeRequest.Order
 	(*InitRequest)(nil),           // 1: waybill.v1.InitRequest
@@ -1877,22 +1961,24 @@ var file_api_admin_proto_goTypes = []any{
 	(*CheckOrderResponse)(nil),    // 17: waybill.v1.CheckOrderResponse
 	(*AbandonNodeRequest)(nil),    // 18: waybill.v1.AbandonNodeRequest
 	(*AbandonNodeResponse)(nil),   // 19: waybill.v1.AbandonNodeResponse
-	(*Setting)(nil),               // 20: waybill.v1.Setting
-	(*ListSettingsRequest)(nil),   // 21: waybill.v1.ListSettingsRequest
-	(*ListSettingsResponse)(nil),  // 22: waybill.v1.ListSettingsResponse
-	(*SetSettingRequest)(nil),     // 23: waybill.v1.SetSettingRequest
-	(*StatusRequest)(nil),         // 24: waybill.v1.StatusRequest
-	(*StatusResponse)(nil),        // 25: waybill.v1.StatusResponse
-	(*Node_Certificate)(nil),      // 26: waybill.v1.Node.Certificate
+	(*FinishUpgradeRequest)(nil),  // 20: waybill.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil), // 21: waybill.v1.FinishUpgradeResponse
+	(*Setting)(nil),               // 22: waybill.v1.Setting
+	(*ListSettingsRequest)(nil),   // 23: waybill.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),  // 24: waybill.v1.ListSettingsResponse
+	(*SetSettingRequest)(nil),     // 25: waybill.v1.SetSettingRequest
+	(*StatusRequest)(nil),         // 26: waybill.v1.StatusRequest
+	(*StatusResponse)(nil),        // 27: waybill.v1.StatusResponse
+	(*Node_Certificate)(nil),      // 28: waybill.v1.Node.Certificate
 }
 var file_api_admin_proto_depIdxs = []int32{
-	26, // 0: waybill.v1.Node.certificates:type_name -> waybill.v1.Node.Certificate
+	28, // 0: waybill.v1.Node.certificates:type_name -> waybill.v1.Node.Certificate
 	3,  // 1: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
 	0,  // 2: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
-	20, // 3: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
+	22, // 3: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
 	3,  // 4: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
 	1,  // 5: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	24, // 6: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	26, // 6: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
 	4,  // 7: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
 	6,  // 8: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
 	8,  // 9: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
@@ -1902,23 +1988,25 @@ var file_api_admin_proto_depIdxs = []int32{
 	15, // 13: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
 	15, // 14: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
 	18, // 15: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
-	21, // 16: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
-	23, // 17: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
-	2,  // 18: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	25, // 19: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	5,  // 20: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	3,  // 21: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	7,  // 22: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	10, // 23: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	12, // 24: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
-	14, // 25: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	16, // 26: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
-	17, // 27: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
-	19, // 28: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
-	22, // 29: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
-	20, // 30: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
+	20, // 16: waybill.v1.Admin.FinishUpgrade:input_type -> waybill.v1.FinishUpgradeRequest
+	23, // 17: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
+	25, // 18: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
+	2,  // 19: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	27, // 20: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	5,  // 21: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	3,  // 22: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	7,  // 23: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	10, // 24: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	12, // 25: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	14, // 26: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	16, // 27: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
+	17, // 28: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
+	19, // 29: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
+	21, // 30: waybill.v1.Admin.FinishUpgrade:output_type -> waybill.v1.FinishUpgradeResponse
+	24, // 31: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
+	22, // 32: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
+	19, // [19:33] is the sub-list for method output_type
+	5,  // [5:19] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1935,7 +2023,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -141,6 +141,7 @@ const (
 	Admin_OrderNode_FullMethodName     = "/waybill.v1.Admin/OrderNode"
 	Admin_CheckOrder_FullMethodName    = "/waybill.v1.Admin/CheckOrder"
 	Admin_AbandonNode_FullMethodName   = "/waybill.v1.Admin/AbandonNode"
+	Admin_FinishUpgrade_FullMethodName = "/waybill.v1.Admin/FinishUpgrade"
 	Admin_ListSettings_FullMethodName  = "/waybill.v1.Admin/ListSettings"
 	Admin_SetSetting_FullMethodName    = "/waybill.v1.Admin/SetSetting"
 )
@@ -174,6 +175,9 @@ type AdminClient interface {
 	// AbandonNode ends the life of an absent node that ranges wait for after a restart, and returns once none does.
 	// It is REFUSED if the node is running, if none waits for it, or if a range has no majority without it.
 	AbandonNode(ctx context.Context, in *AbandonNodeRequest, opts ...grpc.CallOption) (*AbandonNodeResponse, error)
+	// FinishUpgrade gives the cluster the newest protocol version of its nodes, after which no earlier release can run in it.
+	// It is REFUSED while a member, running or not, lacks that version.
+	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*FinishUpgradeResponse, error)
 	// ListSettings gives every setting.
 	ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
@@ -297,6 +301,16 @@ func (c *adminClient) AbandonNode(ctx context.Context, in *AbandonNodeRequest, o
 	return out, nil
 }
 
+func (c *adminClient) FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*FinishUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinishUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSettingsResponse)
@@ -346,6 +360,9 @@ type AdminServer interface {
 	// AbandonNode ends the life of an absent node that ranges wait for after a restart, and returns once none does.
 	// It is REFUSED if the node is running, if none waits for it, or if a range has no majority without it.
 	AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error)
+	// FinishUpgrade gives the cluster the newest protocol version of its nodes, after which no earlier release can run in it.
+	// It is REFUSED while a member, running or not, lacks that version.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// ListSettings gives every setting.
 	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
@@ -389,6 +406,9 @@ func (UnimplementedAdminServer) CheckOrder(context.Context, *OrderNodeRequest) (
 }
 func (UnimplementedAdminServer) AbandonNode(context.Context, *AbandonNodeRequest) (*AbandonNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonNode not implemented")
+}
+func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishUpgrade not implemented")
 }
 func (UnimplementedAdminServer) ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSettings not implemented")
@@ -590,6 +610,24 @@ func _Admin_AbandonNode_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinishUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinishUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinishUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinishUpgrade(ctx, req.(*FinishUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSettingsRequest)
 	if err := dec(in); err != nil {
@@ -668,6 +706,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonNode",
 			Handler:    _Admin_AbandonNode_Handler,
+		},
+		{
+			MethodName: "FinishUpgrade",
+			Handler:    _Admin_FinishUpgrade_Handler,
 		},
 		{
 			MethodName: "ListSettings",

@@ -8,10 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const (
@@ -27,7 +29,9 @@ type Dial func(address string) (*grpc.ClientConn, error)
 type Sighting struct {
 	Address string
 	*wire.IdentifyResponse
-	Err error
+	// Protocol is the newest version that its program speaks.
+	Protocol uint32
+	Err      error
 }
 
 // Incompatible reports whether a node is there, but shares no protocol version with this one.
@@ -46,8 +50,9 @@ func (dial Dial) identify(ctx context.Context, address string, roll *wire.Roll) 
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
-	answer, err := wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{Roll: roll})
-	return Sighting{address, answer, err}
+	var header metadata.MD
+	answer, err := wire.NewEnrolmentClient(conn).Identify(ctx, &wire.IdentifyRequest{Roll: roll}, grpc.Header(&header))
+	return Sighting{address, answer, rpc.NewestOf(header), err}
 }
 
 // Identify asks each of the addresses who is there.

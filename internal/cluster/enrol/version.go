@@ -2,7 +2,6 @@ package enrol
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -21,10 +20,9 @@ func CheckVersion(p *wire.Policy, newest uint32) error {
 	return nil
 }
 
-// CommonVersion returns the newest protocol version that all members speak, live or not, or zero if a node with a
-// number up to last has not been heard of. It leaves out the nodes that were given up, and the numbers that none has had.
-func CommonVersion(members *member.Table, last uint32, skipped ...uint32) uint32 {
-	common, p := uint32(math.MaxUint32), members.Policy()
+// Behind returns the nodes, live or not, whose programs lack a protocol version, and those with a number up to last that have
+// not been heard of. It leaves out the nodes that were given up, and the numbers that none has had.
+func Behind(members *member.Table, version, last uint32, skipped ...uint32) (behind []uint32) {
 	var numbers []uint32
 	for _, m := range members.Members() {
 		numbers = append(numbers, wire.NodeOf(m.Store))
@@ -34,12 +32,13 @@ func CommonVersion(members *member.Table, last uint32, skipped ...uint32) uint32
 			numbers = append(numbers, number)
 		}
 	}
-	for _, number := range numbers {
-		if m := members.Node(number); !givenUp(m) && p.OrderFor(number).GetKind() != wire.Order_REMOVED {
-			common = min(common, m.GetProtocol())
+	p := members.Policy()
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+		if m := members.Node(number); m.GetProtocol() < version && !givenUp(m) && p.OrderFor(number).GetKind() != wire.Order_REMOVED {
+			behind = append(behind, number)
 		}
 	}
-	return common
+	return behind
 }
 
 // givenUp reports whether a record only ends its node's last life, as those do that a recovery or an abandonment leaves.
@@ -48,17 +47,21 @@ func givenUp(m *wire.Member) bool {
 	return wire.LifeOf(m.GetStore()) > 0 && m.Version == 0 && m.Protocol == 0
 }
 
-// rejoining reports whether a node that was given up has been granted its next life, and has yet to say what it speaks.
-func (r registry) rejoining(members []*wire.Member) (bool, error) {
+// rejoining returns the nodes that were given up, have been granted their next life, and have yet to say what they speak.
+func (r registry) rejoining(members []*wire.Member) (numbers []uint32, _ error) {
 	for _, m := range members {
 		if !givenUp(m) {
 			continue
 		}
-		if known, err := r.read(wire.NodeOf(m.Store)); err != nil || wire.LifeOf(known.GetStore()) >= wire.LifeOf(m.Store) {
-			return true, err
+		known, err := r.read(wire.NodeOf(m.Store))
+		if err != nil {
+			return nil, err
+		}
+		if wire.LifeOf(known.GetStore()) >= wire.LifeOf(m.Store) {
+			numbers = append(numbers, wire.NodeOf(m.Store))
 		}
 	}
-	return false, nil
+	return numbers, nil
 }
 
 // skipped returns the numbers up to last that were never granted, because a recovery passed over them.
@@ -72,36 +75,69 @@ func (r registry) skipped(last uint32) (numbers []uint32, _ error) {
 	return numbers, err
 }
 
-// RaiseVersion raises the cluster version to the newest that all members speak. A node that joins meanwhile
-// is either counted, or meets the new version.
-func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table) error {
-	var raised *wire.Policy
-	_, err := db.Update(ctx, func(tx *kv.Tx) error {
-		last, err := registry{tx}.number(keys.NodeCounter)
+// behind is Behind for every node that has been granted a store.
+func (r registry) behind(members *member.Table, version uint32) ([]uint32, error) {
+	last, err := r.number(keys.NodeCounter)
+	if err != nil {
+		return nil, err
+	}
+	before := members.Members() // The table may change while it is counted.
+	skipped, err := r.skipped(last)
+	if err != nil {
+		return nil, err
+	}
+	if behind := Behind(members, version, last, skipped...); len(behind) > 0 {
+		return behind, nil
+	}
+	return r.rejoining(append(before, members.Members()...))
+}
+
+func errBehind(node, version uint32) error {
+	return api.Errorf(api.Code_REFUSED, "node %d has not run a release with protocol version %d yet, or has gone back from it: "+
+		"start every node with this release, or decommission those that are gone", node, version)
+}
+
+// CheckRunning fails with REFUSED if a member that answers lacks a protocol version. Gossip may not have told of its restart yet.
+func (dial Dial) CheckRunning(ctx context.Context, members *member.Table, version uint32) error {
+	var addresses []string
+	for _, m := range members.Members() {
+		if m.Address != "" && !members.Removed(m.Store) {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	for _, s := range dial.Identify(ctx, addresses) {
+		if s.GetCluster() == members.Cluster() && s.Store != 0 && s.Protocol < version {
+			return errBehind(wire.NodeOf(s.Store), version)
+		}
+	}
+	return nil
+}
+
+// RaiseVersion gives the cluster a version, and reports whether this call did. It fails with REFUSED unless all members speak it.
+// A node that joins meanwhile is either counted, or meets the new version.
+func RaiseVersion(ctx context.Context, db *kv.DB, members *member.Table, version uint32) (raised bool, _ error) {
+	var p *wire.Policy
+	_, err := db.Update(ctx, func(tx *kv.Tx) (err error) {
+		raised = false
+		if p, err = policy.ReadIn(tx, members); err != nil || version <= member.ClusterVersion(p) {
+			return err
+		}
+		behind, err := registry{tx}.behind(members, version)
 		if err != nil {
 			return err
 		}
-		// The table may change while it is counted.
-		before := members.Members()
-		skipped, err := registry{tx}.skipped(last)
-		if err != nil {
-			return err
+		if len(behind) > 0 {
+			return errBehind(behind[0], version)
 		}
-		common := CommonVersion(members, last, skipped...)
-		if raised, err = policy.ReadIn(tx, members); err != nil || common <= member.ClusterVersion(raised) {
-			return err
-		}
-		if rejoining, err := (registry{tx}).rejoining(append(before, members.Members()...)); rejoining {
-			return err
-		}
-		raised, err = policy.UpdateIn(tx, members, func(p *wire.Policy) error {
-			p.ClusterVersion = common
+		p, err = policy.UpdateIn(tx, members, func(p *wire.Policy) error {
+			p.ClusterVersion, raised = version, true
 			return nil
 		})
 		return err
 	})
-	if err == nil {
-		members.SetPolicy(raised)
+	if err != nil {
+		return false, err
 	}
-	return err
+	members.SetPolicy(p)
+	return raised, nil
 }

@@ -2,6 +2,7 @@ package rescue_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,7 @@ func TestNewNodeDoesNotGetTheNumberOfALostOne(t *testing.T) {
 
 func TestNumbersThatARecoveryPassedOverHoldUpNoUpgrade(t *testing.T) {
 	versions := protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Newest}
-	c := start(t, 3, func(cfg *server.Config) { cfg.Protocol = versions })
+	c := start(t, 3, func(cfg *server.Config) { cfg.Protocol, cfg.Limits.WayBack = versions, time.Second })
 	c.awaitHealth()
 	c.rescue(2, 3)
 	versions.Newest++

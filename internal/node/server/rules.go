@@ -71,6 +71,7 @@ var rules = map[string]rule{
 	api.Admin_TransferLease_FullMethodName: arranging,
 	api.Admin_OrderNode_FullMethodName:     ordering,
 	api.Admin_AbandonNode_FullMethodName:   ordering,
+	api.Admin_FinishUpgrade_FullMethodName: ordering,
 	api.Admin_SetSetting_FullMethodName:    ordering,
 	api.Checks_CheckRanges_FullMethodName:  inspecting,
 

@@ -96,21 +96,6 @@ func (n *Node) migrate(identity *wire.Identity) error {
 	})
 }
 
-// raiseClusterVersion runs until the cluster has reached this program's newest protocol version.
-func (inc *incarnation) raiseClusterVersion(ctx context.Context) {
-	for inc.members.ClusterVersion() < inc.cfg.Protocol.Newest && pace.Sleep(ctx, time.Second) {
-		version := inc.members.ClusterVersion()
-		if enrol.CommonVersion(inc.members, 0) <= version {
-			continue
-		}
-		if err := enrol.RaiseVersion(ctx, inc.db, inc.members); err != nil && ctx.Err() == nil {
-			inc.log.Warn("cannot raise the cluster version", "error", err)
-		} else if raised := inc.members.ClusterVersion(); raised > version {
-			inc.log.Info("every node has been upgraded", "cluster_version", raised)
-		}
-	}
-}
-
 // clearVacantRange deletes the rows of the first release's directory.
 func (inc *incarnation) clearVacantRange(ctx context.Context) { inc.clearRows(ctx, keys.Vacant) }
 

@@ -1,15 +1,20 @@
 package server_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
@@ -21,7 +26,11 @@ import (
 
 const membersFile = servertest.Dir + "/data/members"
 
+// wayBack stands for the day after which a cluster finishes its upgrade by itself.
+const wayBack = 20 * time.Second
+
 var (
+	lastRelease    = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.Oldest}
 	nextRelease    = protocol.Versions{Oldest: protocol.Newest, Newest: protocol.Newest + 1}
 	distantRelease = protocol.Versions{Oldest: protocol.Newest + 1, Newest: protocol.Newest + 2}
 )
@@ -30,11 +39,20 @@ var (
 func releases(t *testing.T, n int, versions map[int]protocol.Versions) cluster {
 	t.Parallel()
 	return connect(t, servertest.Start(t, n, func(cfg *server.Config) {
+		cfg.Limits.WayBack = wayBack
 		cfg.Protocol = versions[slices.Index(cfg.Join, cfg.Listener.Addr().String())]
 	}))
 }
 
 func (c cluster) version() uint32 { return c.Node(0).ClusterVersion() }
+
+func (c cluster) requireEvent(text string) {
+	eventually(c.t, func(t *assert.CollectT) {
+		events, err := c.db.Events(c.ctx, 0)
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(events), text)
+	})
+}
 
 // U3
 func TestNewClusterHasTheNewestVersionFromItsStart(t *testing.T) {
@@ -89,11 +107,15 @@ func TestClusterVersionRisesOnlyWhenEveryMemberHasIt(t *testing.T) {
 	}
 	c.requireServedBy(2, "mixed")
 	c.Stop(2)
-	servertest.Never(t, func() bool { return c.version() != protocol.Newest }, 3*time.Second, 200*time.Millisecond, "a member that is off counts too")
+	servertest.Never(t, func() bool { return c.version() != protocol.Newest }, 2*wayBack, time.Second, "a member that is off counts too")
+	_, err := c.db.FinishUpgrade(c.ctx)
+	require.ErrorContains(t, err, "node 3 has not run a release with protocol version")
 
 	versions[2] = nextRelease
 	c.Restart(2)
+	servertest.Never(t, func() bool { return c.version() != protocol.Newest }, wayBack-2*time.Second, time.Second, "the way back is open")
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, nextRelease.Newest, c.version()) })
+	c.requireEvent("the upgrade has finished by itself")
 
 	late := c.Add()
 	c.Launch(late)
@@ -107,6 +129,51 @@ func TestClusterVersionRisesOnlyWhenEveryMemberHasIt(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "run a newer release")
 	c.requireValue("mixed")
+}
+
+// U3
+func TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished(t *testing.T) {
+	versions := map[int]protocol.Versions{0: lastRelease, 1: lastRelease, 2: lastRelease}
+	c := releases(t, 3, versions)
+	run := func(release protocol.Versions, nodes ...int) {
+		for _, i := range nodes {
+			versions[i] = release
+			c.Restart(i)
+			c.put("kept")
+		}
+	}
+	run(protocol.Versions{}, 0, 1, 2)
+	time.Sleep(wayBack / 2)
+	run(lastRelease, 1)
+	conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = api.NewAdminClient(conn).FinishUpgrade(c.ctx, &api.FinishUpgradeRequest{})
+	require.ErrorContains(t, err, "has gone back from it")
+
+	run(protocol.Versions{}, 1)
+	servertest.Never(t, func() bool { return c.version() != protocol.Oldest }, wayBack*3/4, time.Second, "the day begins again")
+	for range 2 {
+		version, err := c.db.FinishUpgrade(c.ctx)
+		require.NoError(t, err)
+		require.Equal(t, protocol.Newest, version)
+	}
+	c.requireEvent("FinishUpgrade")
+	c.Stop(0)
+	versions[0] = lastRelease
+	_, err = server.Start(c.Config(0))
+	require.ErrorContains(t, err, "run a newer release")
+}
+
+// U3: gossip still has the record of a node's last run.
+func TestNodeThatHasJustGoneBackHoldsTheClusterVersionDown(t *testing.T) {
+	c := releases(t, 1, map[int]protocol.Versions{0: lastRelease})
+	id, err := clusterid.Parse(c.db.Cluster())
+	require.NoError(t, err)
+	stale := member.NewTable(id, &wire.Member{Store: 1, Address: c.Endpoints()[0], Protocol: protocol.Newest})
+	dial := enrol.Dial(func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, rpc.Options{}) })
+	require.NoError(t, dial.CheckRunning(c.ctx, stale, protocol.Oldest))
+	require.ErrorIs(t, dial.CheckRunning(c.ctx, stale, protocol.Newest), waybill.ErrRefused)
 }
 
 // U1
@@ -165,7 +232,8 @@ func TestLifeThatWasGrantedAndHasNotSpokenHoldsTheClusterVersionDown(t *testing.
 	raised := func(life uint32) bool {
 		members := member.NewTable(1, &wire.Member{Store: 1, Protocol: nextRelease.Newest})
 		members.Merge(&wire.Gossip{Members: []*wire.Member{{Store: 2, Protocol: nextRelease.Newest}, {Store: wire.NewStoreID(3, life)}}})
-		require.NoError(t, enrol.RaiseVersion(c.ctx, c.KV(0), members))
+		raised, err := enrol.RaiseVersion(c.ctx, c.KV(0), members, nextRelease.Newest)
+		require.Equal(t, !raised, errors.Is(err, waybill.ErrRefused), err)
 		return members.ClusterVersion() == nextRelease.Newest
 	}
 	require.False(t, raised(1))
