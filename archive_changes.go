@@ -106,6 +106,11 @@ func (a *Archive) planFeed(s *Span, o FeedOptions) (*archiveFeed, error) {
 	if err := cmp.Or(a.catalog.CheckPosition(f.at.Since, max(f.at.Since, f.at.Until), f.at.PastLoss), f.checkProof()); err != nil {
 		return nil, err
 	}
+	if o.Cursor == "" && !o.Unproven {
+		if err := a.catalog.CheckBare(f.at.Since, o.Relative); err != nil {
+			return nil, err
+		}
+	}
 	return f, f.proveStart()
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // Cursor says where a change feed goes on, with no gap and no repeat. It is opaque text of at most 4 KB and one key in a
@@ -35,6 +36,11 @@ type FeedOptions struct {
 	// The feed starts after Cursor or, if that is empty, after Since. Store cursors: a time cannot show that history was lost.
 	Cursor Cursor
 	Since  Timestamp
+	// Unproven starts at a Since that may be from another history: from before a stop of all nodes, or from a cluster that this one has
+	// replaced. The feed may then pass over writes, or follow some that are lost. Without it, such a time fails with [ErrNotCovered].
+	Unproven bool
+	// Relative says that Since was counted back from a clock, as in "an hour ago", so no other cluster gave it.
+	Relative bool
 	// Until is the feed's last resolved time. Zero is the present, or a backup's end.
 	Until Timestamp
 	// Follow is in place of Until, as in [DB.Follow].
@@ -46,13 +52,14 @@ type FeedOptions struct {
 // A DB's followers share their requests, so a program may have thousands.
 func (db *DB) Feed(ctx context.Context, s Span, o FeedOptions) iter.Seq2[Event, error] {
 	options := o.of(s)
-	options.Pool = &db.followers
+	options.Pool, options.Stamp = &db.followers, string(db.StampOf(o.Since))
 	return events(feed.Read(ctx, db.kv, options))
 }
 
 func (o FeedOptions) of(s Span) feed.Options {
 	return feed.Options{
-		Span: s.tagged(), Cursor: string(o.Cursor), Since: uint64(o.Since), Until: uint64(o.Until), Follow: o.Follow, Part: rows.Part(o.Part),
+		Span: s.tagged(), Cursor: string(o.Cursor), Since: uint64(o.Since), Unproven: o.Unproven, Relative: o.Relative,
+		Until: uint64(o.Until), Follow: o.Follow, Part: rows.Part(o.Part),
 	}
 }
 
@@ -70,8 +77,12 @@ func (db *DB) Follow(ctx context.Context, s Span, since Timestamp) iter.Seq2[Eve
 // WithCursor returns the snapshot at a fixed time, and the cursor from which a feed of the span, or of any part of it, goes
 // on after that time. Scan the snapshot that it returns: the cursor does not answer for rows that were read before the call.
 func (s Snapshot) WithCursor(ctx context.Context, span Span) (Snapshot, Cursor, error) {
-	at, cursor, err := feed.CursorAt(ctx, s.db.kv, span.tagged(), uint64(s.at), func(uint64) error { return nil })
-	return Snapshot{db: s.db, at: Timestamp(at), ofPresent: s.at == 0 || s.ofPresent}, Cursor(cursor), err
+	if s.at == 0 {
+		s.pin, s.ofPresent = route.NewPin(0), true
+	}
+	at, cursor, err := feed.CursorAt(s.pinned(ctx), s.db.kv, span.tagged(), uint64(s.at), func(uint64) error { return nil })
+	s.at = Timestamp(at)
+	return s, Cursor(cursor), err
 }
 
 func events(batches iter.Seq2[feed.Batch, error]) iter.Seq2[Event, error] {

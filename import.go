@@ -40,6 +40,9 @@ type ImportOptions struct {
 	// ReadIn is [DB.Cluster] of the DB that gave UnchangedSince. The import fails with [ErrRefused] in any other cluster. A promoted
 	// standby needs it for any time since its promotion, because those of an old primary that still runs look like its own.
 	ReadIn string
+	// Unproven takes an UnchangedSince from before a stop of all nodes, or with no ReadIn. If the input was made from a history
+	// that is lost, the import then overwrites later writes. Without it, such a time fails with [ErrNotCovered] or [ErrRefused].
+	Unproven bool
 	// ReplaceSpan, unless it is nil, holds the import's rows afterwards, and no others. It must have a bound and contain
 	// them all. Until the import is decided, it can be read, but writes to it fail with [ErrSpanBusy].
 	ReplaceSpan *Span
@@ -105,7 +108,7 @@ func (s *Span) importKeys() *api.ImportSpec_Keys {
 func (o ImportOptions) spec(inputs ...*api.ImportSpec_Input) *api.ImportSpec {
 	return &api.ImportSpec{
 		Inputs: inputs, Hold: o.Hold, DryRun: o.DryRun, UnchangedSince: uint64(o.UnchangedSince), ReadIn: o.ReadIn, ReplaceSpan: o.ReplaceSpan.importKeys(),
-		OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
+		Unproven: o.Unproven, OnExisting: api.ImportSpec_OnExisting(o.OnExisting), OnDuplicate: api.ImportSpec_OnDuplicate(o.OnDuplicate),
 		Format: &api.ImportFormat{
 			Syntax: o.Format, KeyTemplate: o.KeyTemplate, Delimiter: o.Delimiter, Encoding: o.Encoding, Quoting: o.Quoting, DeleteIf: o.DeleteIf,
 			HeaderLine: o.HeaderLine, KeepMarks: o.KeepMarks,

@@ -70,23 +70,85 @@ func scanOptions(at Timestamp, opts []ScanOption) kv.ScanOptions {
 }
 
 // Snapshot reads the database as of one timestamp, commits at that timestamp included. If the
-// cluster does not cover it, reads fail with [ErrNotCovered].
+// cluster does not cover it, reads fail with [ErrNotCovered]. They fail with [ErrConflict] once all nodes have been down
+// since its first read, or since [DB.Now] gave its timestamp, because their disks may have been put back.
 type Snapshot struct {
 	db *DB
 	at Timestamp
 	// ofPresent says that the caller did not name at, but asked for the present.
 	ofPresent bool
+	// pin is nil if at is zero.
+	pin *route.Pin
 }
 
 // AsOf returns the database as of a timestamp. With zero, each call on the result reads the present.
-func (db *DB) AsOf(at Timestamp) Snapshot { return Snapshot{db: db, at: at} }
+func (db *DB) AsOf(at Timestamp) Snapshot {
+	if at == 0 {
+		return Snapshot{db: db}
+	}
+	id, _ := db.given.find(at)
+	return Snapshot{db: db, at: at, pin: route.NewPin(id)}
+}
+
+// Unproven returns a snapshot at the same timestamp that does not go on from this one, nor from the call that gave the timestamp.
+// It shows what the cluster has now for that time, which after a stop of all nodes may differ from what was read before.
+func (s Snapshot) Unproven() Snapshot {
+	if s.at != 0 {
+		s.pin, s.ofPresent = route.NewPin(0), false
+	}
+	return s
+}
+
+func (s Snapshot) pinned(ctx context.Context) context.Context {
+	if s.pin == nil {
+		return ctx
+	}
+	return route.WithPin(ctx, s.pin)
+}
+
+// getPast is GetRow for a snapshot that has a timestamp.
+func (s Snapshot) getPast(ctx context.Context, key []byte) (Row, error) {
+	if err := s.db.router.AdmitGet(ctx); err != nil {
+		return Row{}, err
+	}
+	tagged := keys.User(key)
+	var found wire.Found
+	_, err := s.db.router.InOneRun(s.pinned(ctx), func(ctx context.Context) (err error) {
+		found, err = s.db.kv.Find(ctx, tagged, uint64(s.at))
+		return err
+	})
+	switch {
+	case err != nil:
+		return Row{}, err
+	case found.Deleted:
+		return Row{}, kv.NotFound(tagged)
+	}
+	return Row{Key: keys.Bare(tagged), Value: found.Value, Timestamp: Timestamp(found.Timestamp)}, nil
+}
 
 // Get returns a key's value, or [ErrNotFound].
-func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) { return db.AsOf(0).Get(ctx, key) }
+func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
+	get, err := db.newGet(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	get.Await(ctx)
+	value, _, err := finishGet(ctx, get)
+	return value, err
+}
 
 // GetRow is like Get, but also tells when the value was written.
 func (db *DB) GetRow(ctx context.Context, key []byte) (Row, error) {
-	return db.AsOf(0).GetRow(ctx, key)
+	get, err := db.newGet(ctx, key)
+	if err != nil {
+		return Row{}, err
+	}
+	get.Await(ctx)
+	row := Row{Key: keys.Bare(get.Key())}
+	if row.Value, row.Timestamp, err = finishGet(ctx, get); err != nil {
+		return Row{}, err
+	}
+	return row, nil
 }
 
 // GetMany reads keys in parallel from one snapshot. It returns a row for each, in the same order.
@@ -114,34 +176,23 @@ func (db *DB) Fingerprint(ctx context.Context, s Span) (Fingerprint, error) {
 
 // Get is [DB.Get] as of the snapshot.
 func (s Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
-	get, err := s.newGet(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	get.Await(ctx)
-	value, _, err := finishGet(ctx, get)
-	return value, err
+	row, err := s.GetRow(ctx, key)
+	return row.Value, err
 }
 
 // GetRow is [DB.GetRow] as of the snapshot.
 func (s Snapshot) GetRow(ctx context.Context, key []byte) (Row, error) {
-	get, err := s.newGet(ctx, key)
-	if err != nil {
-		return Row{}, err
+	if s.at == 0 {
+		return s.db.GetRow(ctx, key)
 	}
-	get.Await(ctx)
-	row := Row{Key: keys.Bare(get.Key())}
-	if row.Value, row.Timestamp, err = finishGet(ctx, get); err != nil {
-		return Row{}, err
-	}
-	return row, nil
+	return s.getPast(ctx, key)
 }
 
-func (s Snapshot) newGet(ctx context.Context, key []byte) (route.PendingGet, error) {
-	if err := s.db.router.AdmitGet(ctx); err != nil {
+func (db *DB) newGet(ctx context.Context, key []byte) (route.PendingGet, error) {
+	if err := db.router.AdmitGet(ctx); err != nil {
 		return route.PendingGet{}, err
 	}
-	return s.db.kv.NewGet(keys.AppendUser(slab.Make(len(key)+1), key), uint64(s.at))
+	return db.kv.NewGet(keys.AppendUser(slab.Make(len(key)+1), key), 0)
 }
 
 func finishGet(ctx context.Context, get route.PendingGet) (value []byte, written Timestamp, err error) {
@@ -155,7 +206,7 @@ func finishGet(ctx context.Context, get route.PendingGet) (value []byte, written
 
 // GetMany is [DB.GetMany] as of the snapshot.
 func (s Snapshot) GetMany(ctx context.Context, wanted [][]byte) ([]Row, error) {
-	return userRowList(s.db.kv.GetMany(ctx, userKeys(wanted), uint64(s.at)))
+	return userRowList(s.db.kv.GetMany(s.pinned(ctx), userKeys(wanted), uint64(s.at)))
 }
 
 func userKeys(bare [][]byte) [][]byte {
@@ -181,22 +232,22 @@ func userRowList(found []*wire.Row, err error) ([]Row, error) {
 func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.Seq2[Row, error] {
 	o := scanOptions(s.at, opts)
 	o.KeysOnly, o.OfPresent = slices.Contains(opts, KeysOnly()), s.ofPresent
-	return scannedRows(s.db.kv.Scan(ctx, span.tagged(), o), opts)
+	return scannedRows(s.db.kv.Scan(s.pinned(ctx), span.tagged(), o), opts)
 }
 
 // Count is [DB.Count] as of the snapshot.
 func (s Snapshot) Count(ctx context.Context, span Span) (uint64, error) {
-	return s.db.kv.Count(ctx, span.tagged(), uint64(s.at), hlc.Max)
+	return s.db.kv.Count(s.pinned(ctx), span.tagged(), uint64(s.at), hlc.Max)
 }
 
 // History is [DB.History] up to the snapshot.
 func (s Snapshot) History(ctx context.Context, key []byte) iter.Seq2[Row, error] {
-	return userRows(s.db.kv.History(ctx, keys.User(key), uint64(s.at)))
+	return userRows(s.db.kv.History(s.pinned(ctx), keys.User(key), uint64(s.at)))
 }
 
 // Fingerprint is [DB.Fingerprint] as of the snapshot.
 func (s Snapshot) Fingerprint(ctx context.Context, span Span) (Fingerprint, error) {
-	sum, err := s.db.kv.Fingerprint(ctx, span.tagged(), uint64(s.at))
+	sum, err := s.db.kv.Fingerprint(s.pinned(ctx), span.tagged(), uint64(s.at))
 	if err != nil {
 		return Fingerprint{}, err
 	}

@@ -75,10 +75,14 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
-	if !db.named && (*api.TxnRequest)(t).GetReadTimestamp() != 0 {
-		ctx = kv.WithUnnamedReads(ctx)
+	req := (*api.TxnRequest)(t)
+	if req.GetReadTimestamp() != 0 && req.Stamp == "" {
+		req = req.CloneVT()
+		if req.Stamp = string(db.StampOf(Timestamp(req.ReadTimestamp))); !db.named {
+			ctx = kv.WithUnnamedReads(ctx)
+		}
 	}
-	resp, err := db.kv.Exec(ctx, (*api.TxnRequest)(t))
+	resp, err := db.kv.Exec(ctx, req)
 	if err != nil {
 		return Result{}, err
 	}

@@ -13,7 +13,8 @@
 // # Reads
 //
 // A read sees every commit that was acknowledged before it began. [DB.AsOf] reads the past, and such
-// a read never changes its answer.
+// a read never changes its answer. A transaction, snapshot or scan fails with [ErrConflict] once all nodes
+// have been down since its first read: see [Stamp].
 //
 // # Failures
 //
@@ -31,7 +32,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -44,6 +44,7 @@ type DB struct {
 	kv        *kv.DB
 	router    *route.Router
 	followers feed.Pool
+	given     givenTimes
 	// named says that the caller has named the cluster.
 	named bool
 }
@@ -129,17 +130,10 @@ func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {
 	return nil
 }
 
-// Now returns a timestamp at or above every commit acknowledged before the call.
-func (db *DB) Now(ctx context.Context) (Timestamp, error) { return stamped(db.router.Now(ctx)) }
-
 // Ago returns the cluster's time of so long ago, whatever this machine's clock says. Jumps of the cluster's clocks count for no time,
 // so after one that was taken back, the time is too early. It suits a purge, and not a revert.
 func (db *DB) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
-	then, err := db.router.Ago(ctx, age)
-	if err != nil {
-		return 0, err
-	}
-	return Timestamp(apijson.Chosen(Timestamp(then).Time())), nil
+	return stamped(db.router.Ago(ctx, age))
 }
 
 func stamped(t uint64, err error) (Timestamp, error) { return Timestamp(t), err }

@@ -600,7 +600,8 @@ type Answer struct {
 	// The run has had a conflict, and all its steps are forgotten. The transaction stays open for the next run.
 	Again bool  `protobuf:"varint,11,opt,name=again,proto3" json:"again,omitempty"`
 	Hint  *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
-	// Goes with the timestamp of a scan, a now or a cursor. A step needs none, since its transaction stays with this node.
+	// Goes with the timestamp of a scan, a now or a cursor, and with the as_of of a get or a count.
+	// A step needs none, since its transaction stays with this node.
 	Stamp         string `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

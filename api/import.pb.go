@@ -533,7 +533,9 @@ type ImportSpec struct {
 	// Takes the place of the inputs. Nothing else goes with it.
 	Revert *ImportSpec_Revert `protobuf:"bytes,11,opt,name=revert,proto3" json:"revert,omitempty"`
 	// The ID of the cluster in which unchanged_since was read. A promoted standby needs it for any time since its promotion.
-	ReadIn        string `protobuf:"bytes,12,opt,name=read_in,json=readIn,proto3" json:"read_in,omitempty"`
+	ReadIn string `protobuf:"bytes,12,opt,name=read_in,json=readIn,proto3" json:"read_in,omitempty"`
+	// Take unchanged_since though it may be from another history: from before a stop of all nodes, or from another cluster.
+	Unproven      bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *ImportSpec) GetReadIn() string {
 		return x.ReadIn
 	}
 	return ""
+}
+
+func (x *ImportSpec) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 // ImportFormat says how a file's records become rows. Every field may be left out.
@@ -1336,7 +1345,7 @@ const file_api_import_proto_rawDesc = "" +
 	"await_room\x18\x03 \x01(\bR\tawaitRoom\x1aF\n" +
 	"\x03End\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12+\n" +
-	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xcf\a\n" +
+	"\afailure\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\afailure\"\xeb\a\n" +
 	"\n" +
 	"ImportSpec\x124\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1c.waybill.v1.ImportSpec.InputR\x06inputs\x120\n" +
@@ -1352,7 +1361,8 @@ const file_api_import_proto_rawDesc = "" +
 	"\aresends\x18\n" +
 	" \x01(\bR\aresends\x125\n" +
 	"\x06revert\x18\v \x01(\v2\x1d.waybill.v1.ImportSpec.RevertR\x06revert\x12\x17\n" +
-	"\aread_in\x18\f \x01(\tR\x06readIn\x1a7\n" +
+	"\aread_in\x18\f \x01(\tR\x06readIn\x12\x1a\n" +
+	"\bunproven\x18\x14 \x01(\bR\bunproven\x1a7\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bstreamed\x18\x02 \x01(\bR\bstreamed\x1a.\n" +

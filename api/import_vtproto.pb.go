@@ -288,6 +288,7 @@ func (m *ImportSpec) CloneVT() *ImportSpec {
 	r.Resends = m.Resends
 	r.Revert = m.Revert.CloneVT()
 	r.ReadIn = m.ReadIn
+	r.Unproven = m.Unproven
 	if rhs := m.Inputs; rhs != nil {
 		tmpContainer := make([]*ImportSpec_Input, len(rhs))
 		for k, v := range rhs {
@@ -1104,6 +1105,18 @@ func (m *ImportSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unproven {
+		i--
+		if m.Unproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.ReadIn) > 0 {
 		i -= len(m.ReadIn)
 		copy(dAtA[i:], m.ReadIn)
@@ -1789,6 +1802,9 @@ func (m *ImportSpec) SizeVT() (n int) {
 	l = len(m.ReadIn)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unproven {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3688,6 +3704,26 @@ func (m *ImportSpec) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadIn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6306,6 +6342,26 @@ func (m *ImportSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReadIn = stringValue
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -684,7 +684,9 @@ type ChangesRequest struct {
 	// The one that came with since. From another run, it fails with NOT_COVERED.
 	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Start at since though it may be from another history: from before a stop of all nodes, or from a cluster that this one has replaced.
-	Unproven      bool `protobuf:"varint,10,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Unproven bool `protobuf:"varint,10,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// since was counted back from a clock, so no other cluster gave it. HTTP sets this for a negative duration.
+	Relative      bool `protobuf:"varint,11,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *ChangesRequest) GetStamp() string {
 func (x *ChangesRequest) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetRelative() bool {
+	if x != nil {
+		return x.Relative
 	}
 	return false
 }
@@ -1764,7 +1773,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\x8f\x02\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\xab\x02\n" +
 	"\x0eChangesRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
@@ -1776,7 +1785,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05parts\x18\b \x01(\rR\x05parts\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\tR\x05stamp\x12\x1a\n" +
 	"\bunproven\x18\n" +
-	" \x01(\bR\bunproven\"\x94\x01\n" +
+	" \x01(\bR\bunproven\x12\x1a\n" +
+	"\brelative\x18\v \x01(\bR\brelative\"\x94\x01\n" +
 	"\x0fChangesResponse\x12/\n" +
 	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x06R\bresolved\x12\x1c\n" +

@@ -75,6 +75,8 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.EventsUntil = m.EventsUntil
 	r.MarkersSignedFrom = m.MarkersSignedFrom
 	r.HeedsFences = m.HeedsFences
+	r.RunBegan = m.RunBegan
+	r.SharedUntil = m.SharedUntil
 	if rhs := m.Parent; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -816,6 +818,22 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharedUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedUntil))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.RunBegan != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunBegan))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.HeedsFences {
 		i--
@@ -2757,6 +2775,12 @@ func (m *Manifest) SizeVT() (n int) {
 	if m.HeedsFences {
 		n += 3
 	}
+	if m.RunBegan != 0 {
+		n += 10
+	}
+	if m.SharedUntil != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4406,6 +4430,26 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeedsFences = bool(v != 0)
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunBegan", wireType)
+			}
+			m.RunBegan = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunBegan = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 141:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUntil", wireType)
+			}
+			m.SharedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8884,6 +8928,26 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HeedsFences = bool(v != 0)
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunBegan", wireType)
+			}
+			m.RunBegan = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunBegan = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 141:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUntil", wireType)
+			}
+			m.SharedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

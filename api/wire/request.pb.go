@@ -841,6 +841,8 @@ type Response struct {
 	// With it: the keys of the range that a shown import covers, if any, and when the range was last recovered. Witness has the latter too.
 	Covered   *Span  `protobuf:"bytes,71,opt,name=covered,proto3" json:"covered,omitempty"`
 	Recovered uint64 `protobuf:"fixed64,72,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Witness: another cluster has had some of the keys, and may give the times before this one too.
+	SharedUntil uint64 `protobuf:"fixed64,73,opt,name=shared_until,json=sharedUntil,proto3" json:"shared_until,omitempty"`
 	// Scan: the end of the range or, for a reverse scan, its start. A timestamp taken at the holder
 	// is at or above every commit acknowledged in the request's span as far as this bound.
 	Bound []byte `protobuf:"bytes,17,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -1088,6 +1090,13 @@ func (x *Response) GetCovered() *Span {
 func (x *Response) GetRecovered() uint64 {
 	if x != nil {
 		return x.Recovered
+	}
+	return 0
+}
+
+func (x *Response) GetSharedUntil() uint64 {
+	if x != nil {
+		return x.SharedUntil
 	}
 	return 0
 }
@@ -3237,6 +3246,8 @@ type ImportStep struct {
 	UnchangedSince uint64 `protobuf:"fixed64,20,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// As in Txn, for unchanged_since.
 	Unnamed bool `protobuf:"varint,50,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// As in Export, for unchanged_since.
+	Unproven bool `protobuf:"varint,52,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// For BEGIN: the rows are those that another cluster had at this time, under the same keys.
 	SharedFrom uint64 `protobuf:"fixed64,51,opt,name=shared_from,json=sharedFrom,proto3" json:"shared_from,omitempty"`
 	// For BEGIN under REPLACE_SPAN: this is no restore, so all outcomes of transactions stand.
@@ -3339,6 +3350,13 @@ func (x *ImportStep) GetUnchangedSince() uint64 {
 func (x *ImportStep) GetUnnamed() bool {
 	if x != nil {
 		return x.Unnamed
+	}
+	return false
+}
+
+func (x *ImportStep) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return false
 }
@@ -4152,7 +4170,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vstop_writes\x18< \x01(\v2\x18.waybill.wire.StopWritesR\n" +
 	"stopWrites\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xfa\t\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\x9d\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -4183,7 +4202,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06origin\x18( \x01(\x04R\x06origin\x124\n" +
 	"\x05stage\x18F \x01(\x0e2\x1e.waybill.wire.ImportStep.StageR\x05stage\x12,\n" +
 	"\acovered\x18G \x01(\v2\x12.waybill.wire.SpanR\acovered\x12\x1c\n" +
-	"\trecovered\x18H \x01(\x06R\trecovered\x12\x14\n" +
+	"\trecovered\x18H \x01(\x06R\trecovered\x12!\n" +
+	"\fshared_until\x18I \x01(\x06R\vsharedUntil\x12\x14\n" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12,\n" +
@@ -4377,7 +4397,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xeb\b\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\x87\t\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4386,7 +4406,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\von_existing\x18\x04 \x01(\x0e2#.waybill.wire.ImportStep.OnExistingR\n" +
 	"onExisting\x12'\n" +
 	"\x0funchanged_since\x18\x14 \x01(\x06R\x0eunchangedSince\x12\x18\n" +
-	"\aunnamed\x182 \x01(\bR\aunnamed\x12\x1f\n" +
+	"\aunnamed\x182 \x01(\bR\aunnamed\x12\x1a\n" +
+	"\bunproven\x184 \x01(\bR\bunproven\x12\x1f\n" +
 	"\vshared_from\x183 \x01(\x06R\n" +
 	"sharedFrom\x12%\n" +
 	"\x0ekeeps_outcomes\x18< \x01(\bR\rkeepsOutcomes\x12\x12\n" +

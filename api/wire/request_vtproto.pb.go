@@ -119,6 +119,7 @@ func (m *Response) CloneVT() *Response {
 	r.Stage = m.Stage
 	r.Covered = m.Covered.CloneVT()
 	r.Recovered = m.Recovered
+	r.SharedUntil = m.SharedUntil
 	r.Contended = m.Contended
 	r.Early = m.Early
 	r.Source = m.Source.CloneVT()
@@ -816,6 +817,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.OnExisting = m.OnExisting
 	r.UnchangedSince = m.UnchangedSince
 	r.Unnamed = m.Unnamed
+	r.Unproven = m.Unproven
 	r.SharedFrom = m.SharedFrom
 	r.KeepsOutcomes = m.KeepsOutcomes
 	r.Calm = m.Calm
@@ -1570,6 +1572,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.SharedUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedUntil))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.Recovered != 0 {
 		i -= 8
@@ -3844,6 +3854,18 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Unproven {
+		i--
+		if m.Unproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SharedFrom != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedFrom))
@@ -4843,6 +4865,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Recovered != 0 {
 		n += 10
 	}
+	if m.SharedUntil != 0 {
+		n += 10
+	}
 	if len(m.Reached) > 0 {
 		for _, e := range m.Reached {
 			l = e.SizeVT()
@@ -5622,6 +5647,9 @@ func (m *ImportStep) SizeVT() (n int) {
 	}
 	if m.SharedFrom != 0 {
 		n += 10
+	}
+	if m.Unproven {
+		n += 3
 	}
 	if m.KeepsOutcomes {
 		n += 3
@@ -7797,6 +7825,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Recovered = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUntil", wireType)
+			}
+			m.SharedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 80:
 			if wireType != 2 {
@@ -12362,6 +12400,26 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)
@@ -15447,6 +15505,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Recovered = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUntil", wireType)
+			}
+			m.SharedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 80:
 			if wireType != 2 {
@@ -19962,6 +20030,26 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SharedFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unproven = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsOutcomes", wireType)

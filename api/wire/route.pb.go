@@ -137,8 +137,10 @@ type ResponseBatch struct {
 	Store   uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	// In a stream's first batch, how many stores recoveries have given up.
 	GivenUp uint32 `protobuf:"varint,30,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// The node's run, in a stream's first batch that has one and whenever it has changed. Nodes before protocol 7 give none.
+	// The node's run, in a stream's first batch that has one and whenever it has changed.
 	Run uint64 `protobuf:"fixed64,31,opt,name=run,proto3" json:"run,omitempty"`
+	// In a stream's first batch: the node heeds Request.run. One before protocol 7 does not.
+	ChecksRuns bool `protobuf:"varint,32,opt,name=checks_runs,json=checksRuns,proto3" json:"checks_runs,omitempty"`
 	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.
 	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
@@ -229,6 +231,13 @@ func (x *ResponseBatch) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetChecksRuns() bool {
+	if x != nil {
+		return x.ChecksRuns
+	}
+	return false
 }
 
 func (x *ResponseBatch) GetFound() [][]byte {
@@ -441,9 +450,7 @@ type NodesResponse struct {
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
 	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// These count for no age (T4). Nodes before protocol 6 give none.
-	Jumps []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
-	// The node's run. Nodes before protocol 7 give none.
-	Run           uint64 `protobuf:"fixed64,22,opt,name=run,proto3" json:"run,omitempty"`
+	Jumps         []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,13 +541,6 @@ func (x *NodesResponse) GetJumps() []*ClockJump {
 	return nil
 }
 
-func (x *NodesResponse) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
 type NowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -578,8 +578,10 @@ func (*NowRequest) Descriptor() ([]byte, []int) {
 }
 
 type NowResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The node's run. Nodes before protocol 7 give none.
+	Run           uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (*NowResponse) Descriptor() ([]byte, []int) {
 func (x *NowResponse) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *NowResponse) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -694,7 +703,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\xc1\x02\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\xe2\x02\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
@@ -702,7 +711,9 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12\x19\n" +
 	"\bgiven_up\x18\x1e \x01(\rR\agivenUp\x12\x10\n" +
-	"\x03run\x18\x1f \x01(\x06R\x03run\x12\x14\n" +
+	"\x03run\x18\x1f \x01(\x06R\x03run\x12\x1f\n" +
+	"\vchecks_runs\x18  \x01(\bR\n" +
+	"checksRuns\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
 	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +
@@ -716,7 +727,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xf9\x02\n" +
+	"\fNodesRequest\"\xe7\x02\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -725,16 +736,16 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x12\x19\n" +
 	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x12-\n" +
-	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x12\x10\n" +
-	"\x03run\x18\x16 \x01(\x06R\x03run\x1aJ\n" +
+	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x1aJ\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\"\f\n" +
 	"\n" +
-	"NowRequest\"+\n" +
+	"NowRequest\"=\n" +
 	"\vNowResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp2\xcc\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run2\xcc\x01\n" +
 	"\aRouting\x12C\n" +
 	"\x06Follow\x12\x1b.waybill.wire.FollowRequest\x1a\x1c.waybill.wire.FollowResponse\x12@\n" +
 	"\x05Nodes\x12\x1a.waybill.wire.NodesRequest\x1a\x1b.waybill.wire.NodesResponse\x12:\n" +

@@ -7,28 +7,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// F5, in all of this file.
+// S11, in all of this file.
 
-// unround makes sure of what a real clock all but does.
-func unround(t waybill.Timestamp) waybill.Timestamp { return t | 1 }
+func (s stage) resumeUnproven(since waybill.Timestamp) error {
+	return firstError(s.db.Feed(s.within(patience), waybill.Span{}, waybill.FeedOptions{Since: since, Unproven: true}))
+}
 
 func TestBareTimeFromAfterACopyOfAllDisksIsRefused(t *testing.T) {
 	onStage(t, 5, func(s stage) {
-		kept := unround(s.written("kept"))
+		kept, cursor := s.written("kept"), s.scanned()
 		putBack := s.copyRunning(1, 2, 3, 4, 5)
 		time.Sleep(5 * time.Second)
-		lost := unround(s.written("lost"))
+		lost := s.written("lost")
 		time.Sleep(time.Second)
 		putBack()
 		for range 2 {
-			s.written("later")
-			_, err := s.resume(waybill.Span{}, lost)
-			require.ErrorIs(t, err, waybill.ErrNotCovered)
-			s.requireResumed(kept)
-			s.requireResumed(waybill.At(lost.Time().Truncate(time.Millisecond)))
+			s.requireResumed(s.written("later"))
+			for _, since := range []waybill.Timestamp{lost, kept, waybill.At(lost.Time().Truncate(time.Millisecond))} {
+				s.requireNotResumed(since)
+				_, err := s.resume(waybill.Span{}, since)
+				require.ErrorContains(t, err, "--unproven")
+				require.NoError(t, s.resumeUnproven(since))
+			}
+			s.requireResumed(cursor)
 			s.powerCut()
 		}
 	})
@@ -38,7 +41,7 @@ func TestBareTimeFromWhenOneNodeWasDownResumes(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		s.node(1).crash()
 		time.Sleep(5 * time.Second)
-		since := unround(s.written("k"))
+		since := s.written("k")
 		time.Sleep(time.Second)
 		s.node(1).start(0)
 		time.Sleep(10 * time.Second)
@@ -49,30 +52,39 @@ func TestBareTimeFromWhenOneNodeWasDownResumes(t *testing.T) {
 
 func TestBareTimeFromLostHistoryIsRefusedOnceTheDisksThatWentBackAreGone(t *testing.T) {
 	onStage(t, 3, func(s stage) {
-		kept := unround(s.written("kept"))
+		kept := s.written("kept")
 		putBack := s.copyRunning(1, 2, 3)
 		time.Sleep(5 * time.Second)
-		lost := unround(s.written("lost"))
+		lost := s.written("lost")
 		time.Sleep(time.Second)
 		putBack()
 		s.replaceDisks(1, 2, 3)
 		_, err := s.resume(waybill.Span{}, lost)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		require.ErrorIs(t, s.importKey("lost", waybill.ImportOptions{UnchangedSince: lost}), waybill.ErrNotCovered)
-		s.requireResumed(kept)
+		require.ErrorIs(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept}), waybill.ErrNotCovered)
+		require.NoError(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept, Unproven: true, DryRun: true}))
+		require.NoError(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept, Unproven: true}))
+		require.NoError(t, s.resumeUnproven(kept))
 	})
 }
 
 func TestBareTimeFromMomentsAfterACopyOfRunningDisksIsRefused(t *testing.T) {
-	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		s.written("kept")
 		putBack := s.copyRunning(1, 2, 3)
-		lost := unround(s.written("lost"))
+		lost := s.written("lost")
 		putBack()
 		_, err := s.resume(waybill.Span{}, lost)
 		require.Error(t, err, "the feed went on from lost history")
+	})
+}
+
+func TestFeedFromNowIsRefusedThoughTheClocksWentBackToo(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		var lost waybill.Timestamp
+		s.loseWithTheClocks(func() { lost = s.now() })
+		s.requireNotResumed(lost)
+		require.NoError(t, s.resumeUnproven(lost))
 	})
 }

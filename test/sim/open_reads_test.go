@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"iter"
 	"testing"
@@ -11,7 +13,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // S11, in all of this file.
@@ -45,24 +46,148 @@ func TestTransactionsGoOnWithNoReadFromMomentsAfterACopyOfAllDisks(t *testing.T)
 	})
 }
 
-func TestTransactionCommitsOnNoLostReadThoughTheClocksWentBackToo(t *testing.T) {
-	if known.Issue(t, "A transaction can commit on lost reads if the clocks go back with all disks", `the commit rests on a lost read`) {
-		return
+func (s stage) now() waybill.Timestamp {
+	now, err := s.db.Now(s.within(patience))
+	require.NoError(s.t, err)
+	return now
+}
+
+// loseWithTheClocks puts all disks and clocks back to before some calls, and lets the clocks pass those again.
+func (s stage) loseWithTheClocks(calls func()) {
+	putBack := s.copyRunning(1, 2, 3)
+	time.Sleep(30 * time.Second)
+	calls()
+	time.Sleep(time.Second)
+	for _, m := range s.machines {
+		m.skew.Store(int64(-20 * time.Second))
 	}
+	putBack()
+	time.Sleep(30 * time.Second)
+}
+
+func TestTransactionCommitsOnNoLostReadThoughTheClocksWentBackToo(t *testing.T) {
 	onStage(t, 3, func(s stage) {
-		putBack := s.copyRunning(1, 2, 3)
-		time.Sleep(30 * time.Second)
+		s.spread("a", "b", "c")
+		var near, far, getter, many, scanner *waybill.Tx
+		var now waybill.Timestamp
+		s.loseWithTheClocks(func() {
+			s.written("a")
+			near, far, getter, many, scanner, now = s.readingA(), s.readingA(), s.readingA(), s.readingA(), s.readingA(), s.now()
+		})
+		require.NoError(t, near.Put([]byte("a"), nil))
+		require.ErrorIs(t, failureOf(near.Commit()), waybill.ErrConflict, "the commit rests on a lost read")
+		require.NoError(t, far.Put([]byte("c"), nil))
+		require.ErrorIs(t, failureOf(far.Commit()), waybill.ErrConflict, "the commit across ranges rests on a lost read")
+		require.ErrorIs(t, failureOf(getter.Get([]byte("b"))), waybill.ErrConflict)
+		require.ErrorIs(t, failureOf(many.GetMany([][]byte{[]byte("b"), []byte("c")})), waybill.ErrConflict)
+		require.ErrorIs(t, lastError(scanner.Scan(waybill.Span{})), waybill.ErrConflict)
+		oneShot := &api.TxnRequest{ReadTimestamp: uint64(now), ReadKeys: [][]byte{[]byte("a")}, Writes: []*api.TxnRequest_Write{{Key: []byte("a")}}}
+		require.ErrorIs(t, failureOf(s.db.Exec(s.within(patience), (*waybill.Txn)(oneShot))), waybill.ErrConflict)
+	})
+}
+
+func failureOf[T any](_ T, err error) error { return err }
+
+func lastError(rows iter.Seq2[waybill.Row, error]) (err error) {
+	for _, err = range rows { //nolint:revive // Only the error matters.
+	}
+	return err
+}
+
+// readsOf makes each kind of read of a snapshot.
+func (s stage) readsOf(snapshot waybill.Snapshot) map[string]error {
+	ctx, a := s.within(patience), []byte("a")
+	_, _, cursorErr := snapshot.WithCursor(ctx, waybill.Span{})
+	return map[string]error{
+		"get":         failureOf(snapshot.Get(ctx, a)),
+		"get many":    failureOf(snapshot.GetMany(ctx, [][]byte{a, []byte("b")})),
+		"scan":        lastError(snapshot.Scan(ctx, waybill.Span{})),
+		"count":       failureOf(snapshot.Count(ctx, waybill.Span{})),
+		"history":     lastError(snapshot.History(ctx, a)),
+		"fingerprint": failureOf(snapshot.Fingerprint(ctx, waybill.Span{})),
+		"cursor":      cursorErr,
+	}
+}
+
+func TestSnapshotsReadOnInNoOtherRunThoughTheClocksWentBackToo(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "b")
 		s.written("a")
-		tx := s.readingA()
-		time.Sleep(time.Second)
-		for _, m := range s.machines {
-			m.skew.Store(int64(-20 * time.Second))
+		var now, commit waybill.Timestamp
+		var read, scanned waybill.Snapshot
+		var stamp waybill.Stamp
+		s.loseWithTheClocks(func() {
+			commit, now = s.written("b"), s.now()
+			read, stamp = s.db.AsOf(commit-1), s.db.StampOf(now)
+			require.NoError(t, failureOf(read.Get(s.within(patience), []byte("a"))))
+			var err error
+			scanned, _, err = s.db.AsOf(0).WithCursor(s.within(patience), waybill.Span{})
+			require.NoError(t, err)
+		})
+		other := s.handles(1)[0]
+		require.NoError(t, other.Adopt(now, stamp))
+		for name, snapshot := range map[string]waybill.Snapshot{"of now": s.db.AsOf(now), "read": read, "with a cursor": scanned, "adopted": other.AsOf(now)} {
+			for use, err := range s.readsOf(snapshot) {
+				assert.ErrorIs(t, err, waybill.ErrConflict, "%s of the snapshot %s", use, name)
+			}
+			for use, err := range s.readsOf(snapshot.Unproven()) {
+				assert.NoError(t, err, "%s of the snapshot %s", use, name)
+			}
 		}
-		putBack()
-		time.Sleep(30 * time.Second)
-		require.NoError(t, tx.Put([]byte("a"), nil))
-		_, err := tx.Commit()
-		require.ErrorIs(t, err, waybill.ErrConflict, "the commit rests on a lost read")
+	})
+}
+
+// The client knows only the run that has ended when each of these begins.
+func TestFirstCallAfterAStopOfAllNodesBelongsToTheNewRun(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.spread("a", "b")
+		at := s.written("a")
+		commit := func(tx *waybill.Tx, err error) error {
+			return cmp.Or(err, tx.Put([]byte("b"), nil), failureOf(tx.Commit()))
+		}
+		for name, call := range map[string]func(ctx context.Context) error{
+			"get": func(context.Context) error { return commit(s.readingA(), nil) },
+			"get many": func(ctx context.Context) error {
+				tx := s.db.Begin(ctx)
+				return commit(tx, failureOf(tx.GetMany([][]byte{[]byte("a"), []byte("b")})))
+			},
+			"scan":     func(ctx context.Context) error { return lastError(s.db.Scan(ctx, waybill.Span{})) },
+			"count":    func(ctx context.Context) error { return failureOf(s.db.Count(ctx, waybill.Span{})) },
+			"the past": func(ctx context.Context) error { return failureOf(s.db.AsOf(at).Get(ctx, []byte("a"))) },
+			"now":      func(ctx context.Context) error { return failureOf(s.db.AsOf(s.now()).Get(ctx, []byte("a"))) },
+		} {
+			s.powerCut()
+			assert.NoError(t, call(s.within(patience)), name)
+		}
+	})
+}
+
+func TestUpdateRunsAgainAfterAStopOfAllNodes(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.written("a")
+		s.written("b")
+		runs := 0
+		_, err := s.db.Update(s.within(patience), func(tx *waybill.Tx) error {
+			err := failureOf(tx.Get([]byte("a")))
+			if runs++; runs == 1 {
+				s.powerCut()
+			}
+			return cmp.Or(err, failureOf(tx.Get([]byte("b"))), tx.Put([]byte("a"), nil))
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, runs)
+	})
+}
+
+func TestRepeatWithTheStampOfAnEarlierRunGetsItsFirstOutcome(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		req := &api.TxnRequest{Id: "once", ReadTimestamp: uint64(s.now()), ReadKeys: [][]byte{[]byte("a")}, Writes: []*api.TxnRequest_Write{{Key: []byte("a")}}}
+		first, err := s.db.Exec(s.within(patience), (*waybill.Txn)(req))
+		require.NoError(t, err)
+		s.powerCut()
+		again, err := s.db.Exec(s.within(patience), (*waybill.Txn)(req))
+		require.NoError(t, err)
+		require.Equal(t, first, again)
 	})
 }
 
@@ -81,7 +206,7 @@ func TestTransactionOutlastsARestartOfEachNodeInTurn(t *testing.T) {
 	})
 }
 
-func TestScanOutlastsAPowerCutButNotDisksThatWentBack(t *testing.T) {
+func TestScanOutlastsARestartOfEachNodeButNoStopOfAll(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		const ranges = 8
 		for i := range ranges {
@@ -105,10 +230,15 @@ func TestScanOutlastsAPowerCutButNotDisksThatWentBack(t *testing.T) {
 			}
 			return rows, nil
 		}
-		rows, err := scanAcross(s.powerCut)
+		rows, err := scanAcross(func() {
+			for node := 1; node <= 3; node++ {
+				s.restart(node)
+				time.Sleep(5 * time.Second)
+			}
+		})
 		require.NoError(t, err)
 		require.Equal(t, ranges, rows)
-		_, err = scanAcross(putBack)
-		require.ErrorContains(t, err, "no node was running then")
+		require.ErrorIs(t, failureOf(scanAcross(s.powerCut)), waybill.ErrConflict)
+		require.ErrorIs(t, failureOf(scanAcross(putBack)), waybill.ErrConflict)
 	})
 }

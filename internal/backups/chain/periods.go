@@ -66,3 +66,29 @@ func (c Catalog) CheckPosition(since, until, known hlc.Timestamp) error {
 	}
 	return nil
 }
+
+// CheckBare fails unless a time that came with no cursor can only be from the history that the links hold (S11). That is so of a link's
+// end, and of a time in the run that made its link, unless another cluster may have given that too. None gave one that is relative to a clock.
+func (c Catalog) CheckBare(since hlc.Timestamp, relative bool) error {
+	var why string
+	for _, chain := range c {
+		for _, l := range chain.Links {
+			switch {
+			case since < l.Start || since > l.End:
+			case since == l.End:
+				return nil
+			case since < l.RunBegan:
+				why = "all nodes were down between then and the next backup, and their disks may have been put back"
+			case since < l.SharedUntil && !relative:
+				why = "the cluster has taken keys over from another, and a bare time does not say which of them gave it"
+			default:
+				return nil
+			}
+		}
+	}
+	if why == "" {
+		return nil
+	}
+	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s: start from a cursor, or from the end of a link, or take that risk with --unproven",
+		describeTime(since), why)
+}

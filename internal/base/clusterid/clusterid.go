@@ -39,15 +39,6 @@ func Check(expected string, own uint64) error {
 	return err
 }
 
-// CheckUnnamed refuses a time that a promoted standby's primary may have given. aloneSince is the setting of that name.
-func CheckUnnamed(at, promoted, aloneSince uint64) error {
-	if at <= promoted || promoted <= aloneSince && aloneSince <= at {
-		return nil
-	}
-	return api.Errorf(api.Code_REFUSED, "this cluster has taken over from another, whose timestamps look like its own: name the cluster that gave the time, "+
-		"with --cluster, the header or metadata %s, or an import's ReadIn. Once that one has stopped for good, set alone_since to now", Header)
-}
-
 // Answer is what the node at one address of a list has said.
 type Answer struct {
 	Address string

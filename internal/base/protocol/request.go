@@ -12,7 +12,9 @@ import (
 // requestFields has the version that a request needs if it sets a field. A test holds it against the fields of the
 // last release, so a new one must be listed. Zero says that only the node that takes the call acts on it. A node of the last release
 // refuses any field that it does not know, so a client sets none unless its caller has asked for what is new.
-var requestFields = map[protoreflect.FullName]uint32{}
+var requestFields = map[protoreflect.FullName]uint32{
+	"waybill.v1.ImportSpec.unproven": 0, // An earlier node that comes to run the job can only refuse more.
+}
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.
 // Reads and transactions are not: the node that takes them translates them.

@@ -25,7 +25,7 @@ func ReadChanges(r io.Reader) (*api.ChangesRequest, error) {
 	p := parser{decode(r, &in)}
 	req := &api.ChangesRequest{
 		Span: p.span(in.spanFields), Since: p.time(in.Since), Until: p.time(in.Until), Follow: in.Follow, Resolving: p.time(in.Resolving),
-		Stamp: in.Stamp, Unproven: in.Unproven,
+		Stamp: in.Stamp, Unproven: in.Unproven, Relative: in.Since != nil && IsRelative(*in.Since),
 	}
 	if in.Cursor != nil {
 		// A consumer that has lost its cursor must not follow from the present in silence.

@@ -36,14 +36,14 @@ func ParseTime(text string, now time.Time) (hlc.Timestamp, error) {
 		return parseCalendarTime(text, m)
 	}
 	if d, err := ParseDuration(text); err == nil && text[0] == '-' {
-		return Chosen(now.Add(d)), nil
+		return FromTime(now.Add(d)), nil
 	}
 	return 0, api.Errorf(api.Code_INVALID,
 		"%.80q is not a time: give a decimal timestamp, RFC 3339 such as 2027-01-05T09:30:00Z, or a negative duration such as -5m or -30d", text)
 }
 
-// Chosen is FromTime, cut to whole milliseconds. A feed takes a finer time for one that the cluster gave.
-func Chosen(t time.Time) hlc.Timestamp { return FromTime(t.Truncate(time.Millisecond)) }
+// IsRelative reports whether the text of a time is a duration.
+func IsRelative(text string) bool { return strings.HasPrefix(strings.TrimSpace(text), "-") }
 
 func parseCalendarTime(text string, groups []string) (hlc.Timestamp, error) {
 	date, minute, seconds, offsetHours, offsetMinutes, utc := groups[1], groups[2], groups[3], groups[4], groups[5], groups[6]

@@ -25,6 +25,9 @@ const (
 
 var probeBusyKey = probe.New("feed_key_outgrew_page")
 
+var errOtherRun = api.Errorf(api.Code_NOT_COVERED, "all nodes have been down since the feed's time was given, and their disks may have been put back: "+
+	"start from a cursor, which a feed or a new scan gives, or take that risk with --unproven (in the clients and the API, unproven)")
+
 // A page is what one export gave, or nothing if it shows only that the feed is getting on.
 type page struct {
 	// block is unpacked into versions only when the page's turn comes.
@@ -180,10 +183,21 @@ func (f *reader) exportKey(ctx context.Context, key []byte, give func(page) bool
 }
 
 func (f *reader) exportPage(ctx context.Context, s span.Span, since, until hlc.Timestamp, withinPeriod bool) (*wire.Response, error) {
-	return f.do(ctx, &wire.Request{Key: s.Start, End: s.End, Export: &wire.Export{
-		Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes,
-		WithinPeriod: withinPeriod, BareStart: since == f.Since, Unnamed: since == f.Since, ChosenEnd: f.Until != 0 && !f.present,
-	}})
+	export := &wire.Export{
+		Start: since, End: until, ChangesOnly: true, Authors: true, MaxBytes: PageBytes, WithinPeriod: withinPeriod, ChosenEnd: f.Until != 0 && !f.present,
+	}
+	req := &wire.Request{Key: s.Start, End: s.End, Export: export}
+	if since != f.Since {
+		return f.do(ctx, req)
+	}
+	if export.BareStart, export.Unproven = true, f.Unproven; !f.Unproven {
+		req.Run, export.Unnamed = uint64(f.sinceRun), f.sinceRun == 0 && !f.Relative
+	}
+	resp, err := f.do(ctx, req)
+	if api.HasCode(err, api.Code_CONFLICT) {
+		err = errOtherRun
+	}
+	return resp, err
 }
 
 // cutKey returns a block without its last key, and that key's oldest timestamp in it. Damage stays in the block.

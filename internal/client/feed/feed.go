@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -42,7 +43,12 @@ type Options struct {
 	Follow       bool
 	// Cursor takes the place of Since.
 	Cursor string
-	Part   rows.Part
+	// Stamp is the one that came with Since. Without one, Since must lie in the present run, unless it may be Unproven (S11).
+	Stamp    string
+	Unproven bool
+	// Relative says that Since was counted back from a clock, so no other cluster gave it.
+	Relative bool
+	Part     rows.Part
 	// Resolving, in place of Until and Follow, is the end of a period that is read again. One that the cursor names comes first.
 	Resolving hlc.Timestamp
 	// Ahead, unless zero, is how many ranges to read at once, and keeps no large value from those.
@@ -95,7 +101,15 @@ func WithCursorAfterEachPage(ctx context.Context) context.Context {
 // CursorAt returns a time, which is the present if at is zero, and the cursor from which a span's changes go on after it.
 // The rows must be read afterwards: were disks put back between a scan and its cursor, that would prove the wrong history.
 // Meanwhile it calls alive now and then with the time, and stops if that fails.
-func CursorAt(ctx context.Context, db *kv.DB, s span.Span, at hlc.Timestamp, alive func(hlc.Timestamp) error) (hlc.Timestamp, string, error) {
+func CursorAt(ctx context.Context, db *kv.DB, s span.Span, at hlc.Timestamp, alive func(hlc.Timestamp) error) (taken hlc.Timestamp, text string, err error) {
+	_, err = db.Router().InOneRun(ctx, func(ctx context.Context) (err error) {
+		taken, text, err = cursorAt(ctx, db, s, at, alive)
+		return err
+	})
+	return taken, text, err
+}
+
+func cursorAt(ctx context.Context, db *kv.DB, s span.Span, at hlc.Timestamp, alive func(hlc.Timestamp) error) (hlc.Timestamp, string, error) {
 	f := newReader(ctx, db, Options{Span: s})
 	err := f.Validate()
 	if err == nil && at == 0 {
@@ -126,6 +140,8 @@ type reader struct {
 	// timeout, unless zero, bounds each request of a feed that does not follow.
 	timeout time.Duration
 	scope   cursor.Scope
+	// sinceRun is that of Stamp.
+	sinceRun run.ID
 
 	// at is the period that is being read, and where in it the feed began.
 	at cursor.Position
@@ -199,6 +215,8 @@ func (o Options) Validate() error {
 		return api.Errorf(api.Code_INVALID, "resolving takes the place of until and follow")
 	case o.Cursor != "" && o.Since != 0:
 		return api.Errorf(api.Code_INVALID, "a cursor takes the place of since: give only one of them")
+	case o.Unproven && o.Since == 0:
+		return api.Errorf(api.Code_INVALID, "unproven goes with since: a cursor carries its own proof, and the present needs none")
 	case !o.Part.Valid():
 		return api.Errorf(api.Code_INVALID, "there is no part %d of %d: they count from 1", o.Part.Index, o.Part.Of)
 	case o.Span.Empty():
@@ -210,6 +228,10 @@ func (o Options) Validate() error {
 // start checks the options, and settles where the feed begins.
 func (f *reader) start() error {
 	if err := f.Validate(); err != nil {
+		return err
+	}
+	var err error
+	if f.sinceRun, err = f.router.ParseStamp(f.Stamp, f.Since); err != nil {
 		return err
 	}
 	f.at.Since = f.Since

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/run"
 )
 
 var errTimeUp = fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "the commit was not sent"), context.DeadlineExceeded)
@@ -41,7 +42,7 @@ func (db *DB) Delete(ctx context.Context, key []byte) (hlc.Timestamp, error) {
 }
 
 // commit sends a transaction. ownID is the caller's name for it, if it has one.
-func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent bool) (*wire.Response, error) {
+func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, readIn run.ID, urgent bool) (*wire.Response, error) {
 	db.sign(ctx, c.Txn, ownID)
 	if err := cmp.Or(checkTxnBytes(c.Txn.Bytes()), api.CheckTxnRows(c.Txn.Rows())); err != nil {
 		return nil, err
@@ -49,7 +50,7 @@ func (db *DB) commit(ctx context.Context, ownID string, c *wire.Commit, urgent b
 	if ctx.Err() == nil && !pace.InTime(ctx) { // Its timer is late.
 		return nil, errTimeUp
 	}
-	resp, err := db.router.SendCommit(ctx, c, urgent)
+	resp, err := db.router.SendCommit(ctx, c, readIn, urgent)
 	if key := resp.GetHotKey(); len(key) > 0 {
 		db.hot.add(key)
 	}

@@ -17,7 +17,7 @@ func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (u
 	var total atomic.Uint64
 	present := at == 0
 	width := max(countsPerStore*len(db.router.Stores()), fingerprintWidth)
-	err := db.eachRange(ctx, s, at, width, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
+	count := func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
 		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, OfPresent: present, countUpTo: upTo}) {
 			if err != nil {
 				return err
@@ -25,6 +25,10 @@ func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (u
 			total.Add(page.counted)
 		}
 		return nil
+	}
+	_, err := db.router.InOneRun(ctx, func(ctx context.Context) error {
+		total.Store(0)
+		return db.eachRange(ctx, s, at, width, count)
 	})
 	if err != nil {
 		return 0, err

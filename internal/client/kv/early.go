@@ -98,7 +98,7 @@ func (tx *Tx) confirm() error {
 		err = tx.checkSeen(seen, rowOf(seen.Key, resp))
 	}
 	if s := &tx.snapshot; err == nil && resp.Timestamp < s.at { // Another holder has the key now, whose clock is behind.
-		err = tx.uncovered(nil, tx.db.refresh(tx.ctx, &wire.Span{Start: seen.Key}, &wire.Refresh{From: resp.Timestamp, To: s.at}))
+		err = tx.uncovered(nil, tx.refresh(tx.ctx, &wire.Span{Start: seen.Key}, &wire.Refresh{From: resp.Timestamp, To: s.at}))
 	} else if err == nil {
 		err = tx.uncovered(nil, tx.moveUp(resp.Timestamp))
 	}

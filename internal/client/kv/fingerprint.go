@@ -18,7 +18,7 @@ const fingerprintWidth = 16
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
 	present := at == 0
-	err = db.eachRange(ctx, s, at, fingerprintWidth, func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
+	add := func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
 		var sum fingerprint.Sum
 		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at, OfPresent: present}) {
 			if err != nil {
@@ -30,6 +30,10 @@ func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (t
 		defer mu.Unlock()
 		total.Merge(sum)
 		return nil
+	}
+	_, err = db.router.InOneRun(ctx, func(ctx context.Context) error {
+		total = fingerprint.Sum{}
+		return db.eachRange(ctx, s, at, fingerprintWidth, add)
 	})
 	if err != nil {
 		return fingerprint.Sum{}, err

@@ -106,6 +106,15 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 			return nil, err
 		}
 	}
+	var rows []*wire.Row
+	_, err := db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
+		rows, err = db.getMany(ctx, wanted, at)
+		return err
+	})
+	return rows, err
+}
+
+func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, error) {
 	rows, responses, err := db.readAll(ctx, wanted, at, false)
 	if err != nil || at != 0 {
 		return rows, err
@@ -179,8 +188,13 @@ func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Se
 			yield(nil, err)
 			return
 		}
-		for next := (&wire.History{Timestamp: at}); next != nil; {
-			resp, err := db.page(ctx, &wire.Request{Key: key, History: next, Begun: next.Below != 0})
+		for ctx, next := ctx, (&wire.History{Timestamp: at}); next != nil; {
+			var resp *wire.Response
+			var err error
+			ctx, err = db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
+				resp, err = db.page(ctx, &wire.Request{Key: key, History: next, Begun: next.Below != 0})
+				return err
+			})
 			if err != nil {
 				yield(nil, err)
 				return

@@ -30,7 +30,14 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 	if err != nil {
 		return nil, err
 	}
+	readIn, err := db.router.ParseStamp(req.Stamp, req.ReadTimestamp)
+	if err != nil {
+		return nil, err
+	}
 	tx := db.Begin(ctx)
+	if req.ReadTimestamp != 0 {
+		tx.snapshot.run = readIn
+	}
 	tx.managed, tx.lockOwner, tx.contested = true, req.Owner.Id, &contested{all: true}
 	setClaim(&tx.claim, req.Owner)
 	tx.snapshot.at, tx.snapshot.reads = req.ReadTimestamp, reads
@@ -46,13 +53,13 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 	case req.Scan != nil:
 		err = tx.lockScan(req.Scan)
 	default:
-		err = tx.lockKeys(named)
+		err = tx.inOneRun(func() error { return tx.lockKeys(named) })
 	}
 	if err != nil {
 		tx.Rollback()
 		return nil, err
 	}
-	resp := &api.LockResponse{ReadTimestamp: tx.snapshot.at}
+	resp := &api.LockResponse{ReadTimestamp: tx.snapshot.at, Stamp: db.router.Stamp(tx.snapshot.run)}
 	for _, key := range slices.Concat(tx.locked, tx.scanned) {
 		resp.Held = append(resp.Held, keys.Bare(key))
 	}

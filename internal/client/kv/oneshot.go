@@ -31,6 +31,10 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 	if err != nil {
 		return nil, err
 	}
+	readIn, err := db.router.ParseStamp(req.Stamp, req.ReadTimestamp)
+	if err != nil {
+		return nil, err
+	}
 	owner := req.LockOwner
 	for tries := 1; ; tries++ {
 		txn.Room, txn.LockOwner, txn.Claim, txn.Author, txn.Unnamed = 0, 0, nil, nil, false // They are no part of the content that an ID names.
@@ -38,7 +42,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		if err != nil {
 			return nil, err
 		}
-		txn.Unnamed = len(txn.Reads) > 0 && hasUnnamedReads(ctx)
+		txn.Unnamed = len(txn.Reads) > 0 && readIn == 0 && hasUnnamedReads(ctx)
 		if len(txn.Gets) > 0 {
 			txn.Room = room
 		}
@@ -46,7 +50,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 			txn.LockOwner, txn.Claim = owner.Id, &wire.Claim{}
 			setClaim(txn.Claim, owner)
 		}
-		resp, err := db.commit(ctx, req.Id, c, db.holdsUpOthers(txn))
+		resp, err := db.commit(ctx, req.Id, c, readIn, db.holdsUpOthers(txn))
 		if err == nil {
 			done, err := db.results(ctx, db.shownID(req.Id, c.Id), c, resp)
 			if err != nil && len(c.Digest) == 0 && backOff(ctx, tries, err) == nil {

@@ -201,7 +201,7 @@ func (tx *Tx) freshenFor(read *wire.Span, wanted span.Set, settle bool) error {
 	for tries := 1; ; tries++ {
 		err := tx.freshen(wanted, settle)
 		if err == nil && read != nil {
-			err = tx.db.refresh(tx.ctx, read, &wire.Refresh{From: tx.snapshot.at, To: tx.snapshot.at})
+			err = tx.refresh(tx.ctx, read, &wire.Refresh{From: tx.snapshot.at, To: tx.snapshot.at})
 		}
 		if !api.HasCode(err, api.Code_NOT_COVERED) {
 			return err
@@ -217,7 +217,12 @@ func (tx *Tx) freshenFor(read *wire.Span, wanted span.Set, settle bool) error {
 // cannot lose it. With settle it is fresh for all keys: for those in other ranges than wanted's, as
 // long as clocks agree.
 func (tx *Tx) freshen(wanted span.Set, settle bool) error {
-	at, err := tx.db.observe(tx.ctx, true, wanted...)
+	var at hlc.Timestamp
+	tx.snapshot.at = 0
+	err := tx.inOneRun(func() (err error) {
+		at, err = tx.db.observe(tx.ctx, true, wanted...)
+		return err
+	})
 	if err != nil {
 		return err
 	}

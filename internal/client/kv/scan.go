@@ -69,7 +69,11 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 			return
 		}
 		if c.done() {
-			at, err := db.readNothing(ctx, s.Start, o.At)
+			var at hlc.Timestamp
+			_, err := db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
+				at, err = db.readNothing(ctx, s.Start, o.At)
+				return err
+			})
 			yield(Page{At: at}, err)
 			return
 		}
@@ -80,7 +84,11 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 // yieldPages fetches each page while the caller works through the one before.
 func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield func(Page, error) bool) {
 	present := at == 0
-	resp, err := db.snapshotPage(ctx, &c, at)
+	var resp *wire.Response
+	ctx, err := db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
+		resp, err = db.snapshotPage(ctx, &c, at)
+		return err
+	})
 	for more := true; more; {
 		if present {
 			err = ifAhead(err, at)

@@ -7,7 +7,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -20,6 +22,8 @@ var (
 type snapshot struct {
 	at    hlc.Timestamp
 	reads []*wire.Span
+	// run is one that was alive before the first read. The transaction goes on only while it still is (S11).
+	run run.ID
 	// fresh is the keys in which at is known to be at or above every commit that was acknowledged
 	// before the transaction began. Elsewhere any newer version is uncertain, however much newer.
 	fresh span.Set
@@ -37,6 +41,37 @@ func WithUnnamedReads(ctx context.Context) context.Context {
 }
 
 func hasUnnamedReads(ctx context.Context) bool { return ctx.Value(unnamedKey{}) != nil }
+
+// stamp returns the run for a further read.
+func (s *snapshot) stamp() uint64 {
+	if s.at == 0 {
+		return 0
+	}
+	return uint64(s.run)
+}
+
+// readIn returns the run for a commit. The cluster's own tables are written in any, since only nodes write them.
+func (s *snapshot) readIn() run.ID {
+	if len(s.reads) == 0 || !keys.Users.Contains(s.reads[0].Start) {
+		return 0
+	}
+	return s.run
+}
+
+// inOneRun makes a read. A first one is made again if the router's run changes meanwhile, as when it is the first call since a
+// stop of all nodes. Otherwise the transaction would name a run that had ended before it read.
+func (tx *Tx) inOneRun(read func() error) error {
+	s := &tx.snapshot
+	if s.at != 0 {
+		return read()
+	}
+	for {
+		s.at, s.run = 0, tx.db.router.Run()
+		if err := read(); tx.db.router.Run() == s.run || tx.err != nil {
+			return err
+		}
+	}
+}
 
 func (s *snapshot) isFresh(read *wire.Span) bool {
 	return len(s.fresh) > 0 && len(s.fresh.Gaps(read.Span())) == 0
@@ -76,6 +111,18 @@ func (s *snapshot) set(more ...span.Span) span.Set {
 func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil hlc.Timestamp) *wire.Request) (
 	resp *wire.Response, bound []byte, err error,
 ) {
+	err = tx.uncovered(wanted, tx.inOneRun(func() (err error) {
+		resp, bound, err = tx.readFresh(fresh, build)
+		return err
+	}))
+	if api.HasCode(err, api.Code_CONFLICT) {
+		refreshFailed.Hit()
+		tx.err, tx.snapshot.lost = err, wanted
+	}
+	return resp, bound, err
+}
+
+func (tx *Tx) readFresh(fresh bool, build func(at, uncertainUntil hlc.Timestamp) *wire.Request) (resp *wire.Response, bound []byte, err error) {
 	s, router := &tx.snapshot, tx.db.router
 	if s.at != 0 {
 		uncertainUntil := hlc.Max
@@ -83,7 +130,7 @@ func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil 
 			uncertainUntil = 0
 		}
 		if resp, err = router.Do(tx.ctx, build(s.at, uncertainUntil)); err != nil || !resp.Uncertain {
-			return resp, nil, tx.uncovered(wanted, err)
+			return resp, nil, err
 		}
 	}
 	// Moving just above the uncertain version could chase a hot key for ever. A read of the present
@@ -94,13 +141,9 @@ func (tx *Tx) read(wanted *wire.Span, fresh bool, build func(at, uncertainUntil 
 	bound = resp.Bound
 	if resp.Timestamp < s.at {
 		resp, err = router.Do(tx.ctx, build(s.at, 0))
-		return resp, bound, tx.uncovered(wanted, err)
+		return resp, bound, err
 	}
-	if err = tx.uncovered(wanted, tx.moveUp(resp.Timestamp)); api.HasCode(err, api.Code_CONFLICT) {
-		refreshFailed.Hit()
-		tx.err, s.lost = err, wanted
-	}
-	return resp, bound, err
+	return resp, bound, tx.moveUp(resp.Timestamp)
 }
 
 // uncovered makes a conflict of a snapshot that has passed out of the kept history, or that came from a
@@ -118,9 +161,9 @@ func (tx *Tx) uncovered(wanted *wire.Span, err error) error {
 func (tx *Tx) moveUp(to hlc.Timestamp) error {
 	s := &tx.snapshot
 	if len(s.reads) > 0 && to > s.at {
-		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to, Unnamed: hasUnnamedReads(tx.ctx)}
+		reads, refresh := s.compactReads(), &wire.Refresh{From: s.at, To: to, Unnamed: s.run == 0 && hasUnnamedReads(tx.ctx)}
 		err := inParallel(tx.ctx, len(reads), fanOut, func(ctx context.Context, i int) error {
-			return tx.db.refresh(ctx, reads[i], refresh)
+			return tx.refresh(ctx, reads[i], refresh)
 		})
 		if err != nil {
 			return err
@@ -131,14 +174,15 @@ func (tx *Tx) moveUp(to hlc.Timestamp) error {
 	return nil
 }
 
-func (db *DB) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refresh) error {
+func (tx *Tx) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refresh) error {
+	db, stamp := tx.db, tx.snapshot.stamp()
 	if len(read.End) == 0 {
-		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh})
+		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh, Run: stamp})
 		return err
 	}
 	pieces, err := cut(read.Span(), db.router.Ranges(ctx, read.Span()), noLimit)
 	if err == nil {
-		_, err = db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Refresh: refresh} })
+		_, err = db.ask(ctx, pieces, func(span.Span) *wire.Request { return &wire.Request{Refresh: refresh, Run: stamp} })
 	}
 	return err
 }

@@ -81,6 +81,7 @@ var (
 // Begin starts a transaction, all of whose calls run under ctx. It sends nothing.
 func (db *DB) Begin(ctx context.Context) *Tx {
 	tx := &Tx{db: db, ctx: ctx}
+	tx.snapshot.run = db.router.Run()
 	tx.snapshot.reads, tx.writes.list, tx.locked = tx.readRoom[:0], tx.writeRoom[:0], tx.lockedRoom[:0]
 	return tx
 }
@@ -194,6 +195,7 @@ func (tx *Tx) begun() bool { return tx.snapshot.at != 0 || tx.claim.Conflicts > 
 
 // own makes a get the transaction's.
 func (tx *Tx) own(req *wire.Request, lock bool) *wire.Request {
+	req.Run = tx.snapshot.stamp()
 	if req.Urgent, req.Begun = tx.urgent, tx.begun(); lock {
 		req.Get.LockOwner, req.Get.Claim = tx.lockOwner, &tx.claim
 		if tx.tentative && tx.claim.Several {
@@ -291,7 +293,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 	id := tx.txnID()
 	tx.handOver(id)
 	m.Commit.Id, m.Commit.Txn = id, txn
-	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.urgent)
+	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.snapshot.readIn(), tx.urgent)
 	tx.had = tx.locked
 	if tx.claim.Keep {
 		if err != nil {

@@ -50,7 +50,12 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 		return rows, nil
 	}
 	s := &tx.snapshot
-	err := tx.uncovered(reads[0].span, tx.readTogether(reads))
+	err := tx.uncovered(reads[0].span, tx.inOneRun(func() error {
+		for i := range reads {
+			reads[i].resp = nil
+		}
+		return tx.readTogether(reads)
+	}))
 	if err != nil && !api.HasCode(err, api.Code_CONFLICT) {
 		return nil, err
 	}

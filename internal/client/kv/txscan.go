@@ -84,7 +84,7 @@ func (s *txScan) locks() bool { return s.tx.contested != nil && s.tx.contested.a
 
 func (s *txScan) pageRequest(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	req := s.request(at, uncertainUntil)
-	req.InTxn = at != 0
+	req.InTxn, req.Run = at != 0, s.tx.snapshot.stamp()
 	if tx := s.tx; s.locks() {
 		tx.ownLocks()
 		req.Scan.LockOwner, req.Scan.Claim, tx.claim.Several = tx.lockOwner, &tx.claim, true

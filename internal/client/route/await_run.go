@@ -3,7 +3,6 @@ package route
 import (
 	"context"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/run"
 )
 
@@ -14,7 +13,7 @@ func (r *Router) AwaitRun(ctx context.Context) (run.Run, error) {
 			return current, nil
 		}
 		if !Soon.Wait(ctx, try) {
-			return run.Run{}, api.Errorf(api.Code_UNAVAILABLE, "this node has just started or is cut off, and is not in touch with its cluster yet")
+			return run.Run{}, run.ErrNone
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/run"
 )
 
 var (
@@ -91,7 +92,8 @@ func (c *call) key() []byte {
 
 func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	r := c.router
-	if s, hint := r.direct(ctx, c.key(), c.req.Reverse(), c.req.Urgent); s != nil {
+	c.req = stamped(ctx, c.req)
+	if s, hint := r.direct(ctx, c.key(), c.req.Reverse(), c.req.Urgent); s != nil && s.mayTake(c.req) {
 		return c.runDirect(ctx, s, hint)
 	}
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
@@ -302,6 +304,13 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	s, err := r.link(h.store).await(ctx)
 	if err != nil {
 		return reply{err: err}
+	}
+	if !s.mayTake(c.req) {
+		if err := s.vouch(ctx, run.ID(c.req.Run)); err != nil {
+			// Only the holder can tell whether an own ID has an outcome already, so the commit must be settled.
+			c.doubt = c.doubt || c.req.Commit != nil && api.HasCode(err, api.Code_CONFLICT)
+			return reply{resp: wire.Failure(err)}
+		}
 	}
 	w := r.newCopy(ctx, c.req, h.forward, c.stage(ctx))
 	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{route: c.route, store: h.store}

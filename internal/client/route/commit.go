@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/run"
 )
 
 var probeSettled = probe.New("commit_settled_after_doubt")
@@ -19,11 +20,11 @@ const answerTime = 50 * time.Millisecond
 // OUTCOME_UNKNOWN means that this call applied nothing and never will. If the answer that counted was
 // lost, the response is marked as repeated and has no rows.
 func (r *Router) Commit(ctx context.Context, commit *wire.Commit) (*wire.Response, error) {
-	return r.SendCommit(ctx, commit, false)
+	return r.SendCommit(ctx, commit, 0, false)
 }
 
-// SendCommit is Commit for a transaction that is urgent if others queue for its locks.
-func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent bool) (*wire.Response, error) {
+// SendCommit is Commit for a transaction that has read in a run, unless that is zero, and is urgent if others queue for its locks.
+func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, readIn run.ID, urgent bool) (*wire.Response, error) {
 	if commit.Id == nil {
 		return nil, api.Errorf(api.Code_INVALID, "the commit has no transaction ID")
 	}
@@ -33,7 +34,7 @@ func (r *Router) SendCommit(ctx context.Context, commit *wire.Commit, urgent boo
 	m := BorrowMessages()
 	defer m.Release()
 	req := &m.Request
-	req.Key, req.Commit, req.Urgent = commit.Id.Anchor, commit, urgent
+	req.Key, req.Commit, req.Run, req.Urgent = commit.Id.Anchor, commit, uint64(readIn), urgent
 	resp, doubt, err := r.Send(ctx, req)
 	switch deadline, ends := ctx.Deadline(); {
 	case !doubt && resp.GetTooLate() && ends && r.node == nil:
@@ -80,6 +81,7 @@ func (r *Router) barCall(ctx context.Context, req *wire.Request, refused *wire.R
 	if err == nil || api.HasCode(err, api.Code_CONDITION_FAILED) {
 		// The ID has an outcome, but only a commit can tell whether it is for the same content.
 		var resp *wire.Response
+		req.Run = 0
 		if resp, err = r.Do(ctx, req); err == nil || isOutcome(err) {
 			return resp, err
 		}

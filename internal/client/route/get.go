@@ -79,7 +79,7 @@ func (p PendingGet) route(ctx context.Context) {
 	}
 	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
 	w.stage = stageOf(ctx)
-	if w.stage == admission.Begun {
+	if w.stage == admission.Begun || g.at != 0 && pinOf(ctx).Run() != 0 {
 		g.session = nil
 	}
 }

@@ -222,6 +222,8 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	conn := &lazyConn{address: addr, options: l.router.rpc}
 	defer conn.close()
 	s := newSession(l, conn, stream, admission.Credit(first.Credit))
+	s.checksRuns = first.ChecksRuns
+	s.hearRun(first.Run)
 	l.session.Store(s)
 	l.router.lookups.newest.Store(l)
 	l.noteTried()

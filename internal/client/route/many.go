@@ -16,7 +16,8 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		if hint.Holder() == 0 || r.isSelf(hint.Holder()) || r.ended(ctx) != nil {
 			continue
 		}
-		if s := r.link(hint.Holder()).up(); s != nil {
+		req = stamped(ctx, req)
+		if s := r.link(hint.Holder()).up(); s != nil && s.mayTake(req) {
 			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, admission.Urgent)
 			waiters[i].to = destination{hint: hint, store: hint.Holder()}
 			bundles[s] = append(bundles[s], waiters[i])

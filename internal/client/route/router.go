@@ -54,6 +54,8 @@ type Router struct {
 	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
 
+	heardRun atomic.Uint64 // in a client
+
 	started     time.Time
 	clockOffset atomic.Int64 // the cluster's time when the router started
 	manyRanges  atomic.Bool  // too many for Now to ask each

@@ -34,6 +34,9 @@ type session struct {
 	// queuedAt is when a client's queue got its first call, or zero. polledAt is when its answers were last looked for.
 	queuedAt, polledAt atomic.Int64
 	callers            callers
+	// run is the one that the node has told, if it checksRuns, or else the one that it has been vouched for in.
+	run        atomic.Uint64
+	checksRuns bool
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
@@ -226,7 +229,7 @@ func (s *session) receive() error {
 	news := &wire.ResponseBatch{}
 	s.stream.OnProgress(func(int) { s.heard.Store(true) })
 	return s.stream.Receive(func(frame []byte) (err error) {
-		news.Moves, news.Credit, news.GapUs, news.Crowded = nil, 0, 0, false
+		news.Moves, news.Credit, news.GapUs, news.Crowded, news.Run = nil, 0, 0, false, 0
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
@@ -235,6 +238,7 @@ func (s *session) receive() error {
 		s.silent.Store(false)
 		s.polledAt.Store(int64(s.link.router.mono()))
 		s.link.hear(news)
+		s.hearRun(news.Run)
 		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
 		if news.Crowded {
 			s.link.router.relays.crowded.Store(true)

@@ -86,6 +86,7 @@ func (c *Coordinator) Commit(req *wire.Request, waited time.Duration, eldest hlc
 	now := c.router.Time()
 	sent := min(cmp.Or(commit.Id.Born, commit.Began, now), now)
 	t := &transaction{Coordinator: c, done: done, since: min(cmp.Or(commit.Txn.Claim.GetSince(), commit.Since, sent), now), eldest: eldest, small: commit.Txn.Small()}
+	t.run = req.Run
 	t.commit, t.urgent, t.early = commit, req.Urgent, commit.Txn.Early() != nil && !commit.Txn.Claim.GetSeveral()
 	age := min(time.Duration(now-sent), maxExtra)
 	t.came = time.Now().Add(-waited)

@@ -28,6 +28,9 @@ func (t *transaction) send(all []*exchange) {
 	var rest []*exchange
 	for _, x := range all {
 		x.req.Urgent = t.urgent && (x.req.Prepare != nil || !t.early)
+		if x.req.Prepare != nil || x.req.Commit != nil {
+			x.req.Run = t.run
+		}
 		if len(all) > fewRequests || x.req.Prepare.GetAlone() || !t.try(x) {
 			rest = append(rest, x)
 		}

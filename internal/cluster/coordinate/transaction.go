@@ -37,6 +37,8 @@ type transaction struct {
 	// urgent has its requests skip all batching, because a hot key's next turn waits for them.
 	// After an early read of its one lock, only its prepares do: later turns go on, but their commits wait behind it in the queue.
 	urgent, early bool
+	// run is that of its reads.
+	run uint64
 	// small says that it is not worth a goroutine, and young that it is given up if the node is cut off.
 	small, young bool
 	// deadline is when it is handed back, unless it is stranded before.
@@ -139,7 +141,7 @@ func (t *transaction) awaitTurn(ctx context.Context) bool {
 	t.cancelBookings() // It may come to wait for a younger owner of a lock (X12).
 	lined := make(chan *wire.Response, 1)
 	until, _ := ctx.Deadline()
-	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(until)}
+	req := &wire.Request{Key: t.commit.Id.Anchor, Commit: t.commit, Run: t.run, Urgent: t.urgent, TimeoutMs: route.TimeoutUntil(until)}
 	t.store.SubmitBrief(req, func(resp *wire.Response) { lined <- resp })
 	resp := <-lined
 	t.noteHot(resp)

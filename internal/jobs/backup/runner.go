@@ -52,6 +52,8 @@ type run struct {
 	racingSince hlc.Timestamp
 	// recovered is the latest recovery of any range that has witnessed the draft.
 	recovered hlc.Timestamp
+	// sharedUntil ends the times that another cluster may have given for any of their keys.
+	sharedUntil hlc.Timestamp
 	// ownFrom is where the cluster's own times begin, if it is a promoted standby.
 	ownFrom hlc.Timestamp
 	// reached is how far the logs of those ranges had come (F3).

@@ -59,11 +59,16 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 	}
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
-	r.recovered, r.reached = 0, nil
+	r.recovered, r.sharedUntil, r.reached = 0, 0, nil
 	lacking, err := r.prove(ctx, end, proofs(catalog, draft, proof{draft.Chain, parentEnd, scope, parentScope}))
 	if err != nil {
 		return err
 	}
+	present, err := r.DB.Router().AwaitRun(ctx)
+	if err != nil {
+		return err
+	}
+	draft.RunBegan, draft.SharedUntil = present.Began, r.sharedUntil
 	draft.CursorProof, draft.RunEnds = r.reached.Encode(), r.runEnds(ctx, catalog, draft)
 	diverged := lacking != 0
 	if diverged {
@@ -224,6 +229,7 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
 		}, func(_ span.Span, resp *wire.Response) error {
 			r.recovered = max(r.recovered, resp.Recovered)
+			r.sharedUntil = max(r.sharedUntil, resp.SharedUntil)
 			r.reached.Add(resp.Reached...)
 			diverged = diverged || resp.Diverged && !chain.Overlaps(added, s)
 			return nil

@@ -23,11 +23,6 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
-	if spec.ReadIn == "" {
-		if err := s.cfg.DB.Router().CheckUnnamed(spec.UnchangedSince); err != nil {
-			return nil, err
-		}
-	}
 	if err := clusterid.Check(spec.ReadIn, s.cfg.Cluster); err != nil {
 		return nil, err
 	}
@@ -36,7 +31,7 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 
 // sinceOf returns the time since which an import's keys must be unchanged. CheckImport has refused one that names another cluster (S11).
 func sinceOf(spec *api.ImportSpec) ingest.Since {
-	return ingest.Since{At: spec.UnchangedSince, Unnamed: spec.ReadIn == ""}
+	return ingest.Since{At: spec.UnchangedSince, Unnamed: spec.ReadIn == "" && !spec.Unproven, Unproven: spec.Unproven}
 }
 
 // checkPast refuses a time that no node's clock can have reached.

@@ -29,7 +29,7 @@ func (t *task) ingestPartitions(ctx context.Context, have *inventory) error {
 	p := t.newProgress(have.rows)
 	rules := &api.ImportSpec{
 		OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun,
-		UnchangedSince: t.spec.UnchangedSince, ReadIn: t.spec.ReadIn, ReplaceSpan: t.spec.ReplaceSpan,
+		UnchangedSince: t.spec.UnchangedSince, ReadIn: t.spec.ReadIn, Unproven: t.spec.Unproven, ReplaceSpan: t.spec.ReplaceSpan,
 	}
 	var tasks []dispatch.Task
 	for _, partition := range partitions {

@@ -33,7 +33,7 @@ func (p *Protocol) StageDeletions(ctx context.Context, id uint64, author string,
 // Versions yields, in key order, the versions in s that appeared in (since, until]. Each is valid until the next. Like a feed,
 // it fails if s may have lost some that it had at since.
 func (p *Protocol) Versions(ctx context.Context, s span.Span, since Since, until hlc.Timestamp) iter.Seq2[rows.Entry, error] {
-	return p.export(ctx, s, &wire.Export{Start: since.At, End: until, ChangesOnly: true, BareStart: true, Unnamed: since.Unnamed})
+	return p.export(ctx, s, &wire.Export{Start: since.At, End: until, ChangesOnly: true, BareStart: true, Unnamed: since.Unnamed, Unproven: since.Unproven})
 }
 
 func (p *Protocol) export(ctx context.Context, s span.Span, period *wire.Export) iter.Seq2[rows.Entry, error] {

@@ -114,6 +114,8 @@ func (p *Protocol) BeginSince(ctx context.Context, id uint64, s span.Span, rule 
 type Since struct {
 	At      hlc.Timestamp
 	Unnamed bool
+	// Unproven says that it may lie before the present run.
+	Unproven bool
 }
 
 // BeginGuarded is BeginSince for a caller's time.
@@ -155,7 +157,7 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) e
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
 			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
 				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
-				UnchangedSince: t.since.At, Unnamed: t.since.Unnamed, SharedFrom: t.sharedFrom,
+				UnchangedSince: t.since.At, Unnamed: t.since.Unnamed, Unproven: t.since.Unproven, SharedFrom: t.sharedFrom,
 				KeepsOutcomes: t.listed == wire.ImportStep_REPLACE_SPAN,
 			})
 			return err

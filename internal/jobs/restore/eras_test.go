@@ -11,6 +11,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/test/known"
 )
 
@@ -91,7 +94,7 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			var cursor waybill.Cursor
 			c := lose(t, func(c *cluster) {
 				c.write(state{"m": "lost"})
-				at, cursor = c.now("").at|1, c.scanned() // A whole millisecond would count as a chosen time.
+				at, cursor = c.bare(), c.scanned()
 			})
 			require.Empty(t, c.scan("m"))
 			c.split("x")
@@ -111,31 +114,30 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 	}
 }
 
-// F5: the request is that of the last release's feeds.
+// S11: a library before protocol 6 does not say whether its feed has a cursor.
 func TestEarlierLibrarysFeedIsRefusedATimeThatWasPutBack(t *testing.T) {
 	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
 		return
 	}
 	c := seeded(t, 1)
-	kept := c.now("").at | 1
 	saved := c.coldCopy()
-	c.write(state{"m": "lost"})
-	lost := c.now("").at | 1
+	lost := c.bare()
 	c.putBack(saved)
+	old, err := route.Open(t.Context(), c.Endpoints(), rpc.Options{Protocol: protocol.Versions{Oldest: protocol.V5, Newest: protocol.V5}})
+	require.NoError(t, err)
+	defer old.Close()
 	follow := func(since waybill.Timestamp) error {
 		export := &wire.Export{Start: uint64(since), End: uint64(c.now("").at), ChangesOnly: true, Authors: true}
-		return failureOf(c.KV(0).Router().Do(c.patience(), &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Export: export}))
+		return failureOf(old.Do(c.patience(), &wire.Request{Key: keys.Users.Start, End: keys.Users.End, Export: export}))
 	}
-	require.NoError(t, follow(kept))
-	require.ErrorContains(t, follow(lost), "no node was running then", "the feed went on from lost history")
+	require.NoError(t, follow(c.bare()))
+	require.ErrorContains(t, follow(lost), "all nodes were down", "the feed went on from lost history")
 }
 
-// The survivor was down at the time, and the nodes that could tell are gone.
 func TestImportSinceALostTimeIsRefusedAtOnceAfterARecovery(t *testing.T) {
 	c := seeded(t, 3)
 	lose := c.lag(2)
-	time.Sleep(3 * time.Second) // Its disk says that it ran on for a moment.
-	at := c.now("").at | 1
+	at := c.now("").at
 	lose()
 	c.scan("m")
 	began := time.Now()

@@ -28,6 +28,13 @@ func (c *cluster) declareAlone() {
 	require.NoError(c.t, failureOf(c.db.SetSetting(c.t.Context(), "alone_since", "now")))
 }
 
+// bare returns a time of the present, which the cluster's DB cannot tell from another's.
+func (c *cluster) bare() waybill.Timestamp {
+	at, err := c.db.Put(c.patience(), []byte("~bare"), nil)
+	require.NoError(c.t, err)
+	return at
+}
+
 func (c *cluster) commitOn(db *waybill.DB, read waybill.Timestamp, keys ...string) error {
 	txn := &api.TxnRequest{ReadTimestamp: uint64(read)}
 	for _, key := range keys {
@@ -42,13 +49,21 @@ func TestFeedTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
 	c := start(t, 1, primary.blobs)
 	c.takeOver(t.Context())
 	c.write(state{"missed": "v"})
-	theirs := primary.now("").at | 1
+	theirs := primary.now("").at
 	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered, "the feed has passed over a write")
 	require.NoError(t, failureOf(c.resume(c.scanned())))
+	require.ErrorIs(t, failureOf(c.resume(waybill.At(theirs.Time().Truncate(time.Millisecond).Add(time.Millisecond)))), waybill.ErrNotCovered)
+	require.ErrorIs(t, c.db.Adopt(theirs, primary.db.StampOf(theirs)), waybill.ErrRefused)
+
+	require.NoError(t, failureOf(c.resume(c.now("").at)), "its own time has a stamp")
+	own := c.bare()
+	require.ErrorContains(t, failureOf(c.resume(own)), "--unproven")
+	require.NoError(t, failureOf(lastCursor(c.db.Feed(c.patience(), waybill.Span{}, waybill.FeedOptions{Since: own, Unproven: true}))))
+	require.NoError(t, failureOf(lastCursor(c.db.Feed(c.patience(), waybill.Span{}, waybill.FeedOptions{Since: own, Relative: true}))))
 
 	c.declareAlone()
 	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered)
-	require.NoError(t, failureOf(c.resume(c.now("").at|1)))
+	require.NoError(t, failureOf(c.resume(c.bare())))
 }
 
 func TestRestoredClusterTakesNoReadOfTheOldOne(t *testing.T) {
@@ -58,7 +73,7 @@ func TestRestoredClusterTakesNoReadOfTheOldOne(t *testing.T) {
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
 	c.write(state{"sum": "500"})
 	c.split("t")
-	theirs := old.now("").at | 1
+	theirs := old.now("").at
 	require.ErrorIs(t, c.commitOn(c.db, theirs, "sum"), waybill.ErrRefused, "the commit has overwritten a write")
 	require.ErrorIs(t, c.commitOn(c.db, theirs, "sum", "total"), waybill.ErrRefused)
 	require.ErrorIs(t, failureOf(c.resume(theirs)), waybill.ErrNotCovered)
@@ -72,15 +87,16 @@ func TestRestoredClusterTakesNoReadOfTheOldOne(t *testing.T) {
 	named, err := waybill.Open(t.Context(), c.Endpoints(), waybill.WithCluster(c.db.Cluster()))
 	require.NoError(t, err)
 	defer named.Close()
-	require.NoError(t, c.commitOn(named, c.now("").at, "sum"))
+	require.NoError(t, c.commitOn(named, c.bare(), "sum"))
+	require.NoError(t, c.commitOn(c.db, c.now("").at, "sum"), "its own time has a stamp")
 	c.declareAlone()
-	require.NoError(t, c.commitOn(c.db, c.now("").at, "sum"))
+	require.NoError(t, c.commitOn(c.db, c.bare(), "sum"))
 }
 
 func TestRestoredClusterTakesNoReadFromBeforeTheRestoredTime(t *testing.T) {
 	old := seeded(t, 1)
 	c := start(t, 1, old.blobs)
-	theirs := old.now("").at | 1
+	theirs := old.now("").at
 	old.write(state{"k/000": ""})
 	old.backUp()
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest})
@@ -89,19 +105,43 @@ func TestRestoredClusterTakesNoReadFromBeforeTheRestoredTime(t *testing.T) {
 }
 
 func TestBackupOfAPromotedStandbyTakesNoLaterTimeOfTheOldPrimary(t *testing.T) {
-	if known.Issue(t, "A replaced cluster's timestamps pass in the new one's backup, and during an upgrade", `the feed has passed over a write`) {
-		return
-	}
 	primary := seeded(t, 1)
 	primary.backUp()
 	c := start(t, 1, primary.blobs)
 	c.takeOver(t.Context())
 	c.write(state{"missed": "v"})
-	theirs := primary.now("").at | 1
+	theirs := primary.now("").at
 	require.NoError(t, failureOf(c.db.Backup(t.Context(), acrossURL, waybill.BackupOptions{})))
 	catalog, err := archive.Load(t.Context(), c.store(acrossURL))
 	require.NoError(t, err)
-	require.Error(t, catalog.CheckPosition(uint64(theirs), uint64(theirs), 0), "the feed has passed over a write")
+	require.ErrorContains(t, catalog.CheckBare(uint64(theirs), false), "--unproven", "the feed has passed over a write")
+	require.NoError(t, catalog.CheckBare(uint64(theirs), true))
+	require.NoError(t, catalog.CheckBare(catalog.Links()[0].End, false))
+
+	c.declareAlone()
+	own := c.bare()
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), acrossURL, waybill.BackupOptions{})))
+	catalog, err = archive.Load(t.Context(), c.store(acrossURL))
+	require.NoError(t, err)
+	require.NoError(t, catalog.CheckBare(uint64(own), false))
+}
+
+func TestBackupsChangesPassAStopOfAllNodesOnlyByACursorOrUnproven(t *testing.T) {
+	s := startServed(t)
+	s.link(waybill.BackupOptions{})
+	kept := s.bare()
+	end := s.link(waybill.BackupOptions{}).End
+	cursor, saved := s.scanned(), s.copyDisks(0)
+	lost := s.bare()
+	s.putBack(saved)
+	later := s.bare()
+	s.link(waybill.BackupOptions{})
+	changes := func(o waybill.FeedOptions) error { return failureOf(lastCursor(s.open().Feed(t.Context(), nil, o))) }
+	require.ErrorIs(t, changes(waybill.FeedOptions{Since: lost}), waybill.ErrNotCovered)
+	require.NoError(t, changes(waybill.FeedOptions{Since: lost, Unproven: true}))
+	for _, position := range []any{kept, end, cursor, later} {
+		require.NoError(t, changes(startAt(position)))
+	}
 }
 
 func TestGetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable(t *testing.T) {
@@ -127,11 +167,11 @@ func TestOnlyKeysThatAnotherClusterHasNeedTheirTimesNamed(t *testing.T) {
 	some := new(waybill.Prefix("k/"))
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some})
 	c.restore(waybill.RestoreOptions{AsOf: waybill.Latest, IntoPrefix: []byte("copy/")})
-	require.ErrorIs(t, c.commitOn(c.db, c.now("").at, "k/000"), waybill.ErrRefused, "the setting is from before the restore")
-	require.NoError(t, c.commitOn(c.db, c.now("").at, "copy/k/000", "other"))
+	require.ErrorIs(t, c.commitOn(c.db, c.bare(), "k/000"), waybill.ErrRefused, "the setting is from before the restore")
+	require.NoError(t, c.commitOn(c.db, c.bare(), "copy/k/000", "other"))
 
 	old.restore(waybill.RestoreOptions{AsOf: waybill.Latest, Span: some, ReplaceSpan: true})
-	require.NoError(t, old.commitOn(old.db, old.now("").at, "k/000"), "the backup is the cluster's own")
+	require.NoError(t, old.commitOn(old.db, old.bare(), "k/000"), "the backup is the cluster's own")
 }
 
 func TestEmptyClustersReadAtALinksEndKeepsItsAnswer(t *testing.T) {
@@ -157,21 +197,12 @@ func TestEmptyClustersReadAtALinksEndKeepsItsAnswer(t *testing.T) {
 	}
 }
 
-func TestOldPrimaryTakesNoWritesAfterAPromotion(t *testing.T) {
-	if known.Issue(t, "An old primary takes writes after its standby's promotion", `the promoted cluster lacks this write`) {
-		return
-	}
-	primary := seeded(t, 1)
-	primary.backUp()
-	start(t, 1, primary.blobs).takeOver(t.Context())
-	require.Error(t, failureOf(primary.db.Put(t.Context(), []byte("k"), nil)), "the promoted cluster lacks this write")
-}
-
 func TestOldPrimarysStatusTellsOfAPromotion(t *testing.T) {
 	primary := seeded(t, 1)
 	primary.backUp()
 	c := start(t, 1, primary.blobs)
-	c.takeOver(t.Context())
+	require.NoError(t, failureOf(c.db.StartStandby(t.Context(), chainURL)))
+	require.NoError(t, failureOf(c.db.PromoteStandby(t.Context(), waybill.PromoteOptions{Mode: waybill.Unfenced})))
 	primary.eventually("a note of the promotion", func() bool {
 		status, err := primary.db.Status(t.Context())
 		return err == nil && len(status.Problems) == 0 && strings.Contains(strings.Join(status.Notes, ""), c.db.Cluster()+`", a standby of`)
@@ -209,11 +240,7 @@ func TestOpenTransactionCommitsOnNoReadThatWasPutBack(t *testing.T) {
 	require.Error(t, failureOf(tx.Commit()), "the commit rests on a lost read")
 }
 
-// A transaction over HTTP makes its later reads as of the time of its first.
 func TestReadsAsOfOneTimeAgreeAcrossDisksThatArePutBack(t *testing.T) {
-	if known.Issue(t, "A run of a TypeScript or HTTP transaction can read on after all disks are put back", "the run sees half of a commit") {
-		return
-	}
 	c := seeded(t, 1)
 	saved := c.copyDisks(0)
 	c.write(state{"debit": "5", "credit": "5"})
@@ -221,5 +248,5 @@ func TestReadsAsOfOneTimeAgreeAcrossDisksThatArePutBack(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, failureOf(c.db.AsOf(at).Get(c.patience(), []byte("debit"))))
 	c.putBack(saved)
-	require.NotErrorIs(t, failureOf(c.db.AsOf(at).Get(c.patience(), []byte("credit"))), waybill.ErrNotFound, "the run sees half of a commit")
+	require.ErrorIs(t, failureOf(c.db.AsOf(at).Get(c.patience(), []byte("credit"))), waybill.ErrConflict, "the run sees half of a commit")
 }

@@ -83,7 +83,10 @@ func (s batchService) Stream(stream grpc.BidiStreamingServer[api.Calls, api.Answ
 	if len(metadata.ValueFromIncomingContext(ctx, piecesHeader)) > 0 {
 		send = inPieces(send)
 	}
-	end(b.out.write(&api.Answers{Node: b.node, Cluster: router.Cluster(), IdSpace: idSpaceOf(b.caller), Beat: b.beat(), GivenUp: router.Node().CountGivenUp()}, b.beat, b.peek, send))
+	first := &api.Answers{
+		Node: b.node, Cluster: router.Cluster(), IdSpace: idSpaceOf(b.caller), Beat: b.beat(), GivenUp: router.Node().CountGivenUp(), Stamps: true,
+	}
+	end(b.out.write(first, b.beat, b.peek, send))
 	if err := context.Cause(ctx); !rpc.NoMoreRequests(err) {
 		return err
 	}

@@ -20,15 +20,18 @@ func (h *holding) call(ctx context.Context, call *api.Call) (*api.Answer, error)
 	case call.Get != nil:
 		resp, err := h.get(ctx, call.Get)
 		answer := &api.Answer{Rows: resp.GetRows(), Timestamp: resp.GetReadTimestamp()}
+		if call.Get.AsOf != 0 {
+			answer.Stamp = resp.GetStamp()
+		}
 		if row := resp.GetRow(); row != nil {
 			answer.Rows = []*api.KeyValue{row}
 		}
 		return answer, err
 	case call.Scan != nil:
-		return bounded(ctx, h.service, func(ctx context.Context) (*api.Answer, error) { return h.page(ctx, call.Scan) })
+		return h.stampedAnswer(ctx, call.Scan.Stamp, call.Scan.AsOf, func(ctx context.Context) (*api.Answer, error) { return h.page(ctx, call.Scan) })
 	case call.Count != nil:
-		resp, err := h.Count(ctx, call.Count)
-		return &api.Answer{Count: resp.GetRows()}, err
+		rows, stamp, err := h.count(ctx, call.Count)
+		return &api.Answer{Count: rows, Stamp: stamp}, err
 	case call.Txn != nil:
 		resp, err := h.txn(ctx, call.Txn)
 		return &api.Answer{Txn: resp}, err
@@ -37,13 +40,26 @@ func (h *holding) call(ctx context.Context, call *api.Call) (*api.Answer, error)
 		return &api.Answer{Status: resp}, err
 	case call.Now != nil:
 		resp, err := h.Now(ctx, call.Now)
-		return &api.Answer{Timestamp: resp.GetTimestamp()}, err
+		return &api.Answer{Timestamp: resp.GetTimestamp(), Stamp: resp.GetStamp()}, err
 	default:
-		return bounded(ctx, h.service, func(ctx context.Context) (*api.Answer, error) {
+		return h.stampedAnswer(ctx, call.Cursor.Stamp, call.Cursor.AsOf, func(ctx context.Context) (*api.Answer, error) {
 			at, cursor, err := feed.CursorAt(ctx, h.db, taggedSpan(call.Cursor.Span), call.Cursor.AsOf, func(hlc.Timestamp) error { return nil })
 			return &api.Answer{Timestamp: at, Cursor: cursor}, err
 		})
 	}
+}
+
+// stampedAnswer is bounded for a read that may come with a stamp, and whose answer gets one.
+func (h *holding) stampedAnswer(ctx context.Context, stamp string, at hlc.Timestamp, read func(context.Context) (*api.Answer, error)) (*api.Answer, error) {
+	var answer *api.Answer
+	stamp, err := h.stamping(ctx, stamp, at, func(ctx context.Context) (err error) {
+		answer, err = bounded(ctx, h.service, read)
+		return err
+	})
+	if err == nil {
+		answer.Stamp = stamp
+	}
+	return answer, err
 }
 
 // page reads one page. If that is large and finds no room, it is dropped, and read again once there is some.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/feed"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
@@ -58,7 +60,8 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 	defer out.room.Release()
 	options := feed.Options{
 		Span: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), Since: req.Since, Until: req.Until, Follow: req.Follow,
-		Resolving: req.Resolving, Cursor: req.Cursor, Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead, Room: out.reserve,
+		Stamp: req.Stamp, Unproven: req.Unproven, Relative: req.Relative, Resolving: req.Resolving, Cursor: req.Cursor,
+		Part: rows.Part{Index: req.Part, Of: req.Parts}, Ahead: feedAhead, Room: out.reserve,
 	}
 	pulse := newPulse()
 	for batch, err := range feed.Read(ctx, s.db, options) {
@@ -152,14 +155,21 @@ func (s *service) scanWithCursor(ctx context.Context, req *api.ScanRequest, send
 	sendSmall := func(resp *api.ScanResponse) error {
 		return sendCharged(ctx, resp.SizeVT(), send, resp)
 	}
-	pulse, last := newPulse(), &api.ScanResponse{}
+	router := s.db.Router()
+	id, err := router.ParseStamp(req.Stamp, req.AsOf)
+	if err != nil {
+		return err
+	}
+	id = cmp.Or(id, router.Run()) // The time is handed out before the cursor is whole, so it cannot be taken again in another run.
+	pulse, last := newPulse(), &api.ScanResponse{Stamp: router.Stamp(id)}
 	alive := func(at hlc.Timestamp) error {
 		if !pulse.sends(true) {
 			return nil
 		}
-		return sendSmall(&api.ScanResponse{ReadTimestamp: at})
+		return sendSmall(&api.ScanResponse{ReadTimestamp: at, Stamp: last.Stamp})
 	}
-	err := s.admit(func() (err error) {
+	err = s.admit(func() (err error) {
+		ctx := route.WithPin(ctx, route.NewPin(id))
 		last.ReadTimestamp, last.Cursor, err = feed.CursorAt(ctx, s.db, keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), req.AsOf, alive)
 		return err
 	})

@@ -115,7 +115,8 @@ func TestHTTP(t *testing.T) {
 	at := h.field(h.post("/v1/txn", `{"id":"first","read_timestamp":"`+before+`","reads":[{"key":"a"}],
 		"then":[{"put":{"key":"a","value":"1"}},{"put":{"key_base64":"Yf8=","value":""}}]}`, http.StatusOK), "timestamp")
 
-	require.JSONEq(t, `{"key":"a","value":"1","timestamp":"`+at+`","read_timestamp":"`+at+`"}`,
+	stamp := h.field(h.post("/v1/now", "", http.StatusOK), "stamp")
+	require.JSONEq(t, `{"key":"a","value":"1","timestamp":"`+at+`","read_timestamp":"`+at+`","stamp":"`+stamp+`"}`,
 		h.post("/v1/get", `{"key":"a","as_of":"`+at+`"}`, http.StatusOK).Body.String())
 	scan := h.post("/v1/scan", `{"prefix":"a","as_of":"`+at+`"}`, http.StatusOK)
 	require.Equal(t, `{"key":"a","value":"1"}`+"\n"+`{"key_base64":"Yf8=","value":""}`+"\n"+`{"done":true}`+"\n", scan.Body.String())

@@ -86,10 +86,23 @@ func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetRespons
 }
 
 // get takes any read of the present for the first of a transaction, since the caller does not say.
-func (h *holding) get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+func (h *holding) get(ctx context.Context, req *api.GetRequest) (resp *api.GetResponse, _ error) {
+	read := h.getOne
 	if len(req.Keys) > 0 {
-		return h.getMany(ctx, req)
+		read = h.getMany
 	}
+	stamp, err := h.stamping(ctx, req.Stamp, req.AsOf, func(ctx context.Context) (err error) {
+		resp, err = read(ctx, req)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	resp.Stamp = stamp
+	return resp, nil
+}
+
+func (h *holding) getOne(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
 		row, at, err := h.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
 		if err != nil {
@@ -116,11 +129,18 @@ func (h *holding) getMany(ctx context.Context, req *api.GetRequest) (*api.GetRes
 
 // Count has no default deadline but that of each page, since a span may be of any size.
 func (s *service) Count(ctx context.Context, req *api.CountRequest) (*api.CountResponse, error) {
-	resp := &api.CountResponse{}
-	return resp, s.admit(func() (err error) {
-		resp.Rows, err = s.db.Count(ctx, keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), req.AsOf, hlc.Max)
-		return err
+	rows, _, err := s.count(ctx, req)
+	return &api.CountResponse{Rows: rows}, err
+}
+
+func (s *service) count(ctx context.Context, req *api.CountRequest) (rows uint64, stamp string, err error) {
+	stamp, err = s.stamping(ctx, req.Stamp, req.AsOf, func(ctx context.Context) error {
+		return s.admit(func() (err error) {
+			rows, err = s.db.Count(ctx, taggedSpan(req.Span), req.AsOf, hlc.Max)
+			return err
+		})
 	})
+	return rows, stamp, err
 }
 
 func (s *service) Scan(req *api.ScanRequest, stream grpc.ServerStreamingServer[api.ScanResponse]) error {
@@ -132,12 +152,14 @@ func (s *service) Txn(ctx context.Context, req *api.TxnRequest) (*api.TxnRespons
 }
 
 func (h *holding) txn(ctx context.Context, req *api.TxnRequest) (*api.TxnResponse, error) {
-	ctx, err := h.markUnnamed(ctx, req.ReadTimestamp)
-	if err != nil {
-		return nil, err
-	}
-	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
-		return h.db.ExecWithin(ctx, req, room)
+	return inRoom(markUnnamed(ctx, req.Stamp, req.ReadTimestamp), h, func(ctx context.Context, room uint32) (*api.TxnResponse, error) {
+		router := h.db.Router()
+		before := router.Run()
+		resp, err := h.db.ExecWithin(ctx, req, room)
+		if err == nil && router.Run() == before {
+			resp.Stamp = router.Stamp(before)
+		}
+		return resp, err
 	})
 }
 
@@ -146,11 +168,7 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 }
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
-	ctx, err := h.markUnnamed(ctx, req.ReadTimestamp)
-	if err != nil {
-		return nil, err
-	}
-	return bounded(ctx, h.service, func(ctx context.Context) (*api.LockResponse, error) {
+	return bounded(markUnnamed(ctx, req.Stamp, req.ReadTimestamp), h.service, func(ctx context.Context) (*api.LockResponse, error) {
 		pages := holding{service: h.service}
 		defer pages.release()
 		if req.Scan != nil {
@@ -173,10 +191,11 @@ func (s *service) TxnStatus(ctx context.Context, req *api.TxnStatusRequest) (*ap
 
 func (s *service) Now(ctx context.Context, _ *api.NowRequest) (*api.NowResponse, error) {
 	return bounded(ctx, s, func(ctx context.Context) (*api.NowResponse, error) {
-		now, err := s.db.Router().Now(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return &api.NowResponse{Timestamp: now}, nil
+		var now hlc.Timestamp
+		stamp, err := s.stamping(ctx, "", 0, func(ctx context.Context) (err error) {
+			now, err = s.db.Router().Now(ctx)
+			return err
+		})
+		return &api.NowResponse{Timestamp: now, Stamp: stamp}, err
 	})
 }

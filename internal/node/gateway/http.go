@@ -35,7 +35,10 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
 			"there is no %.80q; use /v1/get, /v1/scan, /v1/count, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Waybill-Stamps", "1") // A node before protocol 7 refuses a request that has one.
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // A handler writes nothing if it fails.
@@ -147,7 +150,7 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	default:
 		body = apijson.Found(resp.Row)
 	}
-	h.answer(w, r, status, body.Time("read_timestamp", resp.ReadTimestamp))
+	h.answer(w, r, status, body.Time("read_timestamp", resp.ReadTimestamp).Stamp(resp.Stamp))
 	return nil
 }
 
@@ -177,8 +180,9 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Waybill-Read-Timestamp", strconv.FormatUint(resp.ReadTimestamp, 10))
+			w.Header().Set("Waybill-Stamp", resp.Stamp)
 			if !beginAnswer(w) {
-				_ = apijson.Write(w, apijson.Object{}.Time("read_timestamp", resp.ReadTimestamp)) // The next write reports a failure.
+				_ = apijson.Write(w, apijson.Object{}.Time("read_timestamp", resp.ReadTimestamp).Stamp(resp.Stamp)) // The next write reports a failure.
 			}
 		} else if len(resp.Rows) == 0 && resp.Cursor == "" {
 			writePulse(w)
@@ -254,7 +258,7 @@ func (h *holding) httpNow(w http.ResponseWriter, r *http.Request) error {
 	h.release() // It reads no body.
 	resp, err := h.Now(r.Context(), &api.NowRequest{})
 	if err == nil {
-		reply(w, http.StatusOK, apijson.Object{}.Time("timestamp", resp.Timestamp))
+		reply(w, http.StatusOK, apijson.Object{}.Time("timestamp", resp.Timestamp).Stamp(resp.Stamp))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/account"
 )
 
@@ -39,6 +40,7 @@ type scan struct {
 	*service
 	rest    span.Span
 	options kv.ScanOptions // whose limit counts down
+	pin     *route.Pin
 	done    bool
 	// stride, unless zero, is the most rows to read at a time for a caller who has been slow.
 	stride int
@@ -56,11 +58,16 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 	if req.WithCursor {
 		return s.scanWithCursor(ctx, req, send)
 	}
+	id, err := s.db.Router().ParseStamp(req.Stamp, req.AsOf)
+	if err != nil {
+		return err
+	}
 	sc := &scan{
-		service: s, rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
+		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
 	defer sc.room.Release()
+	ctx = route.WithPin(ctx, sc.pin)
 	return s.admit(func() error {
 		for !sc.done {
 			if err := sc.sendPages(ctx); err != nil {
@@ -129,7 +136,7 @@ func (sc *scan) sendPages(ctx context.Context) error {
 		}
 		for rows, more := page.Rows, sc.pulse.sends(sc.options.Begun && len(page.Rows) == 0); more; more = len(rows) > 0 {
 			resp, size := oneMessage(rows)
-			rows, resp.ReadTimestamp = rows[len(resp.Rows):], page.At
+			rows, resp.ReadTimestamp, resp.Stamp = rows[len(resp.Rows):], page.At, sc.db.Router().Stamp(sc.pin.Run())
 			if taken, err := sc.offer(resp, heldCopies*size); !taken {
 				sc.stride = 4 * max(len(resp.Rows), 1)
 				return err

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/serving"
@@ -49,8 +51,15 @@ func (r routingService) Follow(ctx context.Context, req *wire.FollowRequest) (*w
 }
 
 func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowResponse, error) {
-	now, err := r.server.Settled(ctx)
-	return &wire.NowResponse{Timestamp: now}, err
+	var now hlc.Timestamp
+	id, err := r.server.router.RunOf(ctx, func(ctx context.Context) (err error) {
+		now, err = r.server.Settled(ctx)
+		return err
+	})
+	if err == nil && id == 0 && r.server.node.Run != nil {
+		err = run.ErrNone
+	}
+	return &wire.NowResponse{Timestamp: now, Run: uint64(id)}, err
 }
 
 func (r routingService) Nodes(ctx context.Context, _ *wire.NodesRequest) (*wire.NodesResponse, error) {

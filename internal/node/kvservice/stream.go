@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -56,6 +57,7 @@ type stream struct {
 	news      wire.ResponseBatch
 	moveSeq   uint64
 	granted   admission.Credit
+	toldRun   run.ID
 
 	// rereading has a token while a read waits for room for its answer. The others wait for that.
 	rereading chan struct{}
@@ -78,7 +80,11 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
-	if conn.Send(&wire.ResponseBatch{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp()}) != nil {
+	first := &wire.ResponseBatch{
+		Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp(),
+		Run: st.newRun(), ChecksRuns: s.node.Run != nil,
+	}
+	if conn.Send(first) != nil {
 		return nil
 	}
 	s.tasks.Go(func(context.Context) { st.receive() })
@@ -309,6 +315,16 @@ func (st *stream) flush() {
 	}
 }
 
+// newRun returns the node's run if the router has yet to be told of it, or else zero.
+func (st *stream) newRun() uint64 {
+	id := st.server.router.Run()
+	if id == st.toldRun {
+		return 0
+	}
+	st.toldRun = id
+	return uint64(id)
+}
+
 // write empties the outbox. It needs the token. An error ends the stream.
 func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 	s := st.server
@@ -321,7 +337,7 @@ func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 		size, news := f.Size(), &st.news
 		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Trusted(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
-		news.Moves = st.veiledMoves(news.Moves)
+		news.Moves, news.Run = st.veiledMoves(news.Moves), st.newRun()
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()
 			news.Credit = uint32(st.granted)

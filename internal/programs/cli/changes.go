@@ -33,6 +33,8 @@ func addFeedFlags(cmd *cobra.Command) *waybill.FeedOptions {
 		o.Part = waybill.Part(part)
 		return err
 	})
+	cmd.Flags().BoolVar(&o.Unproven, "unproven", false,
+		"start at --since though it lies before a stop of all nodes, or may be another cluster's; lost writes then go unnoticed")
 	cmd.MarkFlagsMutuallyExclusive("since", "cursor")
 	return o
 }
@@ -47,19 +49,19 @@ func changesCommand(a *app) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	keys := addSpanFlags(cmd)
-	since, until := addTimeFlag(cmd, "since", "start after this time"), addTimeFlag(cmd, "until", "end with this time")
+	since, until := addTimeFlag(cmd, "since", "start after this time").withStamp(cmd), addTimeFlag(cmd, "until", "end with this time")
 	o := addFeedFlags(cmd)
 	cmd.Flags().BoolVar(&o.Follow, "follow", false, "go on until interrupted; without --since or --cursor, start at the present")
 	cmd.MarkFlagsOneRequired("since", "cursor", "follow")
 	cmd.MarkFlagsMutuallyExclusive("until", "follow")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
-		o.Since, o.Until = since.at, until.at
+	cmd.RunE = a.job(since.stamped(func(ctx context.Context, db *waybill.DB, _ []string) error {
+		o.Since, o.Relative, o.Until = since.at, since.relative(), until.at
 		err := a.printChanges(db.Feed(ctx, keys.span(), *o), o.Follow)
 		if o.Follow && ctx.Err() != nil && api.HasCode(err, api.Code_UNAVAILABLE) {
 			return nil // An interrupt, or --timeout, is how following ends.
 		}
 		return err
-	})
+	}))
 	return cmd
 }
 
@@ -76,7 +78,7 @@ func archiveChangesCommand(a *app) *cobra.Command {
 	o := addFeedFlags(cmd)
 	cmd.MarkFlagsOneRequired("since", "cursor")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
-		o.Since, o.Until = since.at, until()
+		o.Since, o.Relative, o.Until = since.at, since.relative(), until()
 		return a.printChanges(archive.Feed(ctx, keys(), *o), false)
 	})
 	return cmd

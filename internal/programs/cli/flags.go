@@ -57,6 +57,8 @@ type timeFlag struct {
 	given       bool
 	allowLatest bool
 	cutoff      bool
+	// stamp is the one that came with at.
+	stamp string
 }
 
 // addTimeFlag gives cmd a flag that takes a time.
@@ -70,6 +72,22 @@ func addTimeFlag(cmd *cobra.Command, name, usage string) *timeFlag {
 func (f *timeFlag) orLatest() *timeFlag {
 	f.allowLatest = true
 	return f
+}
+
+// withStamp gives cmd the flag --stamp, for this time.
+func (f *timeFlag) withStamp(cmd *cobra.Command) *timeFlag {
+	cmd.Flags().StringVar(&f.stamp, "stamp", "", "the stamp `S` that 'now --json' gave with the time; fail in any other cluster, or if all nodes have been down since")
+	return f
+}
+
+// stamped has the command go on from the time's stamp, if it has one.
+func (f *timeFlag) stamped(run clusterFunc) clusterFunc {
+	return func(ctx context.Context, db *waybill.DB, args []string) error {
+		if err := db.Adopt(f.at, waybill.Stamp(f.stamp)); err != nil {
+			return err
+		}
+		return run(ctx, db, args)
+	}
 }
 
 // asCutoff is for a time that is safe if it is too early, as when all before it is deleted. A duration then leaves out the jumps of the
@@ -99,7 +117,7 @@ func (f *timeFlag) byClusterClock(run clusterFunc) clusterFunc {
 }
 
 func (f *timeFlag) askCluster(ctx context.Context, db *waybill.DB) error {
-	if !strings.HasPrefix(f.text, "-") {
+	if !f.relative() {
 		return nil
 	}
 	d, err := apijson.ParseDuration(f.text)
@@ -112,9 +130,11 @@ func (f *timeFlag) askCluster(ctx context.Context, db *waybill.DB) error {
 		return err
 	}
 	now, err := db.Now(ctx)
-	f.at = waybill.Timestamp(apijson.Chosen(now.Time().Add(d)))
+	f.at = waybill.At(now.Time().Add(d))
 	return err
 }
+
+func (f *timeFlag) relative() bool { return apijson.IsRelative(f.text) }
 
 func (f *timeFlag) Type() string { return "T" }
 

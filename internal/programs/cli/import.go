@@ -105,7 +105,7 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 				return err
 			}
 			if opts.UnchangedSince = unchangedSince.at; opts.UnchangedSince != 0 {
-				opts.ReadIn = a.cluster
+				opts.ReadIn = either(unchangedSince.relative(), db.Cluster(), a.cluster)
 			}
 			if i := slices.Index(files, "-"); i >= 0 {
 				files[i] = input.Stdin
@@ -139,6 +139,7 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 	}}, "on-duplicate", "what to do about a key that the files hold more than once")
 	flags.StringVar(&opts.DeleteIf, "delete-if", "", "a record that meets `COLUMN=VALUE` deletes its key")
 	unchangedSince = addTimeFlag(cmd, "unchanged-since", "fail if one of the keys is written after this time").asCutoff()
+	flags.BoolVar(&opts.Unproven, "unproven", false, "take --unchanged-since though it lies before a stop of all nodes, or may be another cluster's")
 	flags.BoolVar(&replaceSpan, "replace-span", false, "delete all other rows of the span that --prefix, or --from and --to, name")
 	flags.StringVar(&keys.prefix, "prefix", "", "replace the keys that start with `P`")
 	flags.StringVar(&keys.from, "from", "", "replace the keys from `K` on")

@@ -19,6 +19,8 @@ func TestPromotedStandbyTakesNoReadTimestampOfAnUnnamedCluster(t *testing.T) {
 	read := primary.fields("put", "k", "100")["timestamp"]
 	standby.stdin = `{"read_timestamp":"` + read + `","reads":[{"key":"k"}],"then":[{"put":{"key":"k","value":"50"}}]}`
 	require.Contains(t, standby.fails(1, "refused", "txn"), "--cluster")
+	require.Contains(t, standby.fails(1, "not_covered", "changes", "--since", read), "--unproven")
+	standby.ok("changes", "--since", "-1ns")
 }
 
 // S11, I12.
@@ -37,4 +39,22 @@ func TestPromotedStandbyTakesNoUnchangedSinceOfAnUnnamedCluster(t *testing.T) {
 	require.Contains(t, standby.fails(1, "refused", load...), "--cluster")
 	require.Equal(t, "500", standby.fields("get", "k")["value"])
 	primary.ok(load...)
+}
+
+// S11.
+func TestCommandsGoOnFromAStampOnlyInItsCluster(t *testing.T) {
+	here, there := clusterShell(t), clusterShell(t)
+	here.ok("put", "k", "1")
+	now := here.fields("now")
+	at, stamp := now["timestamp"], now["stamp"]
+	for _, command := range [][]string{{"get", "k", "--as-of"}, {"scan", "--as-of"}, {"count", "--as-of"}, {"history", "k", "--as-of"}, {"changes", "--since"}} {
+		command = append(command, at, "--stamp", stamp)
+		here.ok(command...)
+		there.fails(1, "refused", command...)
+	}
+	txn := `{"read_timestamp":"` + at + `","stamp":"` + stamp + `","reads":[{"key":"k"}],"then":[{"put":{"key":"k","value":"2"}}]}`
+	here.stdin, there.stdin = txn, txn
+	there.fails(1, "refused", "txn")
+	here.ok("txn")
+	here.ok("changes", "--since", at, "--unproven")
 }

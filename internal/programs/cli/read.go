@@ -26,14 +26,14 @@ func getCommand(a *app) *cobra.Command {
   waybill get shipment/1 --as-of -5m --json`,
 		Args: cobra.ExactArgs(1),
 	}
-	asOf := addTimeFlag(cmd, "as-of", "read as of this time")
-	cmd.RunE = a.request(func(ctx context.Context, db *waybill.DB, args []string) error {
+	asOf := addTimeFlag(cmd, "as-of", "read as of this time").withStamp(cmd)
+	cmd.RunE = a.request(asOf.stamped(func(ctx context.Context, db *waybill.DB, args []string) error {
 		row, err := db.AsOf(asOf.at).GetRow(ctx, []byte(args[0]))
 		if err != nil {
 			return err
 		}
 		return a.printRow(row)
-	})
+	}))
 	return cmd
 }
 
@@ -49,11 +49,11 @@ Without --timeout, a scan may take any time as long as each page comes within 30
   waybill scan --from a --to m --as-of 2027-01-05T09:30:00Z --json`,
 		Args: cobra.NoArgs,
 	}
-	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
+	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time").withStamp(cmd)
 	limit := cmd.Flags().Uint32("limit", 0, "stop after `N` rows (default: no limit)")
 	reverse := cmd.Flags().Bool("reverse", false, "start at the span's end")
 	withCursor, view := addWithCursorFlag(cmd), addViewFlags(cmd)
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) (err error) {
+	cmd.RunE = a.job(asOf.stamped(func(ctx context.Context, db *waybill.DB, _ []string) (err error) {
 		opts := []waybill.ScanOption{waybill.Limit(int(*limit))}
 		if *reverse {
 			opts = append(opts, waybill.Reverse())
@@ -68,7 +68,7 @@ Without --timeout, a scan may take any time as long as each page comes within 30
 			}
 		}
 		return a.printView(snapshot.Scan(ctx, keys.span(), opts...), view, cursor)
-	})
+	}))
 	return cmd
 }
 
@@ -79,14 +79,14 @@ func countCommand(a *app) *cobra.Command {
 		Example: "  waybill count --prefix shipment/",
 		Args:    cobra.NoArgs,
 	}
-	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time").withStamp(cmd)
+	cmd.RunE = a.job(asOf.stamped(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		rows, err := db.AsOf(asOf.at).Count(ctx, keys.span())
 		if err != nil {
 			return err
 		}
 		return a.print(apijson.Object{}.With("rows", rows), "%d", rows)
-	})
+	}))
 	return cmd
 }
 
@@ -97,10 +97,10 @@ func historyCommand(a *app) *cobra.Command {
 		Example: "  waybill history shipment/1",
 		Args:    cobra.ExactArgs(1),
 	}
-	asOf := addTimeFlag(cmd, "as-of", "leave out versions after this time")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+	asOf := addTimeFlag(cmd, "as-of", "leave out versions after this time").withStamp(cmd)
+	cmd.RunE = a.job(asOf.stamped(func(ctx context.Context, db *waybill.DB, args []string) error {
 		return a.printHistory(db.AsOf(asOf.at).History(ctx, []byte(args[0])))
-	})
+	}))
 	return cmd
 }
 
@@ -113,14 +113,14 @@ do not count, so equal data has equal fingerprints in any cluster or backup.`,
 		Example: "  waybill fingerprint --prefix shipment/ --as-of -1h",
 		Args:    cobra.NoArgs,
 	}
-	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time")
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time").withStamp(cmd)
+	cmd.RunE = a.job(asOf.stamped(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		sum, err := db.AsOf(asOf.at).Fingerprint(ctx, keys.span())
 		if err != nil {
 			return err
 		}
 		return a.printFingerprint(sum)
-	})
+	}))
 	return cmd
 }
 
@@ -135,7 +135,7 @@ func nowCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printTimestamp(now)
+			return a.print(apijson.Object{}.Time("timestamp", uint64(now)).Stamp(string(db.StampOf(now))), "%s", now)
 		}),
 	}
 }

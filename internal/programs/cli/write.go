@@ -3,16 +3,13 @@ package cli
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/input"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
@@ -105,39 +102,12 @@ func (a *app) writeOne(cmd *cobra.Command, txn *waybill.Txn) error {
 // exec commits a transaction whose input has been read in full, and shows its result.
 func (a *app) exec(cmd *cobra.Command, txn *waybill.Txn, show func(waybill.Result) error) error {
 	return a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
-		if err := a.checkUnnamed(ctx, db, (*api.TxnRequest)(txn).ReadTimestamp); err != nil {
-			return err
-		}
 		result, err := db.Exec(ctx, txn)
 		if err != nil {
 			return err
 		}
 		return show(result)
 	})(cmd, nil)
-}
-
-// checkUnnamed stands in for holders from before protocol 6, to which the commit goes straight (S11). A caller that may not ask leaves it to them.
-func (a *app) checkUnnamed(ctx context.Context, db *waybill.DB, readAt uint64) error {
-	if readAt == 0 || a.cluster != "" {
-		return nil
-	}
-	standby, err := db.Standby(ctx)
-	var settings []waybill.Setting
-	if err == nil {
-		settings, err = db.Settings(ctx)
-	}
-	if errors.Is(err, waybill.ErrNotFound) || errors.Is(err, waybill.ErrPermissionDenied) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	var aloneSince uint64
-	for _, s := range settings {
-		if s.Name == "alone_since" {
-			aloneSince, _ = apijson.ParseTime(s.Value, time.Now()) // "never" gives zero.
-		}
-	}
-	return clusterid.CheckUnnamed(readAt, uint64(standby.Applied), aloneSince)
 }
 
 func txnCommand(a *app) *cobra.Command {

@@ -41,12 +41,10 @@ const (
 	Unmirrored
 	// BeforeWidening lies before a standby's backup last got more keys, for all that it got late. Those came without their past.
 	BeforeWidening
-	// BeforeRestart lies before the last moment at which no node was running. All disks may have been put back then.
-	BeforeRestart
+	// BeforeRun lies before the last moment at which no node was running. All disks may have been put back then, so no range stores this one.
+	BeforeRun
 	// Reverted lies between the time to which a recovery went back and its end. Transactions may show in part there.
 	Reverted
-	// InOutage is a time at which no node was running, as far as the disks know. If the cluster gave it, they were put back.
-	InOutage
 	// ReadEmpty is a time that a standby has applied, and that a caller had chosen to read while the cluster was empty.
 	ReadEmpty
 	// BesideAnother lies after a promotion, or a restore of another cluster's rows. That one may run on, and give the same times.
@@ -83,21 +81,25 @@ const (
 	ImportOn
 	// Unnamed comes on top of another use, if the caller has not said which cluster gave the time.
 	Unnamed
+	// FollowUnnamed is Unnamed for a feed's start. A consumer may keep its time and be given another cluster, so only a stamp names one.
+	FollowUnnamed
 )
 
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Cause{
 	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, ReadEmpty},
 	ShowAt:     {Reverted},
-	ScanOn:     {InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
-	ReadOn:     {BeforeLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
 	FollowTo:   {WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, InOutage, WhileEmpty, LeftWithPrimary, BeforeWidening},
-	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRestart, WhileEmpty, LeftWithPrimary, Unmirrored},
-	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, InOutage},
-	Unnamed:    {BesideAnother},
+	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, Unmirrored},
+	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, BeforeRun},
+
+	Unnamed:       {BesideAnother},
+	FollowUnnamed: {BesideAnother},
 }
 
 // Minds reports whether the eras of a cause are unfit for the use.

@@ -60,8 +60,8 @@ func (h *core) admitted(c *Call, run step) verdict {
 		return refuse(errReadOnly)
 	}
 	// A transaction that is sent again must get its first outcome, so it is refused only once that has been looked for.
-	if c.unfit = h.checkTimes(c, now); c.unfit != nil && c.Request.Commit == nil && c.Request.Prepare == nil {
-		return refuseTime(c.unfit)
+	if c.unfit = h.checkTimes(c); c.unfit != nil && c.Request.Commit == nil && c.Request.Prepare == nil {
+		return refuse(c.unfit)
 	}
 	if req, next := c.Request, h.highWater.Next(now); (req.Commit != nil || req.Prepare != nil || req.ImportStep != nil) && !h.env.Clock.Foreseen(next) {
 		return waitFor(waitForClock(h.env.Clock.Wall(), next)) // T2

@@ -2,49 +2,48 @@ package holder
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/run"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 )
 
 // This file holds each time that a request names against the range's eras (S11). Admission calls it, and nothing else does.
 
-// Past is what a node knows of the eras that all ranges share. A disk that was put back cannot have stored those. No method blocks.
+// Past is what a node knows of the history that all ranges share. No method blocks.
 type Past interface {
-	// RunningFor returns for how long some node has always been running.
-	RunningFor() time.Duration
-	// InOutage reports whether none was running at a time, once the nodes have been asked. It fails if too few of them answer.
-	InOutage(hlc.Timestamp) (down, asked bool, _ error)
+	Run() run.Run
 	// AloneSince returns the setting of that name, or zero.
 	AloneSince() hlc.Timestamp
 }
 
-const besideAnother = "this cluster has taken these keys over from another, whose timestamps look like its own: %s. " +
-	"Once that one has stopped for good, set alone_since to now, which ends this for later times"
+const untilAlone = "Once the other has stopped for good, set alone_since to now, which ends this for later times"
 
-var (
-	errAsking  = errors.New("the nodes are being asked about a time")
-	errUnnamed = api.Errorf(api.Code_REFUSED, besideAnother,
-		"name the cluster that gave the time, with --cluster, the header or metadata waybill-cluster, WithCluster, or an import's ReadIn")
-	errUnnamedStart = api.Errorf(api.Code_NOT_COVERED, besideAnother, "start from a cursor or, if this cluster gave the time, round it down to a millisecond")
-)
+var errUnnamed = api.Errorf(api.Code_REFUSED, "this cluster has taken these keys over from another, whose timestamps look like its own: "+
+	"send the stamp that came with the time, or name the cluster that gave it, with --cluster, the header or metadata waybill-cluster, "+
+	"WithCluster, or an import's ReadIn. "+untilAlone)
 
 // checkTimes fails if a request names a time that may be from another history than the range's (F2, I12, X1).
-func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {
+func (h *core) checkTimes(c *Call) error {
 	req := c.Request
+	if stamp := req.Stamp(); stamp != 0 && h.env.Past != nil {
+		if err := run.Check(run.ID(stamp), h.env.Past.Run().ID); err != nil {
+			return err
+		}
+	}
+	bare := isBare(req)
 	check := func(use command.Use, ts hlc.Timestamp) error {
-		return h.checkTime(use, ts, &wire.Span{Start: req.Key, End: req.End}, now)
+		return h.checkTime(use, ts, &wire.Span{Start: req.Key, End: req.End}, bare)
 	}
 	switch t := cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()); {
 	case t != nil:
-		return h.checkReads(t, now)
+		return h.checkReads(t, bare)
 	case req.Refresh != nil && req.Refresh.From < req.Refresh.To:
 		r := req.Refresh
 		return cmp.Or(check(command.ReadOn, r.To), check(command.WriteOn, r.From), check(command.Unnamed, onlyIf(r.Unnamed, r.From)))
@@ -54,11 +53,7 @@ func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {
 		return check(command.CutAt, req.Export.Start)
 	case req.Export.GetChangesOnly():
 		e := req.Export
-		err := cmp.Or(check(useOfStart(e), e.Start), check(command.FollowTo, e.End))
-		if err == nil && e.Unnamed && !isChosen(e.Start) && check(command.Unnamed, e.Start) != nil {
-			return errUnnamedStart
-		}
-		return err
+		return cmp.Or(check(useOfStart(e), e.Start), check(command.FollowTo, e.End), check(command.FollowUnnamed, onlyIf(e.Unnamed, e.Start)))
 	case req.ImportStep != nil:
 		since := h.guardedSince(req.ImportStep)
 		return cmp.Or(check(command.ImportOn, since), check(command.Unnamed, onlyIf(req.ImportStep.Unnamed, since)))
@@ -72,6 +67,15 @@ func (h *core) checkTimes(c *Call, now hlc.Timestamp) error {
 	}
 }
 
+// isBare reports whether a request's times may be from an earlier run, and its caller has not taken that risk.
+// An import is asked only as it begins, since it does not outlast its run.
+func isBare(req *wire.Request) bool {
+	if step := req.ImportStep; step != nil {
+		return step.Step == wire.ImportStep_BEGIN && !step.Unproven
+	}
+	return req.Run == 0 && !req.Export.GetUnproven()
+}
+
 // onlyIf returns a time if it is wanted, or else zero.
 func onlyIf(wanted bool, ts hlc.Timestamp) hlc.Timestamp {
 	if wanted {
@@ -80,9 +84,9 @@ func onlyIf(wanted bool, ts hlc.Timestamp) hlc.Timestamp {
 	return 0
 }
 
-func (h *core) checkReads(t *wire.Txn, now hlc.Timestamp) error {
+func (h *core) checkReads(t *wire.Txn, bare bool) error {
 	for _, read := range t.Reads {
-		err := cmp.Or(h.checkTime(command.WriteOn, t.ReadTimestamp, read, now), h.checkTime(command.Unnamed, onlyIf(t.Unnamed, t.ReadTimestamp), read, now))
+		err := cmp.Or(h.checkTime(command.WriteOn, t.ReadTimestamp, read, bare), h.checkTime(command.Unnamed, onlyIf(t.Unnamed, t.ReadTimestamp), read, bare))
 		if err != nil || len(h.eras) == 0 { // Only the range's own eras differ by key.
 			return err
 		}
@@ -122,72 +126,60 @@ func (h *core) guardedSince(step *wire.ImportStep) hlc.Timestamp {
 	return 0
 }
 
-func (h *core) checkTime(use command.Use, ts hlc.Timestamp, of *wire.Span, now hlc.Timestamp) error {
+func (h *core) checkTime(use command.Use, ts hlc.Timestamp, of *wire.Span, bare bool) error {
 	if ts == 0 {
 		return nil
 	}
 	var era command.Era
-	var err error
 	if len(h.eras) > 0 {
 		era = h.eras.Refusing(use, ts, of.Span())
 	}
-	if era.Cause == command.BesideAnother {
-		return h.unlessAlone(ts)
+	if era.Cause == command.BesideAnother && ts >= h.aloneSince() {
+		return nil
 	}
-	if era.Cause == command.Own {
-		era.Cause, err = h.clusterEra(use, ts, of.Start, now)
+	if era.Cause == command.Own && bare && h.needsRun(use, ts, of.Start) {
+		present := h.env.Past.Run()
+		if present.ID == 0 {
+			return run.ErrNone
+		}
+		if ts < present.Began {
+			era = command.Era{Cause: command.BeforeRun, Until: present.Began}
+		}
 	}
-	if era.Cause == command.Own {
-		return err
-	}
-	if use == command.WriteOn {
+	switch {
+	case era.Cause == command.Own:
+		return nil
+	case use == command.Unnamed:
+		return errUnnamed
+	case use == command.WriteOn:
 		return txn.Conflict(of.Start)
 	}
 	// It names no window, so that nobody takes it for a feed that is only behind (F6).
-	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s%s", showTime(ts), explain(era), remedy(use))
+	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s%s", showTime(ts), explain(era), remedy(use, era.Cause))
 }
 
-// unlessAlone refuses a time that another cluster may have given. An operator's word covers no later takeover.
-func (h *core) unlessAlone(ts hlc.Timestamp) error {
+// aloneSince returns the time from which no other cluster gives times for the range's keys. An operator's word covers no later takeover.
+func (h *core) aloneSince() hlc.Timestamp {
 	if h.env.Past != nil {
-		if alone := h.env.Past.AloneSince(); h.state.TookOver() <= hlc.Add(alone, hlc.MaxOffset) && alone <= ts {
-			return nil
+		if alone := h.env.Past.AloneSince(); h.state.TookOver() <= hlc.Add(alone, hlc.MaxOffset) {
+			return alone
 		}
 	}
-	return errUnnamed
+	return hlc.Max
 }
 
-// clusterEra returns the cause of an era of all ranges that makes a time unfit for a use, or Own.
-func (h *core) clusterEra(use command.Use, ts hlc.Timestamp, key []byte, now hlc.Timestamp) (command.Cause, error) {
-	past := h.env.Past
-	switch {
-	// What a standby has from its primary is the same in any history of its own.
-	case past == nil || use == command.ReadAt || use == command.ShowAt || ts <= h.state.Standby.GetComplete() || ts >= hlc.Add(now, -past.RunningFor()):
-		return command.Own, nil
-	case use.Minds(command.BeforeRestart) && ts >= h.state.Oldest:
-		return command.BeforeRestart, nil
-	case !use.Minds(command.InOutage) || isChosen(ts) || !keys.Users.Contains(key):
-		return command.Own, nil
+// sharedUntil is aloneSince for some keys, or zero if no other cluster has had any of them.
+func (h *core) sharedUntil(of span.Span) hlc.Timestamp {
+	if h.eras.Refusing(command.Unnamed, hlc.Max-1, of).Cause == command.Own {
+		return 0
 	}
-	switch down, asked, err := past.InOutage(ts); {
-	case !asked:
-		return command.Own, errAsking
-	case down:
-		return command.InOutage, nil
-	default:
-		return command.Own, err
-	}
+	return h.aloneSince()
 }
 
-// isChosen reports whether a time is a whole millisecond. Somebody chose such a one, and no cluster gave it.
-func isChosen(ts hlc.Timestamp) bool { return ts%hlc.Timestamp(time.Millisecond) == 0 }
-
-// refuseTime ends a try for an error of checkTimes.
-func refuseTime(err error) verdict {
-	if errors.Is(err, errAsking) {
-		return waitFor(Wait{For: 10 * time.Millisecond})
-	}
-	return refuse(err)
+// needsRun reports whether a bare time is good only if it lies in the present run. What a standby has from its primary is the same
+// in any history of its own, and a time that has passed out of the history is refused for that.
+func (h *core) needsRun(use command.Use, ts hlc.Timestamp, key []byte) bool {
+	return h.env.Past != nil && use.Minds(command.BeforeRun) && keys.Users.Contains(key) && ts > h.state.Standby.GetComplete() && ts >= h.state.Oldest
 }
 
 // explain says what is wrong with an era's times. A remedy follows it.
@@ -199,11 +191,10 @@ func explain(era command.Era) string {
 		return "a backup found at " + until + " that the cluster had lost writes, and an earlier time does not say whether its reader saw them: "
 	case command.Reverted:
 		return "a recovery gave up the history between " + showTime(era.From-1) + " and " + until + ": "
-	case command.BeforeRestart:
-		return "all nodes have been down since: "
-	case command.InOutage:
-		return "no node was running then, as far as the disks know. If you chose it, round it to a millisecond. " +
-			"If the cluster gave it, they have been put back, and writes are lost: "
+	case command.BeforeRun:
+		return "all nodes were down before " + until + ", and a bare time cannot show that their disks were not put back then: "
+	case command.BesideAnother:
+		return "this cluster has taken these keys over from another, and a bare time does not say which of them gave it: "
 	case command.WhileEmpty:
 		return fmt.Sprintf("this cluster was empty until it became a standby, and may have been read so. Name a time that it has applied, such as %d, or ", era.From-1)
 	case command.LeftWithPrimary:
@@ -215,13 +206,23 @@ func explain(era command.Era) string {
 }
 
 // remedy says what to do about a time that is refused for a use.
-func remedy(use command.Use) string {
+func remedy(use command.Use, cause command.Cause) string {
+	var risk string
+	if cause == command.BeforeRun || cause == command.BesideAnother {
+		risk = ", or take that risk with --unproven (in the clients and the API, unproven)"
+	}
+	if cause == command.BesideAnother {
+		risk += ". " + untilAlone
+	}
 	switch use {
 	case command.ReadAt, command.ShowAt, command.ScanOn, command.ReadOn, command.FollowTo:
 		return "read again at a later time"
 	case command.ImportOn:
-		return "make the input again from a new snapshot"
+		return "make the input again from a new snapshot" + risk
 	default:
+		if risk != "" {
+			return "start from a cursor, which a feed or a new scan gives" + risk
+		}
 		return "start again from a new scan, whose cursor a feed can follow"
 	}
 }
