@@ -120,7 +120,8 @@ func findCluster(ctx context.Context, endpoints []string, options rpc.Options) (
 		lists, err := p.run(round)
 		changed := round.Err() != nil && ctx.Err() == nil
 		end()
-		if watching.Wait(); err == nil || !changed {
+		watching.Wait()
+		if err == nil || !changed {
 			return lists, err
 		}
 	}

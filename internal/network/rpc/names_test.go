@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // Bug 2112.
@@ -60,11 +62,12 @@ func (a at) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(netip.MustPar
 
 // Bug 2129.
 func TestLastAddressStandsInOnlyWhileLookupsFail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ip, delay := "10.0.0.1", time.Duration(0)
 		lookUp := func(context.Context, string) ([]netip.Addr, error) {
 			ip := ip
-			if time.Sleep(delay); ip == "" {
+			time.Sleep(delay)
+			if ip == "" {
 				return nil, &net.DNSError{Err: "no such host"}
 			}
 			return []netip.Addr{netip.MustParseAddr(ip)}, nil

@@ -173,10 +173,11 @@ func (s *slot) escape(text string) string {
 	return text
 }
 
-// pad refuses what would not sort as a number among the others.
+// pad refuses what would not sort as a number among the others. pandas writes 7 as 7.0; more zeros may be thousands.
 func (s *slot) pad(text string) (string, error) {
+	text = strings.TrimSuffix(strings.TrimSpace(text), ".0")
 	digits := strings.TrimLeft(text, "0")
-	if strings.Trim(digits, "0123456789") != "" || len(digits) > s.width {
+	if text == "" || strings.Trim(digits, "0123456789") != "" || len(digits) > s.width {
 		return "", fmt.Errorf("the field %q is not a whole number of up to %d digits with no sign, which {%[1]s:%[3]s} needs", s.name, s.width, s.format)
 	}
 	return strings.Repeat("0", s.width-len(digits)) + digits, nil

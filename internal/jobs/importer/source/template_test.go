@@ -33,6 +33,7 @@ func TestTemplateEscapesKeepsOrPadsItsFields(t *testing.T) {
 		{"c:{a:url}:{b:url}", "x:y", "z:", "c:x%3Ay:z%3A"},
 		{"c/{a:raw}/{b:08d}", "acme/uk", "42", "c/acme/uk/00000042"},
 		{"{a:02d}{b:03d}", "0", "000999", "00999"},
+		{"{a:02d}/{b:02d}", " 7", "10.0", "07/10"},
 		{"{a:raw}{b}", "x", "y", "xy"},
 		{"{a}", "any/thing:at-all", "", "any/thing:at-all"},
 		{"order/o-{a}", "1f-2e", "", "order/o-1f-2e"},
@@ -62,7 +63,7 @@ func TestKeyWithTwoReadingsIsRefused(t *testing.T) {
 		{"c/{a:url}{b}", "1", "23", "nothing between"},
 		{"c/{a:03d}", "1000", "", "up to 3 digits"},
 		{"c/{a:03d}", "-1", "", "whole number"},
-		{"c/{a:03d}", "1.0", "", "whole number"},
+		{"c/{a:03d}", "1.000", "", "whole number"},
 		{"c/{a:3d}", "1", "", "{seq:08d}"},
 		{"c/{a:url}", strings.Repeat("/", api.MaxKeyBytes+1), "", "the limit is"},
 	} {
