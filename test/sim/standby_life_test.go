@@ -114,7 +114,9 @@ func TestOrderToAPromotedStandbySucceedsOnlyIfItsTermsAreMet(t *testing.T) {
 	for name, asApplied := range map[string]bool{"after a planned switch": false, "after a promotion as applied": true} {
 		t.Run(name, func(t *testing.T) {
 			onTwoSites(t, func(primary, site stage) {
-				expect := func(l waybill.Link) waybill.PromoteOptions { return waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{l.Head}} }
+				expect := func(l waybill.Link) waybill.PromoteOptions {
+					return waybill.PromoteOptions{Mode: waybill.Drill, Expect: []string{l.Head}}
+				}
 				early, applied := primary.link(waybill.BackupOptions{}), primary.link(waybill.BackupOptions{})
 				site.follow()
 				site.awaitApplied(applied.End)

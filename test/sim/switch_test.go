@@ -226,6 +226,28 @@ func TestStandbyThatIsTooLateForItsSwitchDoesNotTakeOver(t *testing.T) {
 	})
 }
 
+// An order for a lost primary takes the place of a switch whose caller has gone.
+func TestSwitchIsCalledOffByAPlainOrder(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		primary.withWriters(site, func(w *writers) {
+			ctx, interrupt := context.WithCancel(site.within(patience))
+			var refusal error
+			begun := w.at(switchStep{kind: chainpb.Word_SWITCH, link: true}, func() error {
+				interrupt()
+				_, refusal = site.tryPromote(waybill.PromoteOptions{})
+				return nil
+			})
+			require.Error(t, errorOf(site.db.PromoteStandby(ctx, switching)))
+			begun()
+			require.ErrorContains(t, refusal, "the primary lives")
+			w.awaitWrites(false)
+			time.Sleep(10 * time.Second)
+			require.Empty(t, w.acknowledged(true))
+			w.requireSwitched(site.promote(switching))
+		})
+	})
+}
+
 func (s stage) crashAll() (disks []*crashfs.FS) {
 	for _, m := range s.machines {
 		m.crash()

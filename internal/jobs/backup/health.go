@@ -120,6 +120,7 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	h.Damage, h.Earlier, h.Older = found.Newest, found.Recent, found.Older
 	if err == nil {
 		h.Promoted = archive.LastPromotion(ctx, store)
+		_, err = archive.LastWord(ctx, store, nil) // A fence would go unseen too.
 	}
 	return err
 }

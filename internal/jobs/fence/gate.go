@@ -30,6 +30,14 @@ func (g *Gate) Stop() *wire.Stop {
 	return g.seen.Load()
 }
 
+// FencedAt returns the time as of which a standby has taken over, or zero.
+func (g *Gate) FencedAt() hlc.Timestamp {
+	if stop := g.Stop(); stop.GetPhase() == wire.Stop_FENCED {
+		return stop.Word.End
+	}
+	return 0
+}
+
 // Writable is for a range that has stored the stop which began at a time. The range knows of that even if gossip has yet to bring it.
 func (g *Gate) Writable(stopped hlc.Timestamp) (wait bool, refusal error) {
 	looked := g.looked.Load() // The look sets seen first.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
@@ -46,12 +48,14 @@ func (l *lookout) lookAtStart(ctx context.Context) {
 }
 
 func (l *lookout) run(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for ; ctx.Err() == nil; pace.Sleep(ctx, l.pause()) {
 		if !l.onDuty() {
 			continue
 		}
-		if err := panics.Logged(l.Logger, func() error { return l.tend(ctx) }); err != nil && !errors.Is(err, errOvertaken) {
-			l.Logger.Debug("cannot look for a standby's word, or act on it", "url", l.url, "error", err)
+		err := panics.Logged(l.Logger, func() error { return l.tend(ctx) })
+		if err != nil && !errors.Is(err, errOvertaken) && l.last.GetNumber() > 0 && ctx.Err() == nil {
+			warnings.Do(func() { l.Logger.Warn("cannot hear or answer the cluster's standby", "url", l.url, "error", err) })
 		}
 	}
 }

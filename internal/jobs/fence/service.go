@@ -137,7 +137,8 @@ func (s *Service) post(ctx context.Context, running *sync.WaitGroup, lookouts ma
 			l.run(ctx)
 		})
 	}
-	if looking.Wait(); ctx.Err() == nil {
+	looking.Wait()
+	if ctx.Err() == nil {
 		s.Gate.looked.Store(true)
 	}
 }

@@ -193,11 +193,13 @@ func (t *talk) catchUp(ctx context.Context) error {
 		t.handle.Report("waiting for a link of the primary's", 0, 0, "")
 		var began time.Time
 		for id, end := uint64(0), hlc.Timestamp(0); end == 0; id, end = t.last.Job, t.last.End {
-			if id != 0 && began.IsZero() {
+			switch {
+			case id == 0:
+			case began.IsZero():
 				began = time.Now()
-			} else if id != 0 && time.Since(began) > linkWithin {
+			case time.Since(began) > linkWithin:
 				return api.Errorf(api.Code_REFUSED, "the primary's job %d has made no link within %v: order the switch again once it has", id, linkWithin)
-			} else if id != 0 {
+			default:
 				pace.Sleep(ctx, time.Since(began)/4)
 			}
 			if answered, err := t.ask(ctx, &chainpb.Word{Kind: chainpb.Word_ASK, WantsLink: true, Job: id}, silence); err != nil {

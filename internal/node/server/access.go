@@ -58,7 +58,9 @@ func requestBytes(method string) int {
 func (n *Node) checkCall(ctx context.Context, method string) error {
 	own := n.standing.Load().identity.GetCluster()
 	if own != 0 && isPublic(strings.TrimPrefix(method, "/")) {
-		if err := grpc.SetHeader(ctx, metadata.Pairs(clusterid.Header, clusterid.Name(own), givenUpHeader, strconv.Itoa(n.givenUp()))); err != nil {
+		headers := metadata.Pairs(clusterid.Header, clusterid.Name(own), givenUpHeader, strconv.Itoa(n.givenUp()))
+		n.tellOfFence(func(name, value string) { headers.Set(name, value) })
+		if err := grpc.SetHeader(ctx, headers); err != nil {
 			return err
 		}
 	}
@@ -75,6 +77,7 @@ func (n *Node) checkCluster(next http.Handler) http.Handler {
 		if own != 0 {
 			w.Header().Set(clusterid.Header, clusterid.Name(own))
 			w.Header().Set(givenUpHeader, strconv.Itoa(n.givenUp()))
+			n.tellOfFence(w.Header().Set)
 		}
 		gateway.NameIDSpace(w, r)
 		switch err := n.checkExpected(own, r.Header.Get); {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"strconv"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -9,6 +11,17 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/fence"
 	"github.com/tallowmere/waybill/internal/node/admin"
 )
+
+// fencedHeader gives, in a fenced cluster's answers, the time as of which its standby took over.
+const fencedHeader = "waybill-fenced"
+
+func (n *Node) tellOfFence(setHeader func(name, value string)) {
+	if inc := n.current(); inc != nil {
+		if at := inc.writes.FencedAt(); at != 0 {
+			setHeader(fencedHeader, strconv.FormatUint(at, 10))
+		}
+	}
+}
 
 // watchForFences starts the primary's side of a promotion.
 func (inc *incarnation) watchForFences(backups *backup.Service, archives blob.Opener) {

@@ -38,6 +38,7 @@ func (s scrape) standby(ctx context.Context, inc *incarnation) (err error) {
 		}
 	}
 	s.gauge("standby_lag_seconds", "Time since the standby's applied time or, during its first load, its start. 0 in a primary.", time.Duration(status.GetLag()).Seconds())
+	s.gauge("fenced", "1 if a switch or a standby's takeover has stopped the cluster's writes.", oneIf(inc.writes.Stop() != nil))
 	s.gauge("standby_stopped", "1 if the standby's last try to go on has failed.", oneIf(status.GetProblem() != nil))
 	return nil
 }
