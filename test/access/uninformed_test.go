@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -33,7 +34,7 @@ func TestNodeThatMayHaveMissedARevocationTakesNoClients(t *testing.T) {
 	status, answer := leaked.post("/v1/txn", `{"then":[{"put":{"key":"k","value":"v"}}]}`)
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, answer, "which certificates are revoked")
-	nodes, err := c.issue(auth.Subject{Role: auth.Admin}).db().Nodes(t.Context())
+	nodes, err := c.servers.db().Nodes(t.Context())
 	require.NoError(t, err, "operators must see why a node is alone")
 	require.Len(t, nodes, 3)
 
@@ -53,12 +54,9 @@ func TestNodeThatLosesAllItsPeersHangsUpOnItsClients(t *testing.T) {
 	require.Eventually(t, func() bool { return stream.Send(&wire.RequestBatch{}) != nil }, time.Minute, 50*time.Millisecond)
 }
 
-// K25
+// Bug 2113.
 func TestNodeThatHasMissedARevocationTakesNoOperatorsCall(t *testing.T) {
 	t.Parallel()
-	if known.Issue(t, "A node that is alone takes operators' calls from a certificate that was revoked meanwhile", "it has listed the nodes") {
-		return
-	}
 	c := startCluster(t, 3)
 	leaked := c.issue(auth.Subject{Name: "leaked", Role: auth.Admin})
 	c.Stop(2)
@@ -66,12 +64,44 @@ func TestNodeThatHasMissedARevocationTakesNoOperatorsCall(t *testing.T) {
 	c.Stop(0)
 	c.Stop(1)
 	c.Launch(2)
-	db, err := waybill.Open(t.Context(), c.Endpoints()[2:], waybill.WithTLS(leaked.tls()))
-	if err == nil {
-		defer db.Close()
-		_, err = db.Nodes(t.Context())
+	requireDistrusted(t, leaked, 2)
+}
+
+// Bug 2113: the two hear each other, but not half of the members.
+func TestNodesThatHaveMissedARevocationTogetherTakeNoCall(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	leaked := c.issue(auth.Subject{Name: "leaked", Role: auth.Admin})
+	tables, err := c.KV(0).Router().Do(t.Context(), &wire.Request{Key: keys.Systems.Start, Describe: &wire.Describe{}})
+	require.NoError(t, err)
+	var pair []int
+	for i := range 5 {
+		if len(pair) < 2 && tables.Routes[0].Range.ReplicaOn(c.Node(i).Store()) == nil {
+			pair = append(pair, i)
+			c.Stop(i)
+		}
 	}
-	require.Error(t, err, "it has listed the nodes")
+	c.must(c.admin.db().RevokeCertificate(t.Context(), leaked.serial(), "leaked"))
+	for i := range 5 {
+		c.Stop(i)
+	}
+	c.Launch(pair[0])
+	c.Launch(pair[1])
+	status, err := api.NewAdminClient(c.servers.dial(pair[1])).Status(t.Context(), &api.StatusRequest{})
+	require.NoError(t, err, "operators must see why a node is out of touch")
+	require.NotEmpty(t, status.Problems)
+	requireDistrusted(t, leaked, pair[1])
+}
+
+// requireDistrusted is for the node that was started last.
+func requireDistrusted(t *testing.T, leaked *caller, node int) {
+	const reason = "which certificates are revoked"
+	_, err := api.NewAdminClient(leaked.dial(node)).ListNodes(t.Context(), &api.ListNodesRequest{})
+	require.ErrorContains(t, err, reason)
+	read := &wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Key: keys.User([]byte("k")), Get: &wire.Get{}}}}
+	require.ErrorContains(t, ask(t, leaked.stream(node), read).Err(), reason)
+	_, page := fetch(t, leaked.web(), "https://"+leaked.http+"/", "")
+	require.Contains(t, page, reason)
 }
 
 // K26: the thief founds a cluster of its own, where a client looks for the true one.

@@ -66,6 +66,7 @@ var scenes = []struct {
 	{"storage returns outdated", storageReturnsOutdated},
 	{"revert interrupted and repeated", revertRepeated},
 	{"rows imported twice", rowsImportedTwice},
+	{"word forgotten", wordForgotten},
 }
 
 func TestSlips(t *testing.T) {

@@ -38,7 +38,7 @@ func (r *run) survey(nodes ...*dev.Node) (files []string) {
 }
 
 func applyArgs(n *dev.Node, surveys []string, lost []*dev.Node, choice string) []string {
-	args := slices.Concat([]string{"recover", "apply", "--yes", "--store", n.Store}, strings.Fields(choice), surveys)
+	args := slices.Concat([]string{"recover", "apply", "--yes", "--lost-are-off", "--store", n.Store}, strings.Fields(choice), surveys)
 	for _, gone := range lost {
 		args = append(args, fmt.Sprint("--lost=", gone.ID))
 	}
@@ -50,7 +50,7 @@ func (r *run) apply(surveys []string, nodes ...*dev.Node) {
 	for _, n := range nodes {
 		printed, ok := r.try(applyArgs(n, surveys, r.lost, r.choice)...)
 		require.True(r.t, ok)
-		r.beforePlan, r.whole = len(r.acknowledged()), 0
+		r.beforePlan, r.whole, r.renamed = len(r.acknowledged()), 0, strings.Contains(printed, "the survivors become cluster")
 		if named := wholeTime.FindStringSubmatch(printed); named != nil {
 			at, err := strconv.ParseUint(named[1], 10, 64)
 			require.NoError(r.t, err)
@@ -76,6 +76,12 @@ func (r *run) recoverRightly() {
 func (r *run) startSurvivors() {
 	r.start(r.survivors...)
 	r.await("count")
+	if r.renamed {
+		r.end()
+		r.connect()
+		r.begin(r.t, r.db)
+		r.renamed = false
+	}
 	r.awaitWrites()
 }
 
@@ -192,5 +198,21 @@ func lostNodesReturnAlone(r *run) {
 	r.start(r.lost...)
 	time.Sleep(8 * time.Second)
 	r.start(r.survivors...)
+	if len(r.survivors) <= len(r.lost) {
+		r.awaitStatus(r.survivors[0], "another cluster")
+		r.stop(r.lost...)
+		for _, n := range r.lost {
+			require.NoError(r.t, os.RemoveAll(n.Store))
+		}
+		r.start(r.lost...)
+	}
 	r.await("status")
+}
+
+// Without the operator's word, only most of the members may go on.
+func wordForgotten(r *run) {
+	args := slices.DeleteFunc(applyArgs(r.survivors[0], r.loseTwo(), r.lost, r.choice), func(arg string) bool { return arg == "--lost-are-off" })
+	printed, _ := r.try(args...)
+	require.Equal(r.t, len(r.survivors) <= len(r.lost), strings.Contains(printed, "add --lost-are-off"), printed)
+	r.recoverRightly()
 }

@@ -33,6 +33,8 @@ type run struct {
 	// lost are two nodes that the scene may lose, and survivors the others.
 	lost, survivors []*dev.Node
 	choice          string
+	// renamed says that the last plan makes a new cluster, which the load has yet to follow.
+	renamed bool
 }
 
 func startRun(t *testing.T, binary string, port, seed, zones int) *run {
@@ -61,10 +63,15 @@ func (r *run) found(cfg dev.Config) {
 	cluster, err := dev.Start(r.ctx, cfg)
 	require.NoError(r.t, err)
 	r.t.Cleanup(cluster.Close)
-	db, err := cluster.Open(r.ctx)
+	r.Cluster = cluster
+	r.connect()
+}
+
+func (r *run) connect() {
+	db, err := r.Open(r.ctx)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { db.Close() })
-	r.Cluster, r.db = cluster, db
+	r.db = db
 }
 
 // secondSite returns another, empty cluster, with no load.

@@ -37,8 +37,8 @@ func LeaseEndsWithin(nodes int) time.Duration { return leaseAmong(nodes) + unsee
 
 func (t *Table) mono() int64 { return int64(time.Since(t.running.began)) }
 
-// givenUp reports whether a record stands for a life that has ended, by an abandonment or a recovery, or for a next one that has not spoken.
-func givenUp(m *wire.Member) bool { return m.Version == 0 && wire.LifeOf(m.Store) > 0 }
+// Unborn reports whether a record stands for a life that has ended, by an abandonment or a recovery, or for a next one that has not spoken.
+func Unborn(m *wire.Member) bool { return m.Version == 0 && wire.LifeOf(m.Store) > 0 }
 
 // silences returns how long each member that counts has been silent, in order.
 func (t *Table) silences(supporters []wire.StoreID) (silences []time.Duration) {
@@ -47,7 +47,7 @@ func (t *Table) silences(supporters []wire.StoreID) (silences []time.Duration) {
 		switch store := e.record.Store; {
 		case store == t.self || slices.Contains(supporters, store):
 			silences = append(silences, 0)
-		case !givenUp(e.record) && !removed(t.policy, store):
+		case !Unborn(e.record) && !removed(t.policy, store):
 			silences = append(silences, now.Sub(e.heard))
 		}
 	}

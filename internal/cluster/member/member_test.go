@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/test/bubble"
@@ -27,6 +28,8 @@ import (
 type world struct {
 	t     *testing.T
 	nodes sync.Map // address to *node
+	// tables says that the cluster's own tables serve.
+	tables atomic.Bool
 }
 
 type node struct {
@@ -59,7 +62,7 @@ func (c sided) Write(p []byte) (int, error) {
 }
 
 func (w *world) start(store wire.StoreID, address string, disk vfs.FS, seeds ...string) *node {
-	n := &node{Table: NewTable(1, &wire.Member{Store: store, Address: address}), disk: disk, listener: rpc.NewListener(&net.TCPAddr{})}
+	n := &node{Table: NewTable(1, &wire.Member{Store: store, Address: address, Protocol: protocol.Newest}), disk: disk, listener: rpc.NewListener(&net.TCPAddr{})}
 	saved, err := Load(disk, "/members")
 	require.NoError(w.t, err)
 	n.Merge(saved)
@@ -74,7 +77,8 @@ func (w *world) start(store wire.StoreID, address string, disk vfs.FS, seeds ...
 	}}
 	n.Gossip = NewGossip(Config{
 		Table: n.Table, Seeds: seeds, FS: disk, Path: "/members", Logger: slog.New(slog.DiscardHandler),
-		Dial: func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, options) },
+		TablesNow: w.tablesNow,
+		Dial:      func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, options) },
 	})
 	server := rpc.NewServer(rpc.Options{})
 	wire.RegisterMembersServer(server, n)

@@ -244,7 +244,7 @@ func (t *Table) put(m *wire.Member, age time.Duration) {
 	if m.WentBack > old.record.GetWentBack() {
 		t.putBacks.Add(1)
 	}
-	if old.record == nil || old.record.Store != m.Store || givenUp(old.record) != givenUp(m) {
+	if old.record == nil || old.record.Store != m.Store || Unborn(old.record) != Unborn(m) {
 		t.lease.counted = time.Time{}
 	}
 	if old.record == nil || differs(old.record, m) || (!t.live(&old) && t.live(e)) {

@@ -36,6 +36,8 @@ type findings struct {
 	// instead says, by node, what runs at the address of a member whose store does not answer.
 	instead map[uint32]string
 	lookups []string
+	// members count for the lease, and heard are those of them whose news is recent enough.
+	heard, members int
 }
 
 // Status implements api.Admin.
@@ -46,6 +48,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	}
 	defer leave()
 	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
+	f.heard, f.members = s.cfg.Members.Attendance()
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		f.nodes = s.nodes(ctx)
@@ -103,6 +106,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeZones(r)
 	f.judgeSilence(r)
 	r.Notes = append(r.Notes, f.lookups...)
+	f.judgeServing(r)
 	f.judgeNodes(r)
 	f.judgeUnguarded(r)
 	f.judgeClocks(r)

@@ -23,7 +23,8 @@ func (st *stream) passedOn(encoded []byte) bool {
 	get := wire.ParseGet(encoded)
 	// The directory may take half a second to hear of a lease that has come here.
 	s := st.server
-	return peekable(wire.PlainGet{Key: get.Key}) && st.mayGet(get.Key) && s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
+	return peekable(wire.PlainGet{Key: get.Key}) && st.mayGet(get.Key) && st.checkTrusted() == nil &&
+		s.store.Lookup(get.Key, false).GetHolder() != s.node.Self && s.router.PassGet(get, st)
 }
 
 // Passed implements [route.GetSource]. Without an answer, or room for it, the client is sent to the holder itself.

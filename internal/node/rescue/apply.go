@@ -71,7 +71,7 @@ func (p *Plan) checkClock(now hlc.Timestamp) error {
 
 // ID is the same for two plans only if they come from the same surveys, lost nodes and choice. It is never zero.
 func (p *Plan) ID() uint64 {
-	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.reverts, len(p.dropped), p.order()}))
+	sum := sha256.Sum256(encode([]any{p.surveys, p.lostStores(), p.reverts, p.renames, len(p.dropped), p.order()}))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
@@ -102,6 +102,7 @@ func (p *Plan) shareOf(store wire.StoreID) *share.Share {
 	for _, survey := range p.surveys {
 		s.Order.GivenUp = member.Union(s.Order.GivenUp, survey.GivenUp)
 	}
+	p.part(s)
 	// A survey has a range before those that split from it.
 	for _, r := range p.surveys[store].Replicas {
 		if slices.ContainsFunc(p.Changes, func(c Change) bool { return c.From != nil && p.rootOf(c.From) == p.rootOf(r) }) {

@@ -38,9 +38,12 @@ type Plan struct {
 
 	// reverts says that the operator has chosen to go back to Whole, and keepsOdd to serve odd rows.
 	reverts, keepsOdd bool
+	// renames says that the operator's word stands in for the lost nodes' lease.
+	renames bool
+	// clusters has the survivors' ID, and then those that they have had before.
+	clusters []uint64
 	// dropped has the keys that no range takes from a replica.
 	dropped    map[*Replica]span.Set
-	cluster    uint64
 	surveys    map[wire.StoreID]*Survey
 	lost       []uint32
 	generation uint64
@@ -86,7 +89,7 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 
 // decide works out the changes and what they give up, in place of any that it has worked out before.
 func (p *Plan) decide() error {
-	*p = Plan{TLS: p.TLS, LostAt: p.LostAt, cluster: p.cluster, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
+	*p = Plan{TLS: p.TLS, LostAt: p.LostAt, clusters: p.clusters, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
 	for r := range p.dropped {
 		p.spend(p.rootOf(r)) // It may have no keys left, and so be in no change.
 	}
@@ -98,7 +101,7 @@ func (p *Plan) decide() error {
 	p.findStandbyEnd(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
-	return p.checkNotRepeated()
+	return cmp.Or(p.checkNotRepeated(), p.checkTablesCurrent())
 }
 
 func refuse(format string, args ...any) error { return api.Errorf(api.Code_REFUSED, format, args...) }
@@ -106,18 +109,19 @@ func refuse(format string, args ...any) error { return api.Errorf(api.Code_REFUS
 // admit makes sure that every node is either surveyed or said to be lost.
 func (p *Plan) admit(surveys []*Survey) error {
 	accounted := slices.Clone(p.lost)
+	p.clusters = clustersOf(surveys)
 	for _, s := range surveys {
 		switch node := wire.NodeOf(s.Store); {
 		case s.Version != surveyVersion:
 			return refuse("a survey has format %d, and this program reads format %d: make them all with one release", s.Version, surveyVersion)
-		case s.Cluster != surveys[0].Cluster:
+		case !slices.Contains(p.clusters, s.Cluster):
 			return refuse("the surveys are of different clusters")
 		case s.Retired && slices.ContainsFunc(surveys, func(other *Survey) bool { return !other.Retired }):
 			return refuse("node %d has given its store up as outdated or damaged, and others have not: leave its survey out, and name it in --lost", node)
 		case slices.Contains(accounted, node):
 			return refuse("node %d has a survey, and is also lost or surveyed again", node)
 		}
-		p.cluster, p.surveys[s.Store], accounted = s.Cluster, s, append(accounted, wire.NodeOf(s.Store))
+		p.surveys[s.Store], accounted = s, append(accounted, wire.NodeOf(s.Store))
 	}
 	for _, s := range surveys {
 		for _, store := range s.Removed {

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // recovered returns a stopped cluster whose first node has gone on alone. The others' disks are sound: they were shut down together
@@ -107,10 +106,8 @@ func TestStatusNamesTheStoresThatLostNodesSetAside(t *testing.T) {
 	}, servertest.Patience, poll)
 }
 
+// Bug 2105, M2.
 func TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn(t *testing.T) {
-	if known.Issue(t, "Lost nodes that have all replicas of a range can serve it after `recover`", `it read "given up"`) {
-		return
-	}
 	c := recoveredWithoutARange(t)
 	c.Stop(0)
 
@@ -172,7 +169,12 @@ func TestClientThatKnowsOfARecoveryUsesNoLostNode(t *testing.T) {
 	defer db.Close()
 	c.Stop(0)
 	c.launch(1, 2, 3)
-	require.Equal(t, "given up", string(must(c.KV(1).Get(c.ctx, keys.User(key(1)), 0)).Value), "the lost nodes serve")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		lost := must(waybill.Open(c.ctx, c.Endpoints()[1:]))
+		defer lost.Close()
+		require.NoError(t, lost.Abandon(c.ctx, 1))
+	}, servertest.Patience, poll)
+	require.Equal(t, "given up", c.getAt(1, key(1)), "the lost nodes serve, since an operator has abandoned the survivor")
 
 	ctx, cancel := context.WithTimeout(c.ctx, 4*time.Second)
 	defer cancel()

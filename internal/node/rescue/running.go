@@ -72,7 +72,7 @@ func (p *Plan) checkAddress(ctx context.Context, address string) error {
 	case seen.Err != nil:
 		return refuse("something listens at %s, the address of one of the nodes, and does not say what it is (%v): "+
 			"if the cluster has TLS, give a node's --certs-dir; otherwise stop it, or cut this machine off from it", address, seen.Err)
-	case seen.Cluster != p.cluster, seen.Store == 0 && (seen.Roll == nil || seen.Roll.Plan == p.ID()):
+	case !slices.Contains(p.clusters, seen.Cluster) && seen.Cluster != p.ID(), seen.Store == 0 && (seen.Roll == nil || seen.Roll.Plan == p.ID()):
 		return nil
 	case seen.Store == 0:
 		return refuse("node %d is waiting at %s with another plan: stop all surviving nodes first", wire.NodeOf(seen.Roll.From), address)

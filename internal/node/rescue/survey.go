@@ -44,6 +44,10 @@ type Survey struct {
 	OlderUntil hlc.Timestamp `json:",string"`
 	// Members are all the stores that it knows of, and Removed those of decommissioned nodes. Recoveries have given up those in GivenUp.
 	Members, Removed, GivenUp []wire.StoreID
+	// Unborn are the Members whose nodes have not run in that life, as after a recovery.
+	Unborn []wire.StoreID `json:",omitempty"`
+	// LeftTables, unless zero, is the serial of the last replica of the cluster's own tables that was removed from it.
+	LeftTables uint32 `json:",omitempty"`
 	// Addresses are where it last knew the members to be, by number.
 	Addresses map[uint32]string
 	Replicas  []*Replica
@@ -148,7 +152,13 @@ func take(store share.Store) (*Survey, error) {
 	if s.Order, err = rewind.Beside(store.Disk, store.Loss).Load(); err != nil {
 		return nil, err
 	}
+	if s.LeftTables, _, err = replica.LastRemoved(store.Engine, tablesRange); err != nil {
+		return nil, err
+	}
 	for _, m := range known.Members {
+		if member.Unborn(m) {
+			s.Unborn = append(s.Unborn, m.Store)
+		}
 		if s.Members = append(s.Members, m.Store); known.Policy.OrderFor(wire.NodeOf(m.Store)).GetKind() == wire.Order_REMOVED {
 			s.Removed = append(s.Removed, m.Store)
 		} else if m.Address != "" {

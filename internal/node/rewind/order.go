@@ -27,6 +27,8 @@ type Order struct {
 	Serial uint32
 	// GivenUp are the stores that this recovery and the earlier ones have given up.
 	GivenUp []wire.StoreID `json:",omitempty"`
+	// Formerly are the cluster's IDs before this recovery and the earlier ones.
+	Formerly []uint64 `json:",omitempty"`
 	// To is the time to revert to, or zero to keep all that has survived.
 	To hlc.Timestamp `json:",string"`
 	// Doubt, unless zero, is the time after which a transaction may lack writes.

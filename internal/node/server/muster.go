@@ -36,6 +36,8 @@ type muster struct {
 	dissenter string
 	// clocks is the lowest that a survivor showed in that round.
 	clocks hlc.Timestamp
+	// complete is since when all survivors have shown the plan. None of them has gossiped since.
+	complete time.Time
 }
 
 func (m *muster) roll() *wire.Roll {
@@ -65,7 +67,7 @@ func (m *muster) conclude(sightings []enrol.Sighting) bool {
 	for _, s := range sightings {
 		m.hear(s.GetRoll())
 		switch store := max(s.GetStore(), s.GetRoll().GetFrom()); {
-		case s.GetCluster() != m.cluster:
+		case s.GetCluster() != m.cluster && !m.share.Concerns(s.GetCluster()):
 		case s.Roll.GetPlan() == m.share.Order.Plan:
 			clocks = min(clocks, s.Wall)
 		case slices.Contains(m.share.Survivors, store):
@@ -81,7 +83,12 @@ func (m *muster) conclude(sightings []enrol.Sighting) bool {
 		return true
 	}
 	m.share.Refuted, m.dissenter = cmp.Or(m.share.Refuted, running), dissenter
-	return m.share.Refuted == "" && dissenter == "" && slices.Equal(m.present, m.share.Survivors)
+	if agreed := m.share.Refuted == "" && dissenter == "" && slices.Equal(m.present, m.share.Survivors); !agreed {
+		m.complete = time.Time{}
+		return false
+	}
+	m.complete = cmp.Or(m.complete, time.Now())
+	return time.Since(m.complete) >= m.share.Wait
 }
 
 func (m *muster) explain() error {
@@ -103,6 +110,9 @@ func (m *muster) explain() error {
 	case len(absent) > 0:
 		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x waits for node %s to start with the same plan: if that has none or cannot start, %s",
 			plan, listOf(absent), planAgain)
+	case !m.complete.IsZero() && time.Since(m.complete) < m.share.Wait:
+		return api.Errorf(api.Code_UNAVAILABLE, "recovery %016x begins in %v, when the lost nodes have stopped serving even if they are only cut off",
+			plan, (m.share.Wait - time.Since(m.complete)).Round(time.Second))
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "the node is beginning its recovery")
 }
@@ -160,6 +170,7 @@ func (n *Node) carryOut(own *share.Share, clocks hlc.Timestamp) error {
 	if err != nil {
 		return err
 	}
+	store.Amend = n.dir.Amend
 	return errors.Join(own.CarryOut(n.ctx, store, clocks), closeStopped(store))
 }
 
@@ -167,7 +178,8 @@ func (n *Node) carryOut(own *share.Share, clocks hlc.Timestamp) error {
 func (inc *incarnation) answerRoll(call *wire.Roll) *wire.Roll {
 	own := inc.recovery.Order()
 	later := call.GetSerial() > own.Serial || call.GetSerial() == own.Serial && call.GetPlan() != own.Plan && inc.recovery.Check() != nil
-	if later && call.GetCluster() == inc.identity.Cluster && slices.Contains(call.Survivors, inc.identity.Store) {
+	ours := call.GetCluster() == inc.identity.Cluster || slices.Contains(own.Formerly, call.GetCluster())
+	if later && ours && slices.Contains(call.Survivors, inc.identity.Store) {
 		select {
 		case inc.twin <- api.Errorf(api.Code_REFUSED, "the store in %s was surveyed for recovery %016x, which node %d waits to begin, "+
 			"but has not been given that plan: %s", inc.cfg.Dir, call.Plan, wire.NodeOf(call.From), planAgain):

@@ -139,7 +139,7 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 	}
 	switch {
 	case identity == nil || err != nil:
-	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster:
+	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster && !pending.Concerns(n.cfg.Cluster):
 		err = api.Errorf(api.Code_REFUSED, "the store in %s belongs to cluster %s, not %s: check --store and --cluster",
 			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
 	case pending != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/ranges/store"
@@ -28,6 +30,17 @@ import (
 const ownerName = "~owner"
 
 func ownerLabel(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", id.Cluster, id.Store) }
+
+// isOwnLabel also takes the label of a store that was made before a recovery gave its cluster another ID.
+func (n *Node) isOwnLabel(id *wire.Identity, label []byte) bool {
+	if bytes.Equal(label, ownerLabel(id)) {
+		return true
+	}
+	order, _ := rewind.Beside(n.cfg.FS, n.dir.Store().Loss).Load() // The start reports one that cannot be read.
+	return order != nil && slices.ContainsFunc(order.Formerly, func(cluster uint64) bool {
+		return bytes.Equal(label, ownerLabel(&wire.Identity{Cluster: cluster, Store: id.Store}))
+	})
+}
 
 // foreignError says that a half lacks the label, so that nobody knows what it holds.
 type foreignError struct{ error }
@@ -84,7 +97,7 @@ func (n *Node) openStorage(id *wire.Identity, log *slog.Logger) (storage, error)
 		return storage{}, err
 	}
 	label, err := s.engine.Local([]byte(ownerName))
-	if want := ownerLabel(id); err == nil && (!bytes.Equal(label, want) || !bytes.Equal(s.raft.Note(ownerName), want)) {
+	if err == nil && (!n.isOwnLabel(id, label) || !bytes.Equal(s.raft.Note(ownerName), label)) {
 		err = foreignError{api.Errorf(api.Code_DAMAGED, "the engine or the log in %s is empty, or another store's", paths.Root)}
 	}
 	if err != nil {

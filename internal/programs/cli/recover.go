@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
@@ -66,8 +68,11 @@ It refuses while any node, lost or not, answers at its address with a store.
 
 The loss can leave transactions in part, and revive some that were reported as aborted. So --yes needs
 a choice, the same on every node. With --whole, the nodes revert all keys to a time before that, and only
-then serve: all later writes are given up. With --keep-partial, they serve all that has survived.`,
-		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --yes --whole",
+then serve: all later writes are given up. With --keep-partial, they serve all that has survived.
+
+If most members survive, they wait at their start until lost nodes that are only cut off have stopped serving.
+Otherwise --yes needs --lost-are-off, and the survivors become a new cluster, with a new ID.`,
+		Example: "  waybill recover apply *.survey --store ./n1 --lost 2,3 --lost-are-off --yes --whole",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	store := cmd.Flags().String("store", "", "the node's directory `D`")
@@ -77,6 +82,7 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
 	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
 	repeats := cmd.Flags().Bool("allow-repeats", false, "go on though repeats under callers' own IDs could apply twice")
+	lostOff := cmd.Flags().Bool("lost-are-off", false, "give your word that the lost nodes are off, which is needed unless most members survive")
 	oddRows := cmd.Flags().String("odd-rows", "", "`drop` or keep the rows of a survivor that a comparison has found to differ from a majority's")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
@@ -100,6 +106,10 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 		if err != nil {
 			return err
 		}
+		if *lostOff {
+			plan.TakeLostForOff()
+		}
+		unproven := plan.CheckLostNodesStop()
 		if a.certsDir != "" {
 			certs, err := auth.Load(a.certsDir, auth.NodeName)
 			if err != nil {
@@ -107,16 +117,21 @@ then serve: all later writes are given up. With --keep-partial, they serve all t
 			}
 			plan.TLS = certs.Client()
 		}
-		if *yes {
+		if *yes && unproven == nil {
 			err = plan.Apply(ctx, vfs.Default, *store)
-		} else {
-			err = plan.CheckStopped(ctx)
+		} else if err = plan.CheckStopped(ctx); *yes {
+			err = cmp.Or(err, unproven)
 		}
 		if err != nil {
 			return err
 		}
 		done := fmt.Sprintf("this store is done, with plan %016x; start the nodes once all survivors have that plan, or an only survivor without --join", plan.ID())
 		defer a.logf("%s", either(*yes, done, "nothing was changed: add --yes, and --whole or --keep-partial"))
+		if id := plan.NewCluster(); id != 0 && *yes {
+			defer a.logf("the survivors become cluster %s: give that to --cluster, start the clients again, and back up to a new URL", clusterid.Name(id))
+		} else if unproven != nil {
+			defer a.logf("%s", api.AsError(unproven).Message)
+		}
 		return a.printPlan(plan)
 	})
 	return cmd

@@ -32,6 +32,8 @@ func TestRecoveryRisksRepeatsOnlyIfAllowed(t *testing.T) {
 	require.Contains(t, s.fails(1, "refused", preview("--keep-partial")...), "--allow-repeats")
 	_, said := s.run(0, preview("--keep-partial", "--allow-repeats")...)
 	require.Contains(t, said, "nothing was changed")
+	require.Contains(t, said, "--lost-are-off")
+	require.Contains(t, s.fails(1, "refused", preview("--keep-partial", "--allow-repeats", "--yes")...), "add --lost-are-off")
 }
 
 // hangingUp returns an address with no program behind it.

@@ -55,8 +55,17 @@ func CommitLocals(engine *mvcc.Engine, locals []mvcc.Local) error {
 // HasTombstone reports whether a replica was removed from this store. It must never come back, since it has
 // forgotten its votes.
 func HasTombstone(engine *mvcc.Engine, id raftlog.GroupID) (bool, error) {
-	tombstone, err := engine.Local(localName(tombstonePrefix, id.Range))
-	return len(tombstone) == 4 && id.Serial <= binary.BigEndian.Uint32(tombstone), err
+	serial, found, err := LastRemoved(engine, id.Range)
+	return found && id.Serial <= serial, err
+}
+
+// LastRemoved returns the serial of the last replica of a range that was removed from this store.
+func LastRemoved(engine *mvcc.Engine, rangeID uint64) (serial uint32, found bool, _ error) {
+	tombstone, err := engine.Local(localName(tombstonePrefix, rangeID))
+	if len(tombstone) != 4 {
+		return 0, false, err
+	}
+	return binary.BigEndian.Uint32(tombstone), true, err
 }
 
 var stateSchema, progressSchema = protocol.SchemaOf(&command.State{}), protocol.SchemaOf(&command.Progress{})

@@ -38,6 +38,8 @@ type Store struct {
 	Identity *wire.Identity
 	Engine   *mvcc.Engine
 	Log      *raftlog.Log
+	// Amend durably replaces the identity.
+	Amend func(*wire.Identity) error
 }
 
 // LoadMembers returns the member table or, if its file is lost, the log's roster.
@@ -64,7 +66,7 @@ func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp)
 	steps := []func() error{
 		func() error { return statefile.Write(store.Disk, store.Loss, fileVersion, s.Loss) },
 		func() error { return rewind.Beside(store.Disk, store.Loss).Save(s.Order) },
-		w.shutOutLost,
+		w.rename, w.shutOutLost,
 	}
 	for _, id := range s.Replay {
 		steps = append(steps, func() error { return w.replay(ctx, id) })
@@ -79,6 +81,16 @@ func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp)
 		}
 	}
 	return statefile.SyncDir(store.Disk, store.Root)
+}
+
+// rename comes after the order is saved, which links the new ID to the old one for a plan that has to complete this one.
+func (w work) rename() error {
+	if w.Cluster == 0 {
+		return nil
+	}
+	identity := w.store.Identity.CloneVT()
+	identity.Cluster, identity.Retired, identity.Displaced = w.Cluster, false, false
+	return w.store.Amend(identity)
 }
 
 // shutOutLost ends the lost nodes' lives, as a grant of their next ones would. One that comes back after

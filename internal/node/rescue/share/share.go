@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +36,10 @@ type Share struct {
 	Refuted string
 	// Applied is what this machine's clock showed once the lost nodes were found to be off.
 	Applied hlc.Timestamp `json:",string"`
+	// Cluster, unless zero, is the ID that the survivors take.
+	Cluster uint64 `json:",string"`
+	// Wait is how long lost nodes that are only cut off may serve on, once all survivors have stopped.
+	Wait time.Duration
 	// Version is the cluster version from now on.
 	Version uint32
 	// Loss is the plan's record of what it gives up.
@@ -68,6 +74,11 @@ type Spent struct {
 type Piece struct {
 	ID   uint64 `json:",string"`
 	Span span.Span
+}
+
+// Concerns reports whether a cluster's ID is that of the survivors, before the recovery or after it. No share concerns none.
+func (s *Share) Concerns(cluster uint64) bool {
+	return s != nil && cluster != 0 && (cluster == s.Cluster || slices.Contains(s.Order.Formerly, cluster))
 }
 
 // Load returns nil unless the store has a share that is not carried out in full.
