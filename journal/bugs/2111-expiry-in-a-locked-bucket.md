@@ -11,6 +11,7 @@ Any other locked file is skipped. What is only hidden is counted as `hidden_obje
 | Choice | Why |
 |---|---|
 | Go by manifests, not by each object | Under a bucket's default retention, a link's objects and all earlier links are unlocked first, and the link still needs them |
+| A lock ends by the `Date` of the server's reply | The first try used the node's steady time, which is zero in its first hour. Against MinIO, a lock that had ended was then reported as one |
 | Delete no version | Versions are the owner's guard against a wrong deletion, and that right should not be in a node's credentials. A lifecycle rule frees the space |
 | Ask `?retention` and `?legal-hold`, not an object's headers | Without the right to read them, S3 leaves the headers out, and a lock would pass for none. The calls fail instead |
 | Ask the bucket first | One without versions costs one request for each 1,000 files, and one without locks two. Only a locked one costs two for each file that would go |

@@ -142,7 +142,7 @@ func (x Expiry) pass(ctx context.Context, store blob.Store, result *Expired) (*c
 		return nil, s.strays[0]
 	}
 	s.catalog = s.catalog.Expect(x.Known...)
-	locks, err := ReadLocks(ctx, store, s.catalog, x.Before, x.Now)
+	locks, err := ReadLocks(ctx, store, s.catalog, x.Before)
 	if err != nil {
 		return nil, err
 	}
@@ -276,7 +276,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 	// Objects go first, since only a replaced manifest says which of them were its own.
 	writers, unseen := InUse(kept)
 	slices.Sort(replaced)
-	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Now, x.Apply, func(name string) (_ bool, err error) {
+	err = result.remove(ctx, store, []string{chain.ObjectsPrefix}, x.Apply, func(name string) (_ bool, err error) {
 		job, ok := chain.JobOf(name)
 		if !ok || madeBy(writers, name) {
 			return false, nil
@@ -298,7 +298,7 @@ func (x Expiry) remove(ctx context.Context, store blob.Store, s inventory, expir
 		if err != nil {
 			return err
 		}
-		err = result.remove(ctx, store, []string{prefix}, x.Now, x.Apply, func(name string) (bool, error) {
+		err = result.remove(ctx, store, []string{prefix}, x.Apply, func(name string) (bool, error) {
 			f, ok := chain.ParseName(strings.TrimPrefix(name, chain.FlawsPrefix))
 			if !ok {
 				return lapsed[name], nil

@@ -48,7 +48,7 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 				unneeded[l.Link], names[l.Link] = append(unneeded[l.Link], f), append(names[l.Link], f.Name())
 			}
 		}
-		locked, err := lockedGroups(ctx, store, now, names)
+		locked, err := lockedGroups(ctx, store, names)
 		if err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 			return err
 		}
 		// One chain's damage does not keep the others long.
-		if err := pruneChain(ctx, proof, c, unneeded, now); api.HasCode(err, api.Code_DAMAGED) {
+		if err := pruneChain(ctx, proof, c, unneeded); api.HasCode(err, api.Code_DAMAGED) {
 			damage = cmp.Or(damage, err)
 		} else if err != nil && !api.HasCode(err, api.Code_ALREADY_EXISTS) {
 			return err
@@ -74,20 +74,20 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 }
 
 // pruneChain deletes some files, which are given by the link that has joined them.
-func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File, now hlc.Timestamp) error {
+func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File) error {
 	joined := slices.DeleteFunc(slices.Clone(c.Links), func(l chain.Link) bool { return len(unneeded[l.Link]) == 0 })
 	if err := proof.replaces(ctx, c, joined...); err != nil {
 		return fmt.Errorf("chain %d keeps the links that were joined: %w", c.Number, err)
 	}
 	for _, l := range joined {
-		if err := prune(ctx, proof.store, unneeded[l.Link], c.Superseded, now); err != nil {
+		if err := prune(ctx, proof.store, unneeded[l.Link], c.Superseded); err != nil {
 			return fmt.Errorf("deleting what %s has replaced: %w", l.Name(), err)
 		}
 	}
 	return nil
 }
 
-func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf map[chain.File][]string, now hlc.Timestamp) error {
+func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf map[chain.File][]string) error {
 	var writers, names []string
 	for _, f := range files {
 		writers, names = append(writers, writersOf[f]...), append(names, f.Name())
@@ -95,7 +95,7 @@ func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf 
 	slices.Sort(writers)
 	// Objects go first, since only a replaced manifest says which of them were its own.
 	var swept Swept
-	err := swept.remove(ctx, store, foldersOf(slices.Values(writers)), now, true, func(name string) (bool, error) { return madeBy(writers, name), nil })
+	err := swept.remove(ctx, store, foldersOf(slices.Values(writers)), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
 	if err != nil || swept.LockedObjects > 0 {
 		return err
 	}

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -17,7 +16,7 @@ import (
 type Locks map[uint32]uint32
 
 // ReadLocks asks the storage about the links that no time from before on needs.
-func ReadLocks(ctx context.Context, store blob.Store, catalog chain.Catalog, before, now hlc.Timestamp) (Locks, error) {
+func ReadLocks(ctx context.Context, store blob.Store, catalog chain.Catalog, before hlc.Timestamp) (Locks, error) {
 	old, manifests := catalog.Expirable(before), map[chain.ID][]string{}
 	for _, c := range catalog {
 		add := func(first uint32, name string) {
@@ -39,7 +38,7 @@ func ReadLocks(ctx context.Context, store blob.Store, catalog chain.Catalog, bef
 			add(l.Link, l.Name())
 		}
 	}
-	places, err := lockedGroups(ctx, store, now, manifests)
+	places, err := lockedGroups(ctx, store, manifests)
 	locks := Locks{}
 	for _, place := range places {
 		if !locks.keep(place) {
@@ -91,7 +90,7 @@ func (l Locks) spared(catalog chain.Catalog, before, firstBefore hlc.Timestamp) 
 
 // lockedGroups returns the groups of files that have a locked one. Each group's newest should come last: that is asked about first,
 // so a group that stays locked for years costs one question each time.
-func lockedGroups[K comparable](ctx context.Context, store blob.Store, now hlc.Timestamp, groups map[K][]string) (locked []K, _ error) {
+func lockedGroups[K comparable](ctx context.Context, store blob.Store, groups map[K][]string) (locked []K, _ error) {
 	found := map[K]bool{}
 	for _, part := range []func([]string) []string{
 		func(names []string) []string { return names[len(names)-1:] },
@@ -109,14 +108,10 @@ func lockedGroups[K comparable](ctx context.Context, store blob.Store, now hlc.T
 			return nil, err
 		}
 		for i, r := range retentions {
-			if isLocked(r, now) && !found[owners[i]] {
+			if r.Locked() && !found[owners[i]] {
 				locked, found[owners[i]] = append(locked, owners[i]), true
 			}
 		}
 	}
 	return locked, nil
-}
-
-func isLocked(r blob.Retention, now hlc.Timestamp) bool {
-	return r.LockedUntil.After(time.Unix(0, int64(min(now, hlc.Max))))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,14 +16,12 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
-const lockEnd hlc.Timestamp = 1000
-
-// lockedBucket has versions, and a chain whose four links end at 10 to 40. The files that locked picks are locked until lockEnd.
-func lockedBucket(t *testing.T, locked func(name string) bool) blob.Store {
-	server := blobtest.NewMemory()
+// lockedBucket has versions, and a chain whose four links end at 10 to 40. The files that locked picks are locked until unlock is called.
+func lockedBucket(t *testing.T, locked func(name string) bool) (_ blob.Store, unlock func()) {
+	server, ended := blobtest.NewMemory(), false
 	server.Retention = func(name string) blob.Retention {
-		if locked(name) {
-			return blob.Retention{Versioned: true, LockedUntil: time.Unix(0, int64(lockEnd))}
+		if locked(name) && !ended {
+			return blob.Retention{Versioned: true, LockedUntil: blob.Forever}
 		}
 		return blob.Retention{Versioned: true}
 	}
@@ -34,7 +31,7 @@ func lockedBucket(t *testing.T, locked func(name string) bool) blob.Store {
 		fillIn(t, store, m, fmt.Sprintf("data/7/%d-", end), func(w *pack.Writer) error { return w.Add(t.Context(), put("a", end, fmt.Sprint(end))) })
 		publish(t, store, m)
 	}
-	return store
+	return store, func() { ended = true }
 }
 
 func manifestOf(link uint32) func(string) bool {
@@ -67,9 +64,9 @@ func rewrite(t *testing.T, store blob.Store, m *chainpb.Manifest, fill func(*pac
 	require.NoError(t, store.Put(t.Context(), chain.Link{Manifest: m}.Name(), chain.Encode(m)))
 }
 
-func expireAt(t *testing.T, store blob.Store, before, now hlc.Timestamp) *Expired {
+func expireAt(t *testing.T, store blob.Store, before hlc.Timestamp) *Expired {
 	result, err := Expiry{
-		Before: before, Now: now, Apply: true, ReadBack: ReadBackHere(t.Context(), store),
+		Before: before, Apply: true, ReadBack: ReadBackHere(t.Context(), store),
 		Settled: func(uint64, chain.Catalog, []uint32) (bool, error) { return false, nil },
 		Rebase: func(c *chain.Chain, link uint32, _ func(*chainpb.Manifest) error) error {
 			base, plan := c.DraftBase(link)
@@ -85,14 +82,15 @@ func expireAt(t *testing.T, store blob.Store, before, now hlc.Timestamp) *Expire
 // B9. Bug 2111. The locks of a link's objects, and of the links before it, end before its manifest's.
 func TestExpiryKeepsAChainWhileAnyOfItsTimesIsLocked(t *testing.T) {
 	for link := range uint32(4) {
-		store := lockedBucket(t, manifestOf(link))
+		store, unlock := lockedBucket(t, manifestOf(link))
 		publish(t, store, &chainpb.Manifest{Cluster: "cluster", Chain: 2, Start: 40, End: 50, Scope: everyKey, Introduced: everyKey})
 		files := names(t, store, "")
-		require.Equal(t, []uint32{1}, expireAt(t, store, 50, lockEnd-1).Locked)
+		require.Equal(t, []uint32{1}, expireAt(t, store, 50).Locked)
 		require.Equal(t, files, names(t, store, ""))
 		requireReadable(t, store, 10, 20, 30, 40)
 
-		result := expireAt(t, store, 50, lockEnd)
+		unlock()
+		result := expireAt(t, store, 50)
 		require.Equal(t, []uint32{1}, result.Chains)
 		require.Empty(t, result.Locked)
 		require.NotZero(t, result.HiddenObjects)
@@ -102,30 +100,33 @@ func TestExpiryKeepsAChainWhileAnyOfItsTimesIsLocked(t *testing.T) {
 // B9. Bug 2111.
 func TestBaseReplacesOnlyTheLinksBeforeTheFirstLockedOne(t *testing.T) {
 	held := func(name string) bool { return strings.HasPrefix(name, "data/7/10-") }
-	store := lockedBucket(t, func(name string) bool { return manifestOf(2)(name) || held(name) })
-	result := expireAt(t, store, 45, lockEnd-1)
+	store, unlock := lockedBucket(t, func(name string) bool { return manifestOf(2)(name) || held(name) })
+	result := expireAt(t, store, 45)
 	require.EqualValues(t, 1, result.Base.GetLink())
 	require.Equal(t, []uint32{1}, result.Locked)
 	require.EqualValues(t, 1, result.LockedObjects)
 	require.True(t, slices.ContainsFunc(names(t, store, ""), held))
 	requireReadable(t, store, 20, 30, 40)
 
-	require.EqualValues(t, 3, expireAt(t, store, 45, lockEnd).Base.GetLink())
+	unlock()
+	require.EqualValues(t, 3, expireAt(t, store, 45).Base.GetLink())
 }
 
 // B12. Bug 2111. The joined link may have no lock of its own.
 func TestLockedLinksStayBesideTheirJoinedLink(t *testing.T) {
 	for _, locked := range []func(string) bool{manifestOf(1), func(name string) bool { return strings.HasPrefix(name, "data/7/20-") }} {
-		ctx, store := t.Context(), lockedBucket(t, locked)
+		ctx := t.Context()
+		store, unlock := lockedBucket(t, locked)
 		catalog, err := Load(ctx, store)
 		require.NoError(t, err)
 		joined, plan := catalog[0].DraftJoined(chain.Run{First: 1, Last: 2})
 		rewrite(t, store, joined, func(w *pack.Writer) error { return Join(ctx, store, plan, w) })
 
-		require.NoError(t, Prune(ctx, store, hlc.Max, lockEnd-1, nil, passes))
+		require.NoError(t, Prune(ctx, store, hlc.Max, 0, nil, passes))
 		require.Len(t, names(t, store, chain.LinksPrefix), 4)
 		require.Len(t, names(t, store, "data/7/20-"), 1)
-		require.NoError(t, Prune(ctx, store, hlc.Max, lockEnd, nil, passes))
+		unlock()
+		require.NoError(t, Prune(ctx, store, hlc.Max, 0, nil, passes))
 		require.Len(t, names(t, store, chain.LinksPrefix), 2)
 		require.Empty(t, names(t, store, "data/7/20-"))
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
-	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
@@ -70,8 +69,8 @@ func madeBy(writers []string, name string) bool {
 	return ok && found
 }
 
-// remove counts the files under some prefixes that are unused, and with apply deletes those that are not locked at a time.
-func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string, now hlc.Timestamp, apply bool, unused func(name string) (bool, error)) error {
+// remove counts the files under some prefixes that are unused, and with apply deletes those that are not locked.
+func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string, apply bool, unused func(name string) (bool, error)) error {
 	var counting sync.Mutex
 	return inBatches(ctx, store, prefixes, unused, func(ctx context.Context, batch []blob.Object) error {
 		retentions, err := store.Retentions(ctx, namesOf(batch)...)
@@ -82,7 +81,7 @@ func (s *Swept) remove(ctx context.Context, store blob.Store, prefixes []string,
 		counting.Lock()
 		for i, object := range batch {
 			switch r := retentions[i]; {
-			case isLocked(r, now):
+			case r.Locked():
 				s.LockedObjects++
 				continue
 			case r.Versioned:

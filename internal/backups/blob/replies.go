@@ -2,11 +2,13 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
@@ -27,6 +29,11 @@ func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
 	reply, err := t.RoundTripper.RoundTrip(request)
 	if err != nil {
 		return nil, err
+	}
+	if into, wanted := request.Context().Value(serverTimeKey{}).(*time.Time); wanted {
+		if date, err := http.ParseTime(reply.Header.Get("Date")); err == nil {
+			*into = date
+		}
 	}
 	var genuine func(body []byte) bool
 	switch succeeded := reply.StatusCode/100 == 2; {
@@ -54,6 +61,13 @@ func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
 		io.Closer
 	}{io.MultiReader(bytes.NewReader(start), reply.Body), reply.Body}
 	return reply, nil
+}
+
+type serverTimeKey struct{}
+
+// withServerTime has a request note the time of its reply, if that gives one. The library shows no such header.
+func withServerTime(ctx context.Context, into *time.Time) context.Context {
+	return context.WithValue(ctx, serverTimeKey{}, into)
 }
 
 func isHTML(contentType string) bool { return strings.HasPrefix(contentType, "text/html") }

@@ -18,9 +18,12 @@ import (
 type Retention struct {
 	// Versioned says that [Store.Delete] only hides the object. Its bytes stay until the bucket's own rules remove them.
 	Versioned bool
-	// LockedUntil is when its lock ends, or [Forever] under a legal hold. A server lets [Store.Delete] hide even such an object.
+	// LockedUntil is when its lock ends, or [Forever] under a legal hold. It is zero once the lock has ended by the server's own clock.
 	LockedUntil time.Time
 }
+
+// Locked reports whether the object must be kept. A server lets [Store.Delete] hide it all the same.
+func (r Retention) Locked() bool { return !r.LockedUntil.IsZero() }
 
 // Forever is the end of a lock that has none.
 var Forever = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
@@ -112,10 +115,11 @@ func (s *s3Store) hasVersion(ctx context.Context, name string) (versioned bool, 
 
 func (s *s3Store) lockedUntil(ctx context.Context, name string) (until time.Time, err error) {
 	err = s.onObject(ctx, name, func(key string) error {
-		_, end, err := s.client.GetObjectRetention(ctx, s.loc.Bucket, key, "")
+		now := time.Now()
+		_, end, err := s.client.GetObjectRetention(withServerTime(ctx, &now), s.loc.Bucket, key, "")
 		if err = unlessAbsent(err); err != nil {
 			return err
-		} else if end != nil {
+		} else if end != nil && end.After(now) {
 			until = *end
 		}
 		hold, err := s.client.GetObjectLegalHold(ctx, s.loc.Bucket, key, minio.GetObjectLegalHoldOptions{})

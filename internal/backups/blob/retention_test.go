@@ -34,8 +34,10 @@ func (b bucket) serve(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusNotFound, "ObjectLockConfigurationNotFoundError")
 	case len(query) > 0 && !b.lockable:
 		refuse(w, http.StatusBadRequest, "InvalidRequest")
-	case query.Has("retention") && name == "retained":
-		fmt.Fprint(w, "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>2040-01-01T00:00:00Z</RetainUntilDate></Retention>")
+	case query.Has("retention") && name != "held":
+		// The locks' end is judged by the server's clock, whatever this machine's says.
+		w.Header().Set("Date", map[string]string{"retained": "Sun, 31 Dec 2000 00:00:00 GMT", "free": "Tue, 02 Jan 2001 00:00:00 GMT"}[name])
+		fmt.Fprint(w, "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>2001-01-01T00:00:00Z</RetainUntilDate></Retention>")
 	case query.Has("legal-hold") && name == "held":
 		fmt.Fprint(w, "<LegalHold><Status>ON</Status></LegalHold>")
 	case len(query) > 0:
@@ -53,7 +55,7 @@ func (b bucket) serve(w http.ResponseWriter, r *http.Request) {
 func TestLockThatMayNotBeReadIsNeverTakenForNone(t *testing.T) {
 	settings, all := []string{"versioning", "object-lock"}, []string{"versioning", "object-lock", "retention", "legal-hold"}
 	plain, hidden := make([]Retention, 3), slices.Repeat([]Retention{{Versioned: true}}, 3)
-	locked := []Retention{{Versioned: true}, {true, time.Date(2040, 1, 1, 0, 0, 0, 0, time.UTC)}, {true, Forever}}
+	locked := []Retention{{Versioned: true}, {true, time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)}, {true, Forever}}
 	for _, c := range []struct {
 		bucket
 		want []Retention

@@ -48,7 +48,7 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Part) error {
 	compact, expire := long != 0 || failed && last == compactionKind, expiry != nil && failed && last == expiryKind
 	looked := !expire && expiry != nil && now >= hlc.Add(seen.NothingToExpire, time.Duration(seen.Schedule.Keep)/looksPerKeep)
 	if looked {
-		if expire, err = r.canExpire(ctx, expiry, now); err != nil {
+		if expire, err = r.canExpire(ctx, expiry); err != nil {
 			return err
 		}
 	}
@@ -72,13 +72,13 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Part) error {
 	return err
 }
 
-func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest, now hlc.Timestamp) (bool, error) {
+func (r *run) canExpire(ctx context.Context, req *api.StartExpiryRequest) (bool, error) {
 	catalog, err := archive.Load(ctx, r.store)
 	if err != nil {
 		return false, err
 	}
 	// If they cannot be read, the expiry fails for the same reason, and so shows it.
-	locks, _ := archive.ReadLocks(ctx, r.store, catalog, req.Before, r.steady(now, archive.PinFor))
+	locks, _ := archive.ReadLocks(ctx, r.store, catalog, req.Before)
 	keyless, err := r.keylessChains(ctx, catalog)
 	_, trimmable := locks.Trimmable(catalog.Without(keyless), req.Before, req.BaseBefore)
 	return trimmable || len(locks.Expirable(catalog, req.Before)) > 0, err
