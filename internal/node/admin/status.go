@@ -31,6 +31,7 @@ type findings struct {
 	standby    *api.StandbyStatus
 	tablesErr  error
 	now        hlc.Timestamp
+	jumps      *hlc.Jumps
 	settings   policy.Values
 	placement  func() *balance.Cluster
 	// instead says, by node, what runs at the address of a member whose store does not answer.
@@ -47,7 +48,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil, err
 	}
 	defer leave()
-	f := findings{now: s.router.Time(), settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
+	f := findings{now: s.router.Time(), jumps: s.cfg.Members.Jumps, settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
 	f.heard, f.members = s.cfg.Members.Attendance()
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -110,6 +111,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeNodes(r)
 	f.judgeUnguarded(r)
 	f.judgeClocks(r)
+	f.judgeAges(r)
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
 	f.judgeCurrent(r)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // JoinBlanks returns the periods of both lists, each once.
@@ -25,4 +26,17 @@ func (s *State) Unnoted() []*wire.Blank {
 		return nil
 	}
 	return []*wire.Blank{{Until: s.Standby.Shown, Cause: wire.Blank_UNNOTED}}
+}
+
+var blankCauses = map[wire.Blank_Cause]Cause{wire.Blank_REVERTED: Reverted, wire.Blank_BEFORE_FILL: BeforeFill, wire.Blank_UNNOTED: Unnoted}
+
+// addBlanks leaves out the end of Unnoted while that still moves with a standby's present, since no scan there could finish.
+func (eras *Eras) addBlanks(s *State) {
+	blanks := s.Blanks
+	if s.Standby.GetPhase() != Standby_FOLLOWING {
+		blanks = JoinBlanks(blanks, s.Unnoted())
+	}
+	for _, b := range blanks {
+		eras.add(blankCauses[b.Cause], b.After+1, b.Until, keys.Users)
+	}
 }

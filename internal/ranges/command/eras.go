@@ -41,6 +41,10 @@ const (
 	Unmirrored
 	// BeforeWidening lies before a standby's backup last got more keys, for all that it got late. Those came without their past.
 	BeforeWidening
+	// Unnoted lies before a standby that release c0f6c2cb began was upgraded or promoted. Any of its keys may have come late.
+	Unnoted
+	// BeforeFill is the time for which the cluster stood empty, until a restore brought another's rows without their past.
+	BeforeFill
 	// BeforeRun lies before the last moment at which no node was running. All disks may have been put back then, so no range stores this one.
 	BeforeRun
 	// Reverted lies between the time to which a recovery went back and its end. Transactions may show in part there.
@@ -61,7 +65,7 @@ type Use int
 const (
 	// ReadAt asks for the state at the time.
 	ReadAt Use = iota
-	// ShowAt gives rows as of the time, where a history or a backup gives versions.
+	// ShowAt gives rows as of the time, where a history or a backup gives versions. So does a feed that its caller ends there.
 	ShowAt
 	// ScanOn asks for more of a scan that began at the present.
 	ScanOn
@@ -87,14 +91,14 @@ const (
 
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Cause{
-	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, ReadEmpty},
-	ShowAt:     {Reverted},
-	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
-	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, ReadEmpty},
+	ShowAt:     {Reverted, BeforeFill},
+	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
+	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
 	FollowTo:   {WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening},
+	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
 	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, Unmirrored},
 	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, BeforeRun},
 
@@ -129,6 +133,7 @@ func (s *State) Eras() (eras Eras) {
 			eras.add(Reverted, f.After+1, f.Until, keys.Users)
 		}
 	}
+	eras.addBlanks(s)
 	if s.LossFound >= s.Deepest() {
 		eras.add(BeforeFoundLoss, 0, s.LossFound, keys.All)
 	}

@@ -53,7 +53,8 @@ func (h *core) checkTimes(c *Call) error {
 		return check(command.CutAt, req.Export.Start)
 	case req.Export.GetChangesOnly():
 		e := req.Export
-		return cmp.Or(check(useOfStart(e), e.Start), check(command.FollowTo, e.End), check(command.FollowUnnamed, onlyIf(e.Unnamed, e.Start)))
+		return cmp.Or(check(useOfStart(e), e.Start), check(command.FollowTo, e.End), check(command.ShowAt, onlyIf(e.ChosenEnd, e.End)),
+			check(command.FollowUnnamed, onlyIf(e.Unnamed, e.Start)))
 	case req.ImportStep != nil:
 		since := h.guardedSince(req.ImportStep)
 		return cmp.Or(check(command.ImportOn, since), check(command.Unnamed, onlyIf(req.ImportStep.Unnamed, since)))
@@ -191,6 +192,10 @@ func explain(era command.Era) string {
 		return "a backup found at " + until + " that the cluster had lost writes, and an earlier time does not say whether its reader saw them: "
 	case command.Reverted:
 		return "a recovery gave up the history between " + showTime(era.From-1) + " and " + until + ": "
+	case command.BeforeFill:
+		return "this cluster was empty until a restore filled it at " + until + ", and a restore brings no past. Read the backup that was restored, or "
+	case command.Unnoted:
+		return "release c0f6c2cb ran this cluster as a standby, and did not note which keys it lacked before " + until + ". Use the primary's backup, or "
 	case command.BeforeRun:
 		return "all nodes were down before " + until + ", and a bare time cannot show that their disks were not put back then: "
 	case command.BesideAnother:
