@@ -33,7 +33,7 @@ type IdleRequest struct {
 	PositionRecords *PositionRecordsRequest `protobuf:"bytes,8,opt,name=position_records,json=positionRecords,proto3" json:"position_records,omitempty"`
 	// All the positions of a proof that their stores do not confirm. The node judges them by the cluster's own tables.
 	Unconfirmed []*Reached `protobuf:"bytes,9,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// The store says whether it was running at this time.
+	// A node before protocol 7 asks whether the store was running at this time.
 	RunningAt     uint64 `protobuf:"fixed64,10,opt,name=running_at,json=runningAt,proto3" json:"running_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,9 +139,9 @@ type IdleResponse struct {
 	// The run of the store that says whether it lacks a position.
 	Incarnation uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The answer to running_at.
-	Was Uptime_State `protobuf:"varint,10,opt,name=was,proto3,enum=waybill.wire.Uptime_State" json:"was,omitempty"`
+	WasDown bool `protobuf:"varint,10,opt,name=was_down,json=wasDown,proto3" json:"was_down,omitempty"`
 	// The period around running_at for all of which that is the answer.
-	During        *Uptime `protobuf:"bytes,11,opt,name=during,proto3" json:"during,omitempty"`
+	During        *Period `protobuf:"bytes,11,opt,name=during,proto3" json:"during,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,43 +225,43 @@ func (x *IdleResponse) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *IdleResponse) GetWas() Uptime_State {
+func (x *IdleResponse) GetWasDown() bool {
 	if x != nil {
-		return x.Was
+		return x.WasDown
 	}
-	return Uptime_UP
+	return false
 }
 
-func (x *IdleResponse) GetDuring() *Uptime {
+func (x *IdleResponse) GetDuring() *Period {
 	if x != nil {
 		return x.During
 	}
 	return nil
 }
 
-// RecordedOutages is a row of the cluster's own tables: periods in which no store was running, as far as the disks know.
-type RecordedOutages struct {
+// Period has both its ends.
+type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Periods       []*Uptime              `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecordedOutages) Reset() {
-	*x = RecordedOutages{}
+func (x *Period) Reset() {
+	*x = Period{}
 	mi := &file_api_wire_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecordedOutages) String() string {
+func (x *Period) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecordedOutages) ProtoMessage() {}
+func (*Period) ProtoMessage() {}
 
-func (x *RecordedOutages) ProtoReflect() protoreflect.Message {
+func (x *Period) ProtoReflect() protoreflect.Message {
 	mi := &file_api_wire_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -273,23 +273,23 @@ func (x *RecordedOutages) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecordedOutages.ProtoReflect.Descriptor instead.
-func (*RecordedOutages) Descriptor() ([]byte, []int) {
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
 	return file_api_wire_feed_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RecordedOutages) GetVersion() uint32 {
+func (x *Period) GetFrom() uint64 {
 	if x != nil {
-		return x.Version
+		return x.From
 	}
 	return 0
 }
 
-func (x *RecordedOutages) GetPeriods() []*Uptime {
+func (x *Period) GetUntil() uint64 {
 	if x != nil {
-		return x.Periods
+		return x.Until
 	}
-	return nil
+	return 0
 }
 
 // RecordedLineage is a row of the cluster's own tables: a store's runs, up to the last that a range admitted.
@@ -783,7 +783,7 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\vunconfirmed\x18\t \x03(\v2\x15.waybill.wire.ReachedR\vunconfirmed\x12\x1d\n" +
 	"\n" +
 	"running_at\x18\n" +
-	" \x01(\x06R\trunningAtJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xb3\x03\n" +
+	" \x01(\x06R\trunningAtJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xa0\x03\n" +
 	"\fIdleResponse\x125\n" +
 	"\x05steps\x18\x01 \x03(\v2\x1f.waybill.wire.IdleResponse.StepR\x05steps\x12\x14\n" +
 	"\x05lacks\x18\x04 \x01(\bR\x05lacks\x12\x1e\n" +
@@ -793,16 +793,16 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\x10position_records\x18\x06 \x01(\v2%.waybill.wire.PositionRecordsResponseR\x0fpositionRecords\x12\x16\n" +
 	"\x06lacked\x18\a \x03(\rR\x06lacked\x12\x16\n" +
 	"\x06healed\x18\b \x03(\rR\x06healed\x12 \n" +
-	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12,\n" +
-	"\x03was\x18\n" +
-	" \x01(\x0e2\x1a.waybill.wire.Uptime.StateR\x03was\x12,\n" +
-	"\x06during\x18\v \x01(\v2\x14.waybill.wire.UptimeR\x06during\x1a*\n" +
+	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12\x19\n" +
+	"\bwas_down\x18\n" +
+	" \x01(\bR\awasDown\x12,\n" +
+	"\x06during\x18\v \x01(\v2\x14.waybill.wire.PeriodR\x06during\x1a*\n" +
 	"\x04Step\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"[\n" +
-	"\x0fRecordedOutages\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
-	"\aperiods\x18\x02 \x03(\v2\x14.waybill.wire.UptimeR\aperiods\"\xed\x01\n" +
+	"\x03add\x18\x02 \x01(\x11R\x03addJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"2\n" +
+	"\x06Period\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\"\xed\x01\n" +
 	"\x0fRecordedLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
 	"\x04runs\x18\x02 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x128\n" +
@@ -853,7 +853,7 @@ var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_feed_proto_goTypes = []any{
 	(*IdleRequest)(nil),             // 0: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),            // 1: waybill.wire.IdleResponse
-	(*RecordedOutages)(nil),         // 2: waybill.wire.RecordedOutages
+	(*Period)(nil),                  // 2: waybill.wire.Period
 	(*RecordedLineage)(nil),         // 3: waybill.wire.RecordedLineage
 	(*Reached)(nil),                 // 4: waybill.wire.Reached
 	(*Cursor)(nil),                  // 5: waybill.wire.Cursor
@@ -861,9 +861,7 @@ var file_api_wire_feed_proto_goTypes = []any{
 	(*PositionRecordsResponse)(nil), // 7: waybill.wire.PositionRecordsResponse
 	(*IdleResponse_Step)(nil),       // 8: waybill.wire.IdleResponse.Step
 	(*RecordedLineage_Peer)(nil),    // 9: waybill.wire.RecordedLineage.Peer
-	(Uptime_State)(0),               // 10: waybill.wire.Uptime.State
-	(*Uptime)(nil),                  // 11: waybill.wire.Uptime
-	(*LogPosition)(nil),             // 12: waybill.wire.LogPosition
+	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
 	4,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
@@ -871,18 +869,16 @@ var file_api_wire_feed_proto_depIdxs = []int32{
 	4,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
 	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
 	7,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
-	10, // 5: waybill.wire.IdleResponse.was:type_name -> waybill.wire.Uptime.State
-	11, // 6: waybill.wire.IdleResponse.during:type_name -> waybill.wire.Uptime
-	11, // 7: waybill.wire.RecordedOutages.periods:type_name -> waybill.wire.Uptime
-	12, // 8: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	9,  // 9: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
-	0,  // 10: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1,  // 11: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 5: waybill.wire.IdleResponse.during:type_name -> waybill.wire.Period
+	10, // 6: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	9,  // 7: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	0,  // 8: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	1,  // 9: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	9,  // [9:10] is the sub-list for method output_type
+	8,  // [8:9] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }

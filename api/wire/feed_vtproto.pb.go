@@ -95,7 +95,7 @@ func (m *IdleResponse) CloneVT() *IdleResponse {
 	r.Unadmitted = m.Unadmitted
 	r.PositionRecords = m.PositionRecords.CloneVT()
 	r.Incarnation = m.Incarnation
-	r.Was = m.Was
+	r.WasDown = m.WasDown
 	r.During = m.During.CloneVT()
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*IdleResponse_Step, len(rhs))
@@ -125,19 +125,13 @@ func (m *IdleResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RecordedOutages) CloneVT() *RecordedOutages {
+func (m *Period) CloneVT() *Period {
 	if m == nil {
-		return (*RecordedOutages)(nil)
+		return (*Period)(nil)
 	}
-	r := new(RecordedOutages)
-	r.Version = m.Version
-	if rhs := m.Periods; rhs != nil {
-		tmpContainer := make([]*Uptime, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Periods = tmpContainer
-	}
+	r := new(Period)
+	r.From = m.From
+	r.Until = m.Until
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -145,7 +139,7 @@ func (m *RecordedOutages) CloneVT() *RecordedOutages {
 	return r
 }
 
-func (m *RecordedOutages) CloneMessageVT() proto.Message {
+func (m *Period) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -473,8 +467,13 @@ func (m *IdleResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.Was != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Was))
+	if m.WasDown {
+		i--
+		if m.WasDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x50
 	}
@@ -569,7 +568,7 @@ func (m *IdleResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RecordedOutages) MarshalVT() (dAtA []byte, err error) {
+func (m *Period) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -582,12 +581,12 @@ func (m *RecordedOutages) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecordedOutages) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Period) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecordedOutages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Period) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -599,22 +598,17 @@ func (m *RecordedOutages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Periods) > 0 {
-		for iNdEx := len(m.Periods) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Periods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.Version != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+	if m.Until != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Until))
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x11
+	}
+	if m.From != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.From))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1080,8 +1074,8 @@ func (m *IdleResponse) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 9
 	}
-	if m.Was != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Was))
+	if m.WasDown {
+		n += 2
 	}
 	if m.During != nil {
 		l = m.During.SizeVT()
@@ -1091,20 +1085,17 @@ func (m *IdleResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecordedOutages) SizeVT() (n int) {
+func (m *Period) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Version != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	if m.From != 0 {
+		n += 9
 	}
-	if len(m.Periods) > 0 {
-		for _, e := range m.Periods {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Until != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1912,9 +1903,9 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Was", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDown", wireType)
 			}
-			m.Was = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1924,11 +1915,12 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Was |= Uptime_State(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.WasDown = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field During", wireType)
@@ -1959,7 +1951,7 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.During == nil {
-				m.During = &Uptime{}
+				m.During = &Period{}
 			}
 			if err := m.During.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -1987,7 +1979,7 @@ func (m *IdleResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecordedOutages) UnmarshalVT(dAtA []byte) error {
+func (m *Period) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2010,65 +2002,32 @@ func (m *RecordedOutages) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecordedOutages: wiretype end group for non-group")
+			return fmt.Errorf("proto: Period: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecordedOutages: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Period: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
 			}
-			m.Version = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Version |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Periods", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.From = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Periods = append(m.Periods, &Uptime{})
-			if err := m.Periods[len(m.Periods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			m.From = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Until", wireType)
 			}
-			iNdEx = postIndex
+			m.Until = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Until = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3470,9 +3429,9 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Was", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDown", wireType)
 			}
-			m.Was = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3482,11 +3441,12 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Was |= Uptime_State(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.WasDown = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field During", wireType)
@@ -3517,7 +3477,7 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.During == nil {
-				m.During = &Uptime{}
+				m.During = &Period{}
 			}
 			if err := m.During.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3545,7 +3505,7 @@ func (m *IdleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecordedOutages) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Period) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3568,65 +3528,32 @@ func (m *RecordedOutages) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecordedOutages: wiretype end group for non-group")
+			return fmt.Errorf("proto: Period: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecordedOutages: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Period: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
 			}
-			m.Version = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Version |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Periods", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.From = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Periods = append(m.Periods, &Uptime{})
-			if err := m.Periods[len(m.Periods)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			m.From = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Until", wireType)
 			}
-			iNdEx = postIndex
+			m.Until = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Until = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,57 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Uptime_State int32
-
-const (
-	// A release that keeps no record says this too.
-	Uptime_UP   Uptime_State = 0
-	Uptime_DOWN Uptime_State = 1
-	// The store did not exist yet.
-	Uptime_UNMADE Uptime_State = 2
-)
-
-// Enum value maps for Uptime_State.
-var (
-	Uptime_State_name = map[int32]string{
-		0: "UP",
-		1: "DOWN",
-		2: "UNMADE",
-	}
-	Uptime_State_value = map[string]int32{
-		"UP":     0,
-		"DOWN":   1,
-		"UNMADE": 2,
-	}
-)
-
-func (x Uptime_State) Enum() *Uptime_State {
-	p := new(Uptime_State)
-	*p = x
-	return p
-}
-
-func (x Uptime_State) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Uptime_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_wire_liveness_proto_enumTypes[0].Descriptor()
-}
-
-func (Uptime_State) Type() protoreflect.EnumType {
-	return &file_api_wire_liveness_proto_enumTypes[0]
-}
-
-func (x Uptime_State) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Uptime_State.Descriptor instead.
-func (Uptime_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9, 0}
-}
-
 type ReadClockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -772,10 +721,7 @@ type LivenessNote struct {
 	// The replicas that the store had when it named the voucher, by range.
 	Replicas map[uint64]*StoppedReplica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The latest starts that are known of other stores.
-	Starts []*Start `protobuf:"bytes,16,rep,name=starts,proto3" json:"starts,omitempty"`
-	// When the earlier incarnations ran, and when this one began.
-	Uptimes       []*Uptime `protobuf:"bytes,30,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
-	Began         uint64    `protobuf:"fixed64,31,opt,name=began,proto3" json:"began,omitempty"`
+	Starts        []*Start `protobuf:"bytes,16,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,73 +854,6 @@ func (x *LivenessNote) GetStarts() []*Start {
 	return nil
 }
 
-func (x *LivenessNote) GetUptimes() []*Uptime {
-	if x != nil {
-		return x.Uptimes
-	}
-	return nil
-}
-
-func (x *LivenessNote) GetBegan() uint64 {
-	if x != nil {
-		return x.Began
-	}
-	return 0
-}
-
-// Uptime is a period in which a store may have let timestamps be served, with both its ends.
-type Uptime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
-	Until         uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Uptime) Reset() {
-	*x = Uptime{}
-	mi := &file_api_wire_liveness_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Uptime) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Uptime) ProtoMessage() {}
-
-func (x *Uptime) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
-func (*Uptime) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Uptime) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Uptime) GetUntil() uint64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
 // PeerPosition is the furthest that a peer's log is known to have reached.
 type PeerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -987,7 +866,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_api_wire_liveness_proto_msgTypes[10]
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +878,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[10]
+	mi := &file_api_wire_liveness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +891,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerPosition) GetStore() uint32 {
@@ -1047,7 +926,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_api_wire_liveness_proto_msgTypes[11]
+	mi := &file_api_wire_liveness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +938,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_liveness_proto_msgTypes[11]
+	mi := &file_api_wire_liveness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +951,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_api_wire_liveness_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_liveness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoppedReplica) GetPeers() []uint32 {
@@ -1146,7 +1025,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\v2\x19.waybill.wire.LogPositionR\x04endsJ\x04\b\x02\x10\x03\"K\n" +
 	"\vLogPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc8\x05\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8e\x05\n" +
 	"\fLivenessNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
@@ -1162,20 +1041,10 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\x06duties\x18\r \x03(\v2\x12.waybill.wire.SealR\x06duties\x12/\n" +
 	"\apromise\x18\x0e \x01(\v2\x15.waybill.wire.PromiseR\apromise\x12D\n" +
 	"\breplicas\x18\x0f \x03(\v2(.waybill.wire.LivenessNote.ReplicasEntryR\breplicas\x12+\n" +
-	"\x06starts\x18\x10 \x03(\v2\x13.waybill.wire.StartR\x06starts\x12.\n" +
-	"\auptimes\x18\x1e \x03(\v2\x14.waybill.wire.UptimeR\auptimes\x12\x14\n" +
-	"\x05began\x18\x1f \x01(\x06R\x05began\x1aY\n" +
+	"\x06starts\x18\x10 \x03(\v2\x13.waybill.wire.StartR\x06starts\x1aY\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.waybill.wire.StoppedReplicaR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"Y\n" +
-	"\x06Uptime\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x06R\x05until\"%\n" +
-	"\x05State\x12\x06\n" +
-	"\x02UP\x10\x00\x12\b\n" +
-	"\x04DOWN\x10\x01\x12\n" +
-	"\n" +
-	"\x06UNMADE\x10\x02\"b\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.waybill.wire.StoppedReplicaR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"b\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1197,53 +1066,49 @@ func file_api_wire_liveness_proto_rawDescGZIP() []byte {
 	return file_api_wire_liveness_proto_rawDescData
 }
 
-var file_api_wire_liveness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_wire_liveness_proto_goTypes = []any{
-	(Uptime_State)(0),        // 0: waybill.wire.Uptime.State
-	(*ReadClockRequest)(nil), // 1: waybill.wire.ReadClockRequest
-	(*ClockReading)(nil),     // 2: waybill.wire.ClockReading
-	(*Heartbeat)(nil),        // 3: waybill.wire.Heartbeat
-	(*SupportRequest)(nil),   // 4: waybill.wire.SupportRequest
-	(*Vitals)(nil),           // 5: waybill.wire.Vitals
-	(*SupportAnswer)(nil),    // 6: waybill.wire.SupportAnswer
-	(*Lineage)(nil),          // 7: waybill.wire.Lineage
-	(*LogPosition)(nil),      // 8: waybill.wire.LogPosition
-	(*LivenessNote)(nil),     // 9: waybill.wire.LivenessNote
-	(*Uptime)(nil),           // 10: waybill.wire.Uptime
-	(*PeerPosition)(nil),     // 11: waybill.wire.PeerPosition
-	(*StoppedReplica)(nil),   // 12: waybill.wire.StoppedReplica
-	nil,                      // 13: waybill.wire.SupportRequest.VigilEntry
-	nil,                      // 14: waybill.wire.LivenessNote.ReplicasEntry
-	(*Promise)(nil),          // 15: waybill.wire.Promise
-	(*Start)(nil),            // 16: waybill.wire.Start
-	(*Seal)(nil),             // 17: waybill.wire.Seal
+	(*ReadClockRequest)(nil), // 0: waybill.wire.ReadClockRequest
+	(*ClockReading)(nil),     // 1: waybill.wire.ClockReading
+	(*Heartbeat)(nil),        // 2: waybill.wire.Heartbeat
+	(*SupportRequest)(nil),   // 3: waybill.wire.SupportRequest
+	(*Vitals)(nil),           // 4: waybill.wire.Vitals
+	(*SupportAnswer)(nil),    // 5: waybill.wire.SupportAnswer
+	(*Lineage)(nil),          // 6: waybill.wire.Lineage
+	(*LogPosition)(nil),      // 7: waybill.wire.LogPosition
+	(*LivenessNote)(nil),     // 8: waybill.wire.LivenessNote
+	(*PeerPosition)(nil),     // 9: waybill.wire.PeerPosition
+	(*StoppedReplica)(nil),   // 10: waybill.wire.StoppedReplica
+	nil,                      // 11: waybill.wire.SupportRequest.VigilEntry
+	nil,                      // 12: waybill.wire.LivenessNote.ReplicasEntry
+	(*Promise)(nil),          // 13: waybill.wire.Promise
+	(*Start)(nil),            // 14: waybill.wire.Start
+	(*Seal)(nil),             // 15: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
-	4,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
-	6,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
-	8,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	7,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	5,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	15, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
-	13, // 6: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
-	16, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.Start
-	8,  // 8: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	7,  // 9: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	11, // 10: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	17, // 11: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	15, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	14, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
-	16, // 14: waybill.wire.LivenessNote.starts:type_name -> waybill.wire.Start
-	10, // 15: waybill.wire.LivenessNote.uptimes:type_name -> waybill.wire.Uptime
-	12, // 16: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
-	1,  // 17: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	2,  // 18: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	18, // [18:19] is the sub-list for method output_type
-	17, // [17:18] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
+	5,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
+	7,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
+	6,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	4,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
+	13, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	11, // 6: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
+	14, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.Start
+	7,  // 8: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	6,  // 9: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	9,  // 10: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	15, // 11: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	13, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	12, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	14, // 14: waybill.wire.LivenessNote.starts:type_name -> waybill.wire.Start
+	10, // 15: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	0,  // 16: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	1,  // 17: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1257,14 +1122,13 @@ func file_api_wire_liveness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_liveness_proto_rawDesc), len(file_api_wire_liveness_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      0,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_liveness_proto_goTypes,
 		DependencyIndexes: file_api_wire_liveness_proto_depIdxs,
-		EnumInfos:         file_api_wire_liveness_proto_enumTypes,
 		MessageInfos:      file_api_wire_liveness_proto_msgTypes,
 	}.Build()
 	File_api_wire_liveness_proto = out.File

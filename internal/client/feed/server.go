@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/cursor"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -26,8 +27,8 @@ type Server struct {
 	Incarnation func() uint64
 	Admitted    func() bool
 	Lacks       func([]*wire.LogPosition) bool
-	// StateAt says whether the store was running at a time, and for how long around it.
-	StateAt func(hlc.Timestamp) (wire.Uptime_State, *wire.Uptime)
+	// Run returns the cluster's run.
+	Run func() run.Run
 	// Recorded answers for other stores, from the cluster's own tables.
 	Recorded func(context.Context, []*wire.Reached) (lacked, healed []wire.StoreID, _ error)
 }
@@ -84,9 +85,23 @@ func (s *Server) answerCheck(ctx context.Context, req *wire.IdleRequest) (resp *
 	case len(req.Unconfirmed) > 0:
 		resp.Lacked, resp.Healed, err = s.Recorded(ctx, req.Unconfirmed)
 	case req.RunningAt != 0:
-		resp.Was, resp.During = s.StateAt(req.RunningAt)
+		err = s.tellRunning(req.RunningAt, resp)
 	case req.PositionRecords != nil:
 		resp.PositionRecords = &wire.PositionRecordsResponse{Expired: true}
 	}
 	return resp, err
+}
+
+// tellRunning answers a holder before protocol 7, which refuses a bare time if most stores were down then. The answer has it
+// refuse what this node would.
+func (s *Server) tellRunning(at hlc.Timestamp, resp *wire.IdleResponse) error {
+	present := s.Run()
+	if present.ID == 0 {
+		return run.ErrNone
+	}
+	resp.During = &wire.Period{From: present.Began, Until: hlc.Max}
+	if at < present.Began {
+		resp.WasDown, resp.During = true, &wire.Period{Until: present.Began - 1}
+	}
+	return nil
 }

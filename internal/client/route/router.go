@@ -83,8 +83,6 @@ type Members interface {
 
 // NodeConfig describes the node that a router runs in.
 type NodeConfig struct {
-	// CheckUnnamed, if it is set, may refuse a caller's time whose cluster is not named.
-	CheckUnnamed func(uint64) error
 	// Cluster is the cluster's ID. A router talks to no node of another cluster.
 	Cluster string
 	Self    wire.StoreID

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/rpc"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // usesOf makes every kind of request that builds on what a reader saw, who has a time and a cursor.
@@ -116,9 +115,6 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 
 // S11: a library before protocol 6 does not say whether its feed has a cursor.
 func TestEarlierLibrarysFeedIsRefusedATimeThatWasPutBack(t *testing.T) {
-	if known.Issue(t, "A feed from a bare time can miss that all disks were put back", `the feed went on from lost history`) {
-		return
-	}
 	c := seeded(t, 1)
 	saved := c.coldCopy()
 	lost := c.bare()

@@ -48,8 +48,6 @@ type Limits struct {
 
 // Config is what a Service needs.
 type Config struct {
-	// InOutage reports whether no node was running at a time.
-	InOutage func(context.Context, uint64) (bool, error)
 	DB       *kv.DB
 	Jobs     *job.Manager
 	Protocol *ingest.Protocol

@@ -49,7 +49,12 @@ type Stream struct {
 	in      *bufio.Reader
 	large   *Frame      // holds the last frame, if that did not fit in's buffer
 	heard   atomic.Bool // since the server last looked
+	// newest is the opener's newest protocol version, in a server.
+	newest uint32
 }
+
+// OpenerSpeaks reports, in a server, whether the stream's opener has a protocol version.
+func (s *Stream) OpenerSpeaks(version uint32) bool { return s.newest >= version }
 
 // newStream returns a stream over conn that closes raw, the connection below any TLS, when it ends.
 func newStream(ctx context.Context, conn, raw net.Conn) *Stream {

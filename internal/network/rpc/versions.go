@@ -136,5 +136,6 @@ func (s *Server) checkPreface(stream *Stream, newest byte, kind Kind) error {
 		}
 		opener.Oldest = uint32(oldest)
 	}
+	stream.newest = opener.Newest
 	return protocol.Check(opener, own)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/reactor"
@@ -166,6 +167,9 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	if in.Ping {
 		st.pinged.Store(true)
 	}
+	if !st.conn.OpenerSpeaks(protocol.V6) {
+		markBareStarts(slices.Concat(in.Requests, in.Forwarded))
+	}
 	if in.Relay {
 		in.Gets = slices.DeleteFunc(in.Gets, st.passedOn)
 	}
@@ -184,6 +188,15 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	}
 	if st.out.uncork() || in.Ping {
 		st.flush()
+	}
+}
+
+// markBareStarts is for a client that does not say whether its feed has a cursor. Each period then counts as one that has none (S11).
+func markBareStarts(requests []*wire.Request) {
+	for _, req := range requests {
+		if req.Export != nil {
+			req.Export.BareStart = true
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (inc *incarnation) serveFeeds(storeDir string) {
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Incarnation: inc.liveness.Incarnation, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks,
-		Recorded: inc.lineages().Judge, StateAt: inc.liveness.StateAt,
+		Recorded: inc.lineages().Judge, Run: inc.members.Run,
 	})
 	inc.background(inc.lineages().Record, func(ctx context.Context) { inc.dropFeedRecords(ctx, storeDir) })
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
-	"github.com/tallowmere/waybill/internal/cluster/outage"
 	"github.com/tallowmere/waybill/internal/cluster/transport"
 	"github.com/tallowmere/waybill/internal/jobs/fence"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -54,7 +53,6 @@ type incarnation struct {
 	network   *transport.Transport
 	storage   storage
 	members   *member.Table
-	outages   *outage.Book
 	liveness  *liveness.Table
 	store     *store.Store
 	db        *kv.DB
@@ -181,11 +179,10 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	}
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, CheckUnnamed: inc.checkUnnamed, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
+		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
-	inc.outages = outage.NewBook(inc.members, inc.liveness)
 	inc.writes = fence.NewGate(inc.members.Policy)
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
@@ -193,7 +190,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		DiskFull:  inc.refusesWrites,
 		TakeRoom:  inc.takeRoom,
 		Writable:  inc.writes.Writable,
-		LostUntil: inc.members.LostUntil, Past: past{inc.outages, inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
+		LostUntil: inc.members.LostUntil, Past: past{inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
 		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})

@@ -25,7 +25,6 @@ import (
 func (inc *incarnation) startServices(n *Node) {
 	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
-	inc.background(func(ctx context.Context) { inc.outages.Run(ctx, inc.db) })
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceServing(gateway.Handler(inc.db, inc.admission, local))
 
@@ -62,8 +61,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
 	restores := restore.New(restore.Config{
-		InOutage: inc.inOutage,
-		DB:       inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion

@@ -62,7 +62,6 @@ type machine struct {
 	vigil     vigil
 	starts    knownStarts
 	vitals    vitals
-	uptimes   uptimes
 	// promised counts the stores, this one included, that have a promise.
 	promised int
 

@@ -80,7 +80,6 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 		byID:        map[wire.StoreID]*peer{},
 		settled:     identity.Incarnation == 0,
 		starts:      newKnownStarts(known.Starts),
-		uptimes:     newUptimes(identity, promises),
 	}
 	m.time = clustertime.NewKeeper(self, timedStore{m}, clustertime.Kept{Bound: promises.Bound, Absent: promises.Absent})
 	if identity.Incarnation != 0 {
@@ -106,7 +105,7 @@ func newMachine(self wire.StoreID, read func(name string) []byte, position uint6
 			m.vouching.atStop[k.Store] = k.Incarnation
 		}
 	}
-	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage, Uptimes: m.uptimes.earlier})
+	m.writeNote(identityNote, &wire.LivenessNote{Incarnation: m.incarnation, Lineage: m.lineage})
 	return m, nil
 }
 
@@ -118,7 +117,6 @@ func (m *machine) flush(now instant) {
 	m.writing = &write{began: now.mono, tick: m.tickDue, meets: map[*peer]*seenPosition{}, learnt: m.starts.learnt}
 	m.tickDue, m.dirty = false, false
 	m.time.BeginWrite(now.clocks())
-	m.uptimes.observe(now)
 	for _, p := range m.peers {
 		if p.session.open && !p.session.stored {
 			m.writing.meets[p] = p.seen
@@ -130,7 +128,7 @@ func (m *machine) flush(now instant) {
 
 func (m *machine) promises() *wire.LivenessNote {
 	kept := m.time.Kept()
-	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise, Began: m.uptimes.began}
+	n := &wire.LivenessNote{Bound: kept.Bound, Absent: kept.Absent, Checked: m.checked, Voucher: m.vouching.voucherID(), Promise: m.self.promise}
 	if n.Voucher != 0 {
 		n.Replicas = m.vouching.replicas
 	}
