@@ -10,5 +10,5 @@ func (c *Commit) Inquiry() *Settle {
 	if c.Id.Born != 0 {
 		return &Settle{Id: c.Id}
 	}
-	return &Settle{Id: c.Id, Began: c.Began, Digest: c.Digest, SharedAnchor: c.SharedAnchor, Author: c.Txn.GetAuthor()}
+	return &Settle{Id: c.Id, Began: c.Began, Digest: c.Digest, SharedAnchor: c.SharedAnchor, IdsApart: c.IdsApart, Author: c.Txn.GetAuthor()}
 }

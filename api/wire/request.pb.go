@@ -2433,8 +2433,10 @@ type Commit struct {
 	Results []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
 	// Where this part's rows go among all. A node before protocol 6 leaves those out, and a client ignores a list that is short.
 	Places []uint32 `protobuf:"varint,20,rep,packed,name=places,proto3" json:"places,omitempty"`
-	// With an own ID of a caller that has prefixes: the anchor that the ID has for callers without. A node before protocol 6 ignores it.
+	// With an own ID of a caller that has prefixes: the anchor that the ID has for callers without.
 	SharedAnchor []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
+	// The caller's certificate states that its IDs are its own, so another name's outcome at that anchor never counts. The first node sets it.
+	IdsApart bool `protobuf:"varint,32,opt,name=ids_apart,json=idsApart,proto3" json:"ids_apart,omitempty"`
 	// Some part shares its counters, so the commit's timestamp must be in the anchor's slot.
 	Slotted       bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2560,6 +2562,13 @@ func (x *Commit) GetSharedAnchor() []byte {
 		return x.SharedAnchor
 	}
 	return nil
+}
+
+func (x *Commit) GetIdsApart() bool {
+	if x != nil {
+		return x.IdsApart
+	}
+	return false
 }
 
 func (x *Commit) GetSlotted() bool {
@@ -2816,6 +2825,7 @@ type Settle struct {
 	// With a caller's own ID: as in its Commit and its Txn.
 	SharedAnchor  []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
 	Author        []byte `protobuf:"bytes,31,opt,name=author,proto3" json:"author,omitempty"`
+	IdsApart      bool   `protobuf:"varint,32,opt,name=ids_apart,json=idsApart,proto3" json:"ids_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2911,6 +2921,13 @@ func (x *Settle) GetAuthor() []byte {
 		return x.Author
 	}
 	return nil
+}
+
+func (x *Settle) GetIdsApart() bool {
+	if x != nil {
+		return x.IdsApart
+	}
+	return false
 }
 
 // Outline is what a commit under a generated ID has got and counted, but for large values.
@@ -4323,7 +4340,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xd6\x03\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xf3\x03\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -4338,7 +4355,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x10condition_failed\x18\a \x01(\bR\x0fconditionFailed\x12+\n" +
 	"\aresults\x18\b \x03(\v2\x11.waybill.wire.RowR\aresults\x12\x16\n" +
 	"\x06places\x18\x14 \x03(\rR\x06places\x12#\n" +
-	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x18\n" +
+	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x1b\n" +
+	"\tids_apart\x18  \x01(\bR\bidsApart\x12\x18\n" +
 	"\aslotted\x18\f \x01(\bR\aslotted\"\x84\x02\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
@@ -4356,7 +4374,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	" \x01(\x06R\adivided\"`\n" +
 	"\x06Finish\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x121\n" +
-	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\x97\x02\n" +
+	"\bresolved\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\bresolved\"\xb4\x02\n" +
 	"\x06Settle\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12\x10\n" +
 	"\x03bar\x18\x02 \x01(\bR\x03bar\x12/\n" +
@@ -4367,7 +4385,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tsent_here\x18\x15 \x01(\bR\bsentHere\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12#\n" +
 	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x16\n" +
-	"\x06author\x18\x1f \x01(\fR\x06author\"L\n" +
+	"\x06author\x18\x1f \x01(\fR\x06author\x12\x1b\n" +
+	"\tids_apart\x18  \x01(\bR\bidsApart\"L\n" +
 	"\aOutline\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.waybill.wire.RowR\x04rows\x12\x1a\n" +
 	"\bwithheld\x18\x02 \x03(\rR\bwithheld\"\x96\x03\n" +

@@ -445,8 +445,10 @@ type NodesResponse struct {
 	Nodes []*NodesResponse_Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Other addresses that the node counts as its cluster's: its join list, and those of removed nodes.
 	OtherAddresses []string `protobuf:"bytes,5,rep,name=other_addresses,json=otherAddresses,proto3" json:"other_addresses,omitempty"`
-	// For a limited caller, what the anchors of its own transaction IDs must end with.
+	// For a caller with transaction IDs of its own, what their anchors must end with.
 	IdSpace []byte `protobuf:"bytes,20,opt,name=id_space,json=idSpace,proto3" json:"id_space,omitempty"`
+	// The caller has prefixes. A node before protocol 7 says so by id_space alone.
+	Limited bool `protobuf:"varint,29,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
 	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// These count for no age (T4). Nodes before protocol 6 give none.
@@ -525,6 +527,13 @@ func (x *NodesResponse) GetIdSpace() []byte {
 		return x.IdSpace
 	}
 	return nil
+}
+
+func (x *NodesResponse) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 func (x *NodesResponse) GetGivenUp() []uint32 {
@@ -727,14 +736,15 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\xe7\x02\n" +
+	"\fNodesRequest\"\x81\x03\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x126\n" +
 	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x12'\n" +
 	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x12\x19\n" +
-	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x19\n" +
+	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x18\n" +
+	"\alimited\x18\x1d \x01(\bR\alimited\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x12-\n" +
 	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x1aJ\n" +
 	"\x04Node\x12\x14\n" +

@@ -19,10 +19,10 @@ That scan first passed over rows with no author, as a tester of the fix found.
 `cert create` adds a second organisational unit where a name may have gained or lost its prefixes. An old node then finds no role, and a new one refuses own IDs until cluster version 6, since it might pass them to an old holder.
 So until then, a limited writer's certificate must be renewed in place.
 
-**Still open.** That leaves certificates without the unit: from the old command or another tool, or for a name that loses its prefixes in a new directory. An old node cannot tell the first two from those that it must serve.
-Marking every certificate in a new directory would shut out each new administrator and writer, for as long as any old node runs. `TestLostPrefixesUseNoOwnIDUntilTheUpgradeEnds` is expected to fail.
-That was tried, and passes the test. But a real node of `c0f6c2cb` then refused a new writer's `put`, and a new administrator's `status`, on which a rolling restart waits. It was not kept.
+**The rest.** That leaves certificates without the unit: from the old command or another tool, or for a name that loses its prefixes in a new directory. An old node cannot tell the first two from those that it must serve.
+Marking every certificate in a new directory would shut out each new administrator and writer, for as long as any old node runs.
+That was tried. But a real node of `c0f6c2cb` then refused a new writer's `put`, and a new administrator's `status`, on which a rolling restart waits. It was not kept. [Protocol 7](2107-repeat-under-unstated-ids.md) works beside no such node, and gives no such unit.
 
-**Tests.** `TestFirstPrefixesUseNoOwnIDUntilTheUpgradeEnds`, `TestWhichCertificatesTheLastReleaseRefuses`, `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
+**Tests.** `TestRepeatAfterARestartWithOtherPrefixes`, `TestRepeatsRaceUnderCertificatesWithOtherPrefixes`, `TestNoSplitPartsTheAnchorsOfAnOwnID`, `TestOldClientThatGainsPrefixesFindsItsOutcome`.
 
 **Cost.** Under TLS, one more point read for each commit under an own ID; not measured. Nothing stored has a new form. It takes upgraded nodes. An old Go client with prefixes does not wait for a copy that is being stored at the other anchor in that very moment.

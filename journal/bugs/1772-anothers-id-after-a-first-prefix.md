@@ -11,9 +11,8 @@ The reference has the outcome's timestamp and none of its results. So it says no
 
 **Not chosen.** A copy of the outcome would not lie at the commit's timestamp, which recoveries rely on. Counting any outcome with the same content would join two callers' transactions that merely look alike.
 
-**Still open.** A tester of the fix found two ways to lack the reference: the first repeat went to a node of protocol 5, or came after the time to which the cluster was then restored or promoted. A repeat that never reached a holder is a third.
-The cluster then holds exactly what it would if that name had never used the ID, and there the call must apply, since a limited caller's IDs are its own. So no node can tell. Only a certificate that listed its name's past could, which was not built.
-`TestRepeatOfAnothersCommitWhoseFirstRepeatLeftNoTrace` is expected to fail.
+**The rest.** A tester of the fix found two ways to lack the reference: the first repeat went to a node of protocol 5, or came after the time to which the cluster was then restored or promoted. A repeat that never reached a holder is a third.
+The cluster then holds exactly what it would if that name had never used the ID, and there the call must apply, since a limited caller's IDs are its own. So no node can tell. Only a certificate that listed its name's past could, or [a refusal](2107-repeat-under-unstated-ids.md).
 
 **Test.** `TestRepeatOfAnothersCommitAfterAFirstPrefix`.
 

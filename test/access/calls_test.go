@@ -30,7 +30,7 @@ import (
 )
 
 // team may write under "own/", and read under "shared/".
-var team = auth.Subject{Name: "team", Role: auth.Write, Prefixes: []string{"own/"}, ReadPrefixes: []string{"shared/"}}
+var team = auth.Subject{Name: "team", Role: auth.Write, Prefixes: []string{"own/"}, ReadPrefixes: []string{"shared/"}, IDs: auth.OwnIDs}
 
 // A call names keys under a prefix. It fails with PERMISSION_DENIED if it is refused, and with errNoAnswer if it got nowhere.
 type call struct {

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/network/auth"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // wholeTeam is team without its prefixes.
@@ -124,22 +123,6 @@ func TestOldClientThatGainsPrefixesFindsItsOutcome(t *testing.T) {
 	_, err = c.KV(0).Exec(t.Context(), (*api.TxnRequest)(countUnder("with no author")))
 	require.NoError(t, err)
 	require.Equal(t, api.Code_TOO_OLD, status("with no author").Error.GetCode())
-}
-
-// A node of protocol 5 stores no reference, and a restore as of an earlier time brings none.
-func TestRepeatOfAnothersCommitWhoseFirstRepeatLeftNoTrace(t *testing.T) {
-	if known.Issue(t, "A name that gains prefixes can apply another's ID again, if its first repeat left no trace", "the repeat has applied") {
-		return
-	}
-	c, ctx := startCluster(t, 1), t.Context()
-	c.must(c.admin.db().Exec(ctx, countUnder("order")))
-	c.must(c.issue(wholeTeam).db().Exec(ctx, countUnder("order")))
-	reference := keys.Txn("order")
-	keys.InIDSpace(reference, keys.IDSpace([]byte(team.Name)))
-	c.must(c.KV(0).Delete(ctx, reference))
-	result, err := c.issue(team).db().Exec(ctx, countUnder("order"))
-	require.NoError(t, err)
-	require.Equal(t, "1", string(result.Counters[0].Value), "the repeat has applied")
 }
 
 // Bug 1772.

@@ -117,7 +117,7 @@ func TestLimitedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
 func TestLimitedCallersHaveTheirOwnTransactionIDs(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()
 	root, limited := c.admin.db(), c.issue(team)
-	rival := c.issue(auth.Subject{Name: "rival", Role: auth.Write, Prefixes: []string{"own/"}})
+	rival := c.issue(auth.Subject{Name: "rival", Role: auth.Write, Prefixes: []string{"own/"}, IDs: auth.OwnIDs})
 	count := func() *waybill.Txn { return waybill.NewTxn().Add([]byte("own/n"), 1).WithID("order-1") }
 	c.must(root.Exec(ctx, count()))
 	status, err := api.NewKVClient(limited.dial(0)).TxnStatus(ctx, &api.TxnStatusRequest{Id: "order-1"})

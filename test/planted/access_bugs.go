@@ -23,6 +23,16 @@ var accessBugs = []bug{
 		"./test/access", "TestEveryCallKeepsToTheRemit",
 	},
 	{
+		"W2", "a certificate that states no IDs applies another name's transaction again",
+		[]edit{{"internal/ranges/holder/twins.go", "case !a.apart && len(a.digest) > 0", "case false && len(a.digest) > 0"}},
+		"./test/access", "TestCertificateSaysWhoseIDsALimitedCallerHas",
+	},
+	{
+		"W2", "a limited caller that shares IDs gets others' results",
+		[]edit{{"internal/node/kvservice/remit.go", "case resp.Repeated && slices", "case false && slices"}},
+		"./test/access", "TestSharedIDsGiveNoResultsOfOthersKeys",
+	},
+	{
 		"W3", "news of a lease's move names its range's bound",
 		[]edit{{"internal/node/kvservice/remit.go", "st.caller.Remit.Veil(move.Start)", "move.Start"}},
 		"./test/access", "TestLimitedCallerSeesNoBoundAmongOthersKeys",

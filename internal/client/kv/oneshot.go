@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 var resultsRecovered = probe.New("txn_results_recovered")
@@ -107,7 +108,7 @@ func (db *DB) identify(ctx context.Context, name string, txn *wire.Txn) (*wire.C
 	}
 	content, err := txn.MarshalVT()
 	digest := sha256.Sum256(content)
-	return &wire.Commit{Id: id, SharedAnchor: shared, Txn: txn, Digest: digest[:]}, err
+	return &wire.Commit{Id: id, SharedAnchor: shared, IdsApart: db.caller(ctx).IDs() == auth.OwnIDs, Txn: txn, Digest: digest[:]}, err
 }
 
 func (db *DB) anchorOf(txn *wire.Txn) []byte {

@@ -30,6 +30,8 @@ type nodeList struct {
 	relays *relays
 	// idSpace never changes, or the repeat of an own ID could apply again.
 	idSpace []byte
+	// limited says that the certificate had a remit at Open.
+	limited bool
 	history history
 
 	mu         sync.Mutex
@@ -41,7 +43,7 @@ type nodeList struct {
 	givenUp int
 }
 
-// IDSpace returns that of a client whose certificate had a remit at Open, and otherwise nil.
+// IDSpace returns that of a client whose certificate had IDs of its own at Open, and otherwise nil.
 func (r *Router) IDSpace() []byte {
 	if r.nodeList == nil {
 		return nil
@@ -60,6 +62,7 @@ func Open(ctx context.Context, endpoints []string, options rpc.Options) (*Router
 	r := newRouter(options, nil)
 	r.cluster, r.nodeList = options.Cluster, &nodeList{stale: make(chan struct{}, 1), relays: &r.relays, seeds: map[wire.StoreID]string{}}
 	r.nodeList.idSpace = lists[0].IdSpace[:min(len(lists[0].IdSpace), keys.IDSpaceBytes)]
+	r.nodeList.limited = lists[0].Limited || len(lists[0].IdSpace) > 0
 	r.clockOffset.Store(r.offsetOf(lists[0].Clock + uint64(time.Since(lists[0].received))))
 	for _, list := range slices.Backward(lists) {
 		r.nodeList.note(list.NodesResponse, list.endpoint)

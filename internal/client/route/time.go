@@ -57,7 +57,7 @@ func (r *Router) offsetOf(clock hlc.Timestamp) int64 {
 // Now returns a timestamp at or above every commit to users' keys that was acknowledged before the
 // call (T2), and at which every range can be read.
 func (r *Router) Now(ctx context.Context) (hlc.Timestamp, error) {
-	if len(r.IDSpace()) > 0 { // A limited caller may not ask every range.
+	if r.nodeList != nil && r.nodeList.limited { // A limited caller may not ask every range.
 		return r.settled(ctx)
 	}
 	if r.manyRanges.Load() {

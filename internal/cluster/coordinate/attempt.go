@@ -157,7 +157,8 @@ func precedence(failure error) int {
 
 // anchorsCommit returns a commit of txn that names the client's call.
 func (a *attempt) anchorsCommit(txn *wire.Txn) *wire.Commit {
-	return &wire.Commit{Id: a.commit.Id, SharedAnchor: a.commit.SharedAnchor, Digest: a.commit.Digest, Began: a.commit.Began, Txn: txn}
+	c := a.commit
+	return &wire.Commit{Id: c.Id, SharedAnchor: c.SharedAnchor, IdsApart: c.IdsApart, Digest: c.Digest, Began: c.Began, Txn: txn}
 }
 
 // decide commits the anchor's part.

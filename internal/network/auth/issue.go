@@ -33,6 +33,8 @@ type Subject struct {
 	Lifetime time.Duration
 	// Unless both are empty, the role holds only under Prefixes, and nothing else may be read but what lies under ReadPrefixes.
 	Prefixes, ReadPrefixes []string
+	// IDs counts only with prefixes.
+	IDs IDs
 }
 
 // Check fails unless such a certificate can be made.
@@ -45,6 +47,10 @@ func (s Subject) Check() error {
 		return api.Errorf(api.Code_INVALID, "only the roles read and write can be limited to prefixes, since the others concern the whole cluster")
 	case len(prefixes) > maxPrefixes || slices.ContainsFunc(prefixes, func(p string) bool { return p == "" || len(p) > maxPrefixBytes }):
 		return api.Errorf(api.Code_INVALID, "a certificate has at most %d prefixes, each of 1 to %d bytes", maxPrefixes, maxPrefixBytes)
+	case !slices.Contains([]IDs{UnstatedIDs, OwnIDs, SharedIDs}, s.IDs):
+		return api.Errorf(api.Code_INVALID, "a certificate's IDs are %s or %s, not %q", OwnIDs, SharedIDs, s.IDs)
+	case s.IDs == OwnIDs && len(prefixes) == 0:
+		return api.Errorf(api.Code_INVALID, "only a certificate with prefixes can have IDs of its own")
 	}
 	return nil
 }
@@ -71,6 +77,7 @@ func Issue(dir, out string, s Subject) (string, error) {
 	template.URIs = slices.Concat(prefixURIs(prefixName, s.Prefixes), prefixURIs(readPrefixName, s.ReadPrefixes))
 	if len(template.URIs) > 0 {
 		template.Subject.OrganizationalUnit = []string{limitedUnit + s.Role.String()}
+		s.IDs.stateIn(template)
 	}
 	switch s.Role {
 	case Node:

@@ -26,6 +26,7 @@ const maxPrefixes, maxPrefixBytes = 64, 255
 // Remit is the keys to which a certificate is limited.
 type Remit struct {
 	readable, writable span.Set
+	ids                IDs
 	idSpace            []byte
 }
 
@@ -53,10 +54,14 @@ func remitIn(cert *x509.Certificate, name string) *Remit {
 			writable = append(writable, under)
 		}
 	}
-	return &Remit{span.NewSet(readable...), span.NewSet(writable...), keys.IDSpace([]byte(name))}
+	remit := &Remit{readable: span.NewSet(readable...), writable: span.NewSet(writable...), ids: idsIn(cert)}
+	if remit.ids != SharedIDs {
+		remit.idSpace = keys.IDSpace([]byte(name))
+	}
+	return remit
 }
 
-// IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them with every caller that has no remit.
+// IDSpace returns what sets the caller's own transaction IDs apart from all others', or nil if it shares them.
 func (c Caller) IDSpace() []byte {
 	if c.Remit == nil {
 		return nil

@@ -43,7 +43,7 @@ const spareUnit = "protocol-6"
 
 // roleAndRemitIn finds no role in a certificate that is only half limited, since releases would differ on it.
 func roleAndRemitIn(cert *x509.Certificate) (_ Role, limited bool) {
-	units := slices.DeleteFunc(slices.Clone(cert.Subject.OrganizationalUnit), func(unit string) bool { return unit == spareUnit })
+	units := slices.DeleteFunc(slices.Clone(cert.Subject.OrganizationalUnit), func(unit string) bool { return unit == spareUnit || unit == sharedIDsUnit })
 	if len(units) != 1 {
 		return Nobody, false
 	}

@@ -16,10 +16,10 @@ var errNodesOnly = api.Errorf(api.Code_PERMISSION_DENIED, "clients may only read
 // check refuses what the stream's router may not ask for. It makes a client the author of its commit, whatever that says (W1).
 func (st *stream) check(req *wire.Request) error {
 	if txn := req.Commit.GetTxn(); txn != nil && st.fromClient {
-		txn.Author = st.author
+		txn.Author, req.Commit.IdsApart = st.author, st.caller.IDs() == auth.OwnIDs
 	}
 	if req.Settle != nil && st.fromClient {
-		req.Settle.Author = st.author
+		req.Settle.Author, req.Settle.IdsApart = st.author, st.caller.IDs() == auth.OwnIDs
 	}
 	err := st.checkRole(req)
 	if err == nil {

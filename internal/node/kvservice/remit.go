@@ -76,11 +76,27 @@ func keyLookedUp(req *wire.Request) []byte {
 	return slices.Concat(req.Key[:last], []byte{req.Key[last] - 1}, slices.Repeat([]byte{0xff}, maxBoundBytes))
 }
 
+// withholdOthersResults is for a limited caller that shares its IDs. A client states its content's digest itself, so it can be given any outcome (W2).
+func (st *stream) withholdOthersResults(resp *wire.Response) {
+	foreign := func(row *wire.Row) bool { return st.caller.May(auth.Read, span.Span{Start: row.GetKey()}) != nil }
+	switch {
+	case resp.Repeated && slices.ContainsFunc(resp.Rows, foreign):
+		resp.Rows, resp.Repeated, resp.Timestamp = nil, false, 0
+		resp.Error = api.Errorf(api.Code_ID_REUSED, "this ID was already used for a transaction on other keys")
+	case resp.Error.GetCode() == api.Code_CONDITION_FAILED: // A stored refusal names its key.
+		resp.Error = resp.Error.CloneVT()
+		resp.Error.Message = "a condition of the transaction is not met"
+	}
+}
+
 // veil hides the bounds that a response names (W3). Its routes are shared, so it copies them.
 func (st *stream) veil(resp *wire.Response) {
 	remit := st.caller.Remit
 	if remit == nil {
 		return
+	}
+	if st.caller.IDs() == auth.SharedIDs {
+		st.withholdOthersResults(resp)
 	}
 	routes := resp.Routes
 	resp.Routes, resp.Bound = nil, remit.Veil(resp.Bound)

@@ -64,7 +64,8 @@ func (r routingService) Now(ctx context.Context, _ *wire.NowRequest) (*wire.NowR
 
 func (r routingService) Nodes(ctx context.Context, _ *wire.NodesRequest) (*wire.NodesResponse, error) {
 	s := r.server
-	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), IdSpace: auth.CallerOf(ctx).IDSpace()}
+	caller := auth.CallerOf(ctx)
+	list := &wire.NodesResponse{Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), IdSpace: caller.IDSpace(), Limited: caller.Remit != nil}
 	for _, j := range s.node.Clock.Jumps.All() {
 		list.Jumps = append(list.Jumps, &wire.ClockJump{From: j.From, To: j.To})
 	}

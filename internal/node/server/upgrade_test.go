@@ -145,6 +145,7 @@ func TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished(t *testing.T) {
 	run(protocol.Versions{}, 0, 1, 2)
 	time.Sleep(wayBack / 2)
 	run(lastRelease, 1)
+	time.Sleep(3 * time.Second) // Each node looks once a second.
 	conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
 	require.NoError(t, err)
 	defer conn.Close()

@@ -14,15 +14,16 @@ func certCommands(a *app) []*cobra.Command {
 	var role, out string
 	subject := auth.Subject{Lifetime: 365 * 24 * time.Hour}
 	create := &cobra.Command{
-		Use:   "create --certs-dir D [--role R] [--prefix P] [--out D]",
+		Use:   "create --certs-dir D [--role R] [--prefix P] [--ids own|shared] [--out D]",
 		Short: "Make certificates, and the authority that signs them if there is none",
 		Long: `Make certificates, signed by the authority in --certs-dir, which is made if there is none.
 Without --role it makes one for a node and one for an administrator. Those already there are replaced.
-Until an upgrade from protocol 5 has ended, a writer with prefixes works only if its certificate was renewed in the same --out.`,
+With --ids own, a writer with prefixes has transaction IDs apart from all other names'. With --ids shared, it may repeat what
+callers without prefixes have sent, and they what it has sent. With neither it has its own, but such a repeat is refused.`,
 		Example: `  waybill cert create --certs-dir ./certs
   waybill cert create --certs-dir ./certs --role node --hosts db1.example,10.0.0.1 --out ./db1
   waybill cert create --certs-dir ./certs --role read --name auditor --out ./auditor
-  waybill cert create --certs-dir ./certs --role write --name billing --prefix invoice/ --read-prefix shipment/ --out ./billing`,
+  waybill cert create --certs-dir ./certs --role write --name billing --prefix invoice/ --read-prefix shipment/ --ids own --out ./billing`,
 		Args: cobra.NoArgs,
 		RunE: a.local(func(context.Context, []string) error {
 			roles := []auth.Role{auth.Node, auth.Admin}
@@ -52,6 +53,7 @@ Until an upgrade from protocol 5 has ended, a writer with prefixes works only if
 	flags.StringVar(&subject.Name, "name", "", "the holder's `NAME` (default the role)")
 	flags.StringArrayVar(&subject.Prefixes, "prefix", nil, "the role holds only for keys that start with `P`; may be repeated")
 	flags.StringArrayVar(&subject.ReadPrefixes, "read-prefix", nil, "keys that start with `P` may only be read; may be repeated")
+	flags.StringVar((*string)(&subject.IDs), "ids", "", "whether a writer with prefixes has transaction IDs of its own: `own|shared`")
 	flags.StringSliceVar(&subject.Hosts, "hosts", []string{"localhost", "127.0.0.1", "::1"}, "a server's names and addresses, as `H,...`")
 	flags.Var((*positiveDuration)(&subject.Lifetime), "valid-for", "how long the certificate lasts, such as 90d")
 	flags.StringVar(&out, "out", "", "the directory `D` to give to the holder (default --certs-dir)")

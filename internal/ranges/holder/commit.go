@@ -31,7 +31,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	req := c.Request.Commit
 	var e evaluation
 	var unseen bool
-	asker := askerOf(req.Id, req.SharedAnchor, req.Txn.GetAuthor(), req.Digest)
+	asker := askerOf(req.Id, req.SharedAnchor, req.Txn.GetAuthor(), req.Digest, req.IdsApart)
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.deciding(req.Id, asker); in != nil {
 			return await(in.Gone())
@@ -190,7 +190,7 @@ func (h *committer) settle(c *Call) Wait {
 
 func (h *committer) findOrBar(c *Call) verdict {
 	req := c.Request.Settle
-	asker := askerOf(req.Id, req.SharedAnchor, req.Author, req.Digest)
+	asker := askerOf(req.Id, req.SharedAnchor, req.Author, req.Digest, req.IdsApart)
 	var r reading
 	var follows bool
 	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {

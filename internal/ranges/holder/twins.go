@@ -13,7 +13,11 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
 
-var errMayBeUsed = api.Errorf(api.Code_TOO_OLD, "this ID has been used, perhaps by this caller under a certificate with other prefixes: check the keys' history, and use a new ID")
+var (
+	errMayBeUsed = api.Errorf(api.Code_TOO_OLD, "this ID has been used, perhaps by this caller under a certificate with other prefixes: check the keys' history, and use a new ID")
+	errLookAlike = api.Errorf(api.Code_TOO_OLD, "another name has sent the same transaction under this ID, and the certificate does not say whether this is a repeat of it: "+
+		"renew it with 'waybill cert create --ids shared' if so, and with '--ids own' if not")
+)
 
 // asker is a named caller that uses an own ID. The ID has two anchors for it: one in the space of its name, for when it has
 // prefixes, and one that all callers without prefixes share. Its certificate chooses where an outcome is stored, but one that
@@ -24,12 +28,14 @@ type asker struct {
 	// It is nil for a limited client from before protocol 6, which does not send that.
 	twin    *wire.TxnID
 	limited bool
+	// apart says that its certificate states IDs of its own. Any other may have repeated another name's ID before it had prefixes, and left no trace.
+	apart bool
 	// owed is a reference that must be stored at the twin before the asker gets the outcome that was found for it.
 	owed *command.Outcome
 }
 
 // askerOf returns nil if the ID has only one anchor to look at.
-func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte) *asker {
+func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte, apart bool) *asker {
 	if !isOwn(id) || len(name) == 0 {
 		return nil
 	}
@@ -38,12 +44,12 @@ func askerOf(id *wire.TxnID, sharedAnchor, name, digest []byte) *asker {
 		twin = append(bytes.Clone(stem), keys.IDSpace(name)...)
 	}
 	if bytes.Equal(twin, id.Anchor) {
-		return &asker{name: name}
+		return &asker{name: name, digest: digest, apart: apart}
 	}
 	if !bytes.Equal(keys.Stem(twin), stem) {
 		return nil
 	}
-	return &asker{name: name, digest: digest, twin: &wire.TxnID{Anchor: twin}, limited: len(sharedAnchor) > 0}
+	return &asker{name: name, digest: digest, twin: &wire.TxnID{Anchor: twin}, limited: len(sharedAnchor) > 0, apart: apart}
 }
 
 // deciding returns the intent that is about to decide a transaction at either of its anchors, or nil.
@@ -65,11 +71,11 @@ func (o outcomes) ofEitherAnchor(id *wire.TxnID) (*command.Outcome, error) {
 		}
 		return o.byAuthor(keys.Stem(id.Anchor))
 	}
-	apart := !o.state.Range.Span().Contains(a.twin.Anchor) // Only a release before protocol 6 splits there.
+	split := !o.state.Range.Span().Contains(a.twin.Anchor) // Only a release before protocol 6 splits there.
 	switch {
-	case err != nil || named != nil && (a.limited && !named.Refers || apart):
+	case err != nil || named != nil && (a.limited && !named.Refers || split):
 		return named, err
-	case apart:
+	case split:
 		return nil, errMayBeUsed
 	}
 	other, err := o.ofOwnID(a.twin)
@@ -127,10 +133,13 @@ func (a *asker) ifOwn(outcome *command.Outcome, author []byte) (*command.Outcome
 	} else if len(outcome.Digest) == 0 || len(a.digest) == 0 {
 		return nil, errMayBeUsed
 	}
-	if !own {
-		return nil, nil
+	switch {
+	case own:
+		return outcome, nil
+	case !a.apart && len(a.digest) > 0 && bytes.Equal(outcome.Digest, a.digest):
+		return nil, errLookAlike
 	}
-	return outcome, nil
+	return nil, nil
 }
 
 // byAuthor searches all of an ID's anchors for an outcome that the asker has stored.
@@ -149,7 +158,7 @@ func (o outcomes) byAuthor(stem []byte) (*command.Outcome, error) {
 			if err != nil {
 				return nil, err
 			}
-			if len(author) > 0 && !bytes.Equal(author, o.asker.name) {
+			if len(author) > 0 && !bytes.Equal(author, o.asker.name) && bytes.HasSuffix(row.Key, keys.IDSpace(author)) {
 				continue
 			}
 			outcome, err := o.ofOwnID(&wire.TxnID{Anchor: row.Key})
