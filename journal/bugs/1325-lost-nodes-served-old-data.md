@@ -25,6 +25,6 @@ TypeScript at first passed over the counts that it heard while it chose its clus
 
 **Its cost.** If all disks go back to before a recovery, a program that saw it must make a new client.
 
-**Still open.** A client that has heard only from the lost nodes cannot know. TypeScript stays with one node for as long as that serves.
+**The rest.** A client that has heard only from the lost nodes cannot know. Bug [2105](2105-lost-nodes-served-on.md) makes those stop.
 
-**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`, `TestClientThatKnowsOfARecoveryUsesNoLostNode`, `TestClientThatHasSeenARecoveryLeavesTheLostNodes`, `TestNodeRefusesACallerThatHasSeenALaterRecovery`. `TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn` is expected to fail.
+**Tests.** `TestLostNodesThatReturnTogetherWaitForTheSurvivor`, `TestWhoVouchesForARestart`, `TestClientThatKnowsOfARecoveryUsesNoLostNode`, `TestClientThatHasSeenARecoveryLeavesTheLostNodes`, `TestNodeRefusesACallerThatHasSeenALaterRecovery`.

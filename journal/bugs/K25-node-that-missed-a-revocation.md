@@ -11,9 +11,7 @@ The read is for a node that can serve alone, such as the first of a cluster whos
 
 **What failed.** At first the node refused the Go client's stream. A tester found that `status` then could not reach a lone survivor. It now refuses each request on the stream.
 
-**What cannot be fixed.** A node that hears nobody cannot tell a revoked administrator from a sound one. Refusing both would leave nobody to run `status` or `node abandon`, so operators' calls still pass.
-Nodes that are cut off together see the same whether the others have revoked something or have died. They must go on serving their ranges in the second case. The file `revoked` reaches both.
-That part is open: `TestNodeThatHasMissedARevocationTakesNoOperatorsCall` is expected to fail.
+**The rest,** operators' calls and nodes that are cut off together, is bug [2113](2113-cut-off-nodes-took-a-revoked-certificate.md).
 
 **Tests.** `TestNodeThatMayHaveMissedARevocationTakesNoClients`, `TestNodeThatLosesAllItsPeersHangsUpOnItsClients`.
 

@@ -433,11 +433,13 @@ func TestNoCallGetsThroughWithARevokedCertificate(t *testing.T) {
 	}
 	c.Launch(0)
 	require.Eventually(t, func() bool {
-		_, err := wire.NewRoutingClient(c.admin.dial(0)).Nodes(t.Context(), &wire.NodesRequest{})
+		_, err := wire.NewRoutingClient(c.servers.dial(0)).Nodes(t.Context(), &wire.NodesRequest{})
 		return err == nil
 	}, time.Minute, 50*time.Millisecond)
-	_, err := wire.NewRoutingClient(leaked.dial(0)).Nodes(t.Context(), &wire.NodesRequest{})
-	require.Error(t, err)
+	sound, _ := fetch(t, c.admin.web(), "https://"+c.http+"/ready", "")
+	require.Equal(t, http.StatusServiceUnavailable, sound)
+	refused, _ := fetch(t, leaked.web(), "https://"+c.http+"/ready", "")
+	require.Zero(t, refused)
 }
 
 func TestNoCallGetsThroughWithAnExpiredCertificate(t *testing.T) {

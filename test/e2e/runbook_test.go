@@ -142,7 +142,9 @@ func TestRunbookLostMajority(t *testing.T) {
 	d.awaitReady(moved)
 	d.replace(3, d.Spares[0])
 	d.requireWhole()
-	require.Contains(t, d.run(`waybill backup create "$URL"; waybill backup fingerprint "$URL"`), d.sum)
+	d.refused(`waybill backup create "$URL"`, "refused")
+	d.run(`waybill backup release "$URL"`)
+	require.Contains(t, d.run(`waybill backup create "$URL"; waybill backup fingerprint "$URL"`, "URL="+d.BackupURL()), d.sum)
 }
 
 func TestRunbookLostCluster(t *testing.T) {

@@ -61,4 +61,37 @@ var clusterBugs = []bug{
 		[]edit{{"internal/placement/maintenance/patience.go", "s.ID != absent.ID", "false"}},
 		"./internal/placement/maintenance", "TestTheWaitForALargeNodeEndsOnceItIsUnsafeOrUseless",
 	},
+	{
+		"M1", "a minority keeps the members' lease",
+		[]edit{{"internal/cluster/member/lease.go", "half := (len(silences) + 1) / 2", "half := len(silences) / 2"}},
+		"./internal/cluster/member", "TestLeaseNeedsNewsOfHalfOfTheMembers",
+	},
+	{
+		"M1", "gossip that has waited in a buffer renews the lease",
+		[]edit{{"internal/cluster/member/gossip.go", "allowForDelay(news, g.delayOf(news))", ""}},
+		"./internal/cluster/member", "TestLateGossipRenewsNoLease",
+	},
+	{
+		"M2", "a holder serves without a run",
+		[]edit{{"internal/node/serving/serving.go", "return cmp.Or(f.NoStore, lease, run)", "return cmp.Or(f.NoStore, lease)"}},
+		"./internal/node/rescue", "TestRangeWhoseNodesWereAllGivenUpServesNothingWhenTheyReturn",
+	},
+	{
+		"M2", "a disk keeps the run",
+		[]edit{
+			{"internal/cluster/member/saving.go", "table := g.cfg.Table.Since(0)", "table := g.cfg.Table.tell(0)"},
+			{"internal/cluster/member/table.go", "t.setPolicy(news.Policy)", "t.setPolicy(news.Policy)\n\tt.adoptRun(news.Run)"},
+		},
+		"./internal/cluster/member", "TestRunOutlastsARollingRestartButNoStopOfAllNodes",
+	},
+	{
+		"R21", "survivors do not wait for the lost nodes' lease",
+		[]edit{{"internal/node/server/muster.go", "return time.Since(m.complete) >= m.share.Wait", "return time.Since(m.complete) >= m.share.Wait/10"}},
+		"./internal/node/rescue", "TestNodesThatAreOnlyCutOffStopBeforeMostMembersGoOn",
+	},
+	{
+		"W4", "a node without the lease trusts every certificate",
+		[]edit{{"internal/node/serving/serving.go", "f.Uninformed || f.NoLease ||", "f.Uninformed ||"}},
+		"./test/access", "TestNodesThatHaveMissedARevocationTogetherTakeNoCall",
+	},
 }

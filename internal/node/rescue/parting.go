@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 )
 
-// Nodes that are called lost may only be cut off, and one history must serve (M3). If they are fewer than half of the members,
+// Nodes that are called lost may only be cut off, and one history must serve (R21). If they are fewer than half of the members,
 // their lease runs out, and the survivors wait for that. Otherwise nothing can stop them, or tell them from a majority beside
 // a dead minority. So the operator must say that they are off, and the survivors become another cluster.
 

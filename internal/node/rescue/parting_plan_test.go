@@ -28,7 +28,7 @@ func amongFive(survivors int, edit func(first, last *Survey)) (surveys []*Survey
 	return surveys, lost
 }
 
-// M3
+// R21
 func TestWordIsNeededUnlessTheLostNodesLoseTheirLease(t *testing.T) {
 	reborn := wire.NewStoreID(3, 1)
 	givenUp := func(s *Survey) {

@@ -112,7 +112,7 @@ func (c *cluster) getAt(i int, k []byte) string {
 
 func (c *cluster) nameAt(i int) string { return c.KV(i).Router().Node().Cluster }
 
-// Bug 2105, M3.
+// Bug 2105, R21.
 func TestNodesThatAreOnlyCutOffStopBeforeMostMembersGoOn(t *testing.T) {
 	var p partition
 	c := start(t, 5, p.option)
@@ -133,7 +133,7 @@ func TestNodesThatAreOnlyCutOffStopBeforeMostMembersGoOn(t *testing.T) {
 	require.Equal(t, name, c.nameAt(survivors[0]))
 }
 
-// Bug 2105, M3: the operator's word is false.
+// Bug 2105, R21: the operator's word is false.
 func TestSurvivorsOfHalfOrFewerBecomeAnotherCluster(t *testing.T) {
 	var p partition
 	c := start(t, 3, p.option)
