@@ -65,13 +65,7 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// Exhausted, if it is set before use, reports whether any node's disk is past the limit for deletions.
 	Exhausted func() bool
-	// AskBackups may be replaced before use. It is given an import, and when its job began.
-	AskBackups func(ctx context.Context, id uint64, created hlc.Timestamp) (Testimony, error)
-	// TellBackups may be replaced before use. It is given an abort that all ranges have accepted, and returns at once.
-	// Its result waits for the backups to have it, but not for long.
-	TellBackups func(id uint64, aborted hlc.Timestamp) (await func(context.Context))
 
-	started          time.Time
 	statuses         statusTable
 	router           *route.Router
 	limits           Limits
@@ -90,9 +84,7 @@ func New(db *kv.DB, limits Limits) *Protocol {
 	limits.PromiseWithin = cmp.Or(limits.PromiseWithin, 15*time.Second)
 	limits.MendEvery = cmp.Or(limits.MendEvery, 2*time.Second)
 	return &Protocol{
-		AskBackups:  func(context.Context, uint64, hlc.Timestamp) (Testimony, error) { return Testimony{}, nil },
-		TellBackups: func(uint64, hlc.Timestamp) func(context.Context) { return func(context.Context) {} },
-		started:     time.Now(), statuses: statusTable{db}, router: db.Router(), limits: limits,
+		statuses: statusTable{db}, router: db.Router(), limits: limits,
 		inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)), gentle: semaphore.NewWeighted(int64(limits.GentleRequests)),
 	}
 }
@@ -262,7 +254,7 @@ func (p *Protocol) UndoRestore(ctx context.Context, h *job.Handle, begun bool) e
 func (p *Protocol) undo(ctx context.Context, h *job.Handle, begun, restore bool) error {
 	// The cluster's own tables lose history only while nodes are stopped.
 	if h.Inherited() {
-		if _, err := p.awaitReview(ctx, h); err != nil {
+		if _, err := p.review(ctx, h.ID()); err != nil {
 			return err
 		}
 		f, err := p.recall(ctx, h.ID(), true)
@@ -327,8 +319,10 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
 	id, s := entry.Id, spanOf(entry)
-	if entry, err = p.confirm(ctx, entry, evidence{}); err != nil {
-		return nil, err
+	if revocable(entry) {
+		if entry, err = p.review(ctx, id); err != nil {
+			return nil, err
+		}
 	}
 	decided, err := p.statuses.decidedBy(ctx, id)
 	if err != nil {
@@ -349,10 +343,6 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 		if f, failure := p.recall(ctx, id, true); failure == nil && f.shown != 0 {
 			return p.abort(ctx, id)
 		}
-	}
-	if err == nil && entry.Outcome == wire.ImportEntry_ABORTED {
-		await := p.TellBackups(id, decided)
-		defer await(ctx)
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
 		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
