@@ -1,6 +1,7 @@
 package waybill
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -36,7 +37,7 @@ type PromoteMode int
 const (
 	// Takeover is refused while the primary shows that it lives. It leaves a fence in the backup, and the primary takes no
 	// write once it has seen that.
-	Takeover = PromoteMode(api.PromoteStandbyRequest_FENCE)
+	Takeover PromoteMode = 0
 	// Switch has the primary stop its writes and make a last link, so that nothing is lost. It leaves a fence too.
 	Switch = PromoteMode(api.PromoteStandbyRequest_SWITCH)
 	// Drill leaves the primary alone. Both clusters then take writes.
@@ -108,13 +109,26 @@ func (db *DB) Standby(ctx context.Context) (StandbyStatus, error) {
 	return status, nil
 }
 
+// orderPromotion lets a node before protocol 7, which knows no mode, take only the orders that want no fence.
+func orderPromotion(c api.StandbyClient, ctx context.Context, req *api.PromoteStandbyRequest, _ ...grpc.CallOption) (*api.StandbyStatus, error) { //nolint:revive // It stands for a method.
+	status, err := c.PromoteStandby(ctx, req)
+	switch {
+	case !api.HasCode(err, api.Code_REFUSED) || !strings.Contains(err.Error(), "needs protocol version"):
+		return status, err
+	case req.Mode == api.PromoteStandbyRequest_TAKEOVER, req.Mode == api.PromoteStandbyRequest_SWITCH:
+		return nil, api.Errorf(api.Code_REFUSED, "this standby cannot fence the primary until it is upgraded: do that, or make sure that the primary takes no writes, and give --unfenced")
+	}
+	return c.PromoteStandby(ctx, &api.PromoteStandbyRequest{Order: req.Order, AsApplied: req.AsApplied, Expect: req.Expect})
+}
+
 // PromoteStandby applies the backup to its end, and returns once the cluster takes writes. The cluster is then exactly the
 // primary as of the time that is returned. It fails with [ErrRefused] if that end cannot be read, or the [PromoteMode] does not fit
 // the primary, and the standby goes on. After [ErrOutcomeUnknown] the order may stand. A repeat is safe, and gives the same time.
 func (db *DB) PromoteStandby(ctx context.Context, o PromoteOptions) (Timestamp, error) {
-	req := &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect, Mode: api.PromoteStandbyRequest_Mode(o.Mode)}
+	mode := cmp.Or(api.PromoteStandbyRequest_Mode(o.Mode), api.PromoteStandbyRequest_TAKEOVER)
+	req := &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect, Mode: mode}
 	for {
-		status, err := callStandby(ctx, db, api.StandbyClient.PromoteStandby, req)
+		status, err := callStandby(ctx, db, orderPromotion, req)
 		switch {
 		case api.HasCode(err, api.Code_UNAVAILABLE):
 			return 0, api.Errorf(api.Code_OUTCOME_UNKNOWN, "the promotion may still take place: see `waybill standby status`, or order it again (the wait ended with: %v)", err)

@@ -25,8 +25,10 @@ const (
 type PromoteStandbyRequest_Mode int32
 
 const (
+	// As TAKEOVER, but a node before protocol 7 takes it too, and leaves no fence.
+	PromoteStandbyRequest_UNSTATED PromoteStandbyRequest_Mode = 0
 	// It must be silent, and gets a fence.
-	PromoteStandbyRequest_FENCE PromoteStandbyRequest_Mode = 0
+	PromoteStandbyRequest_TAKEOVER PromoteStandbyRequest_Mode = 4
 	// It stops its writes, makes a last link, and gets a fence.
 	PromoteStandbyRequest_SWITCH PromoteStandbyRequest_Mode = 1
 	// It is left alone, and hears nothing of the promotion.
@@ -38,13 +40,15 @@ const (
 // Enum value maps for PromoteStandbyRequest_Mode.
 var (
 	PromoteStandbyRequest_Mode_name = map[int32]string{
-		0: "FENCE",
+		0: "UNSTATED",
+		4: "TAKEOVER",
 		1: "SWITCH",
 		2: "DRILL",
 		3: "UNFENCED",
 	}
 	PromoteStandbyRequest_Mode_value = map[string]int32{
-		"FENCE":    0,
+		"UNSTATED": 0,
+		"TAKEOVER": 4,
 		"SWITCH":   1,
 		"DRILL":    2,
 		"UNFENCED": 3,
@@ -373,7 +377,7 @@ func (x *PromoteStandbyRequest) GetMode() PromoteStandbyRequest_Mode {
 	if x != nil {
 		return x.Mode
 	}
-	return PromoteStandbyRequest_FENCE
+	return PromoteStandbyRequest_UNSTATED
 }
 
 type StandbyStatus struct {
@@ -484,15 +488,16 @@ const file_api_standby_proto_rawDesc = "" +
 	"\x13StartStandbyRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x13\n" +
-	"\x11GetStandbyRequest\"\xd8\x01\n" +
+	"\x11GetStandbyRequest\"\xe9\x01\n" +
 	"\x15PromoteStandbyRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x1d\n" +
 	"\n" +
 	"as_applied\x18\x02 \x01(\bR\tasApplied\x12\x16\n" +
 	"\x06expect\x18\x03 \x03(\tR\x06expect\x12:\n" +
-	"\x04mode\x18\x04 \x01(\x0e2&.waybill.v1.PromoteStandbyRequest.ModeR\x04mode\"6\n" +
-	"\x04Mode\x12\t\n" +
-	"\x05FENCE\x10\x00\x12\n" +
+	"\x04mode\x18\x04 \x01(\x0e2&.waybill.v1.PromoteStandbyRequest.ModeR\x04mode\"G\n" +
+	"\x04Mode\x12\f\n" +
+	"\bUNSTATED\x10\x00\x12\f\n" +
+	"\bTAKEOVER\x10\x04\x12\n" +
 	"\n" +
 	"\x06SWITCH\x10\x01\x12\t\n" +
 	"\x05DRILL\x10\x02\x12\f\n" +

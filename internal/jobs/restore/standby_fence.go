@@ -44,7 +44,7 @@ var (
 
 // leavesFence reports whether an order makes sure of the primary.
 func leavesFence(order *api.PromoteStandbyRequest) bool {
-	return order.GetMode() == api.PromoteStandbyRequest_FENCE || order.GetMode() == api.PromoteStandbyRequest_SWITCH
+	return order.GetMode() != api.PromoteStandbyRequest_DRILL && order.GetMode() != api.PromoteStandbyRequest_UNFENCED
 }
 
 // talk is the work on one order.
@@ -69,7 +69,8 @@ func (s *standby) leaveFence(ctx context.Context, order *api.PromoteStandbyReque
 	if !leavesFence(order) {
 		return nil, nil
 	}
-	if err := s.checkMayFence(ctx); err != nil {
+	// Only an earlier node takes such an order during an upgrade, and its caller expects no fence.
+	if has, err := s.Has(ctx, protocol.Fences); err != nil || !has && order.Mode == api.PromoteStandbyRequest_UNSTATED {
 		return nil, err
 	}
 	store, err := s.Blobs(ctx, s.req.Url)

@@ -29,6 +29,7 @@ type findings struct {
 	mismatches []string
 	purges     []string
 	standby    *api.StandbyStatus
+	stop       *wire.Stop
 	tablesErr  error
 	now        hlc.Timestamp
 	jumps      *hlc.Jumps
@@ -76,6 +77,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil
 	})
 	wg.Wait()
+	f.stop = s.cfg.Members.Policy().GetStop()
 	if len(f.judge().Problems) == 0 {
 		// The ranges may have taken seconds, in which a node that had answered can find that its disk is old.
 		// Operators take the next disk away on this verdict.
@@ -120,6 +122,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeBackups(r)
 	r.Problems = append(r.Problems, f.purges...)
 	f.judgeStandby(r)
+	f.judgeStop(r)
 	f.judgeJobs(r)
 	return r.StatusResponse
 }
