@@ -38,8 +38,8 @@ const (
 // Config is what gossip needs.
 type Config struct {
 	Table *Table
-	// Seeds are addresses to try while members are missing, in case all known ones have moved.
-	Seeds []string
+	// Seeds, if set, returns addresses to try while members are missing, in case all known ones have moved.
+	Seeds func(context.Context) []string
 	Dial  func(address string) (*grpc.ClientConn, error)
 	// FS and Path say where the table is saved.
 	FS     vfs.FS
@@ -158,7 +158,10 @@ func (g *Gossip) keepPartner(ctx context.Context) {
 func (g *Gossip) seek(ctx context.Context) {
 	for ctx.Err() == nil {
 		if live, silent := g.addresses(); len(silent) > 0 || len(live) == 0 {
-			g.call(ctx, append(silent, g.cfg.Seeds...), 0)
+			if g.cfg.Seeds != nil {
+				silent = append(silent, g.cfg.Seeds(ctx)...)
+			}
+			g.call(ctx, silent, 0)
 		}
 		wait(ctx, g.cfg.Table.Interval(), nil)
 	}

@@ -76,7 +76,7 @@ func (w *world) start(store wire.StoreID, address string, disk vfs.FS, seeds ...
 		return sided{conn, n, to.(*node)}, nil
 	}}
 	n.Gossip = NewGossip(Config{
-		Table: n.Table, Seeds: seeds, FS: disk, Path: "/members", Logger: slog.New(slog.DiscardHandler),
+		Table: n.Table, Seeds: func(context.Context) []string { return seeds }, FS: disk, Path: "/members", Logger: slog.New(slog.DiscardHandler),
 		TablesNow: w.tablesNow,
 		Dial:      func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, options) },
 	})

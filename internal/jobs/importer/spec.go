@@ -99,6 +99,9 @@ func checkInputs(spec *api.ImportSpec) error {
 			return err
 		}
 	}
+	if !spec.HasURL() {
+		return nil // The client parses its own files, by the rules of its release.
+	}
 	_, err := source.NewFormat(spec.Format)
 	return err
 }

@@ -136,7 +136,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	}
 	inc.startServices(n)
 	gossip := member.NewGossip(member.Config{
-		Table: inc.members, Seeds: n.others(n.cfg.Join), Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
+		Table: inc.members, Seeds: func(ctx context.Context) []string { return inc.listed(ctx).Addresses }, Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
 		Exchanged: inc.noteInformed, TablesNow: func(ctx context.Context) (hlc.Timestamp, error) { return systable.Now(ctx, inc.db) },
 	})
 	inc.admin.SpreadRevocations = gossip.SpreadRevocations

@@ -48,5 +48,3 @@ func (c *Config) sharedName() string {
 func (inc *incarnation) listed(ctx context.Context) rpc.List {
 	return inc.cfg.resolve(ctx, inc.cfg.Join, inc.members.Everyone())
 }
-
-func (n *Node) others(addresses []string) []string { return n.cfg.others(addresses) }

@@ -126,7 +126,7 @@ func (n *Node) beginMuster(identity *wire.Identity, own *share.Share) error {
 
 // awaitSurvivors returns once the store has carried its share out and started, or the node is closed.
 func (n *Node) awaitSurvivors(m *muster) error {
-	addresses := n.others(slices.Concat(n.contacts(), m.share.Addresses))
+	addresses := n.cfg.others(slices.Concat(n.contacts(), m.share.Addresses))
 	complain := rate.Sometimes{Interval: complainEvery}
 	for saved := m.share.Refuted; !m.conclude(enrol.Dial(n.cfg.dial).CallRoll(n.ctx, addresses, m.roll())); saved = m.share.Refuted {
 		// That node's disk is still there when it stops, as it must for a new plan.

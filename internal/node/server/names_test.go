@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -140,4 +142,47 @@ func TestClientAsksEveryAddressOfANameAfresh(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	router.Close()
+}
+
+// Bug 2129.
+func TestOutageOfNamesStopsNoRequestAndIsNamed(t *testing.T) {
+	t.Parallel()
+	var out atomic.Bool
+	lookUp := func(_ context.Context, host string) ([]netip.Addr, error) {
+		if out.Load() {
+			return nil, &net.DNSError{Name: host, Err: "no such host"}
+		}
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if port, named := strings.CutPrefix(address, "node.test"); named {
+			if _, err := lookUp(ctx, "node.test"); err != nil {
+				return nil, err
+			}
+			address = "127.0.0.1" + port
+		}
+		return socket.Dial(ctx, address)
+	}
+	c := servertest.Start(t, 3, func(cfg *server.Config) {
+		cfg.Advertise, cfg.Dial, cfg.Lookup = strings.Replace(cfg.Listener.Addr().String(), "127.0.0.1", "node.test", 1), dial, lookUp
+	})
+	db, err := waybill.Open(t.Context(), c.Endpoints()[:1], waybill.WithDialer(dial))
+	require.NoError(t, err)
+	defer db.Close()
+	says := func(problems int, text string) {
+		eventually(t, func(t *assert.CollectT) {
+			status, err := db.Status(context.Background())
+			require.NoError(t, err)
+			require.Equal(t, problems > 0, len(status.Problems) > 0, status.Problems)
+			require.Contains(t, fmt.Sprint(status.Problems, status.Notes), text)
+		})
+	}
+	says(0, "")
+	out.Store(true)
+	time.Sleep(2 * time.Minute) // Idle connections close.
+	says(0, "could not be looked up")
+	_, err = db.Put(t.Context(), []byte("k"), []byte("v"))
+	require.NoError(t, err)
+	c.Stop(2)
+	says(1, "its name cannot be looked up")
 }
