@@ -75,7 +75,7 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 			}
 			return err
 		}
-		// A wait ends by cutting a call short, so it is made of calls that can found nothing. A node from before protocol 6 may all the same.
+		// A wait ends by cutting a call short, so it is made of calls that can found nothing.
 		if reason != nil {
 			if err := call(true); err != nil || cluster != "" {
 				return err

@@ -451,7 +451,7 @@ type Request struct {
 	FreshRange bool `protobuf:"varint,40,opt,name=fresh_range,json=freshRange,proto3" json:"fresh_range,omitempty"`
 	// The read follows an earlier one of the same transaction or scan, so it goes before new work.
 	Begun bool `protobuf:"varint,41,opt,name=begun,proto3" json:"begun,omitempty"`
-	// With a Get or Scan: its timestamp is that of a transaction's earlier reads. A node before protocol 6 ignores it.
+	// With a Get or Scan: its timestamp is that of a transaction's earlier reads.
 	InTxn bool `protobuf:"varint,46,opt,name=in_txn,json=inTxn,proto3" json:"in_txn,omitempty"`
 	// If not zero, the run of the cluster that gave the request's times. It fails in any other. A node before protocol 7 ignores it.
 	Run uint64 `protobuf:"fixed64,47,opt,name=run,proto3" json:"run,omitempty"`
@@ -851,7 +851,7 @@ type Response struct {
 	Contended bool `protobuf:"varint,31,opt,name=contended,proto3" json:"contended,omitempty"`
 	// Get: the row is that of a commit which may yet fail, and has no timestamp. Nothing was read at timestamp.
 	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
-	// With early: that commit. A holder before protocol 6 names none.
+	// With early: that commit.
 	Source *Source `protobuf:"bytes,120,opt,name=source,proto3" json:"source,omitempty"`
 	// Get with a lock: about how many such reads of the key have met another transaction in the last second, and whether this one did.
 	Heat uint32 `protobuf:"varint,60,opt,name=heat,proto3" json:"heat,omitempty"`
@@ -1984,7 +1984,7 @@ type Txn struct {
 	// The reads must not have changed since read_timestamp.
 	ReadTimestamp uint64  `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	Reads         []*Span `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	// The caller has not said which cluster gave read_timestamp. A node before protocol 6 ignores it.
+	// The caller has not said which cluster gave read_timestamp.
 	Unnamed    bool         `protobuf:"varint,35,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	Conditions []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Keys whose values just before the commit are returned.
@@ -2431,7 +2431,7 @@ type Commit struct {
 	ConditionFailed bool `protobuf:"varint,7,opt,name=condition_failed,json=conditionFailed,proto3" json:"condition_failed,omitempty"`
 	// With a digest, the other parts' rows. They are stored with the outcome, for repeats.
 	Results []*Row `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
-	// Where this part's rows go among all. A node before protocol 6 leaves those out, and a client ignores a list that is short.
+	// Where this part's rows go among all. A client ignores a list that is short.
 	Places []uint32 `protobuf:"varint,20,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// With an own ID of a caller that has prefixes: the anchor that the ID has for callers without.
 	SharedAnchor []byte `protobuf:"bytes,30,opt,name=shared_anchor,json=sharedAnchor,proto3" json:"shared_anchor,omitempty"`
@@ -2594,7 +2594,7 @@ type Prepare struct {
 	// The commit will be slotted, so the part's adds that commute may share their keys with others.
 	Shares bool `protobuf:"varint,7,opt,name=shares,proto3" json:"shares,omitempty"`
 	// Prepares nothing, but keeps younger transactions' parts from the keys for a while, or ends that if there are none.
-	// If it is alone, it also waits for the transaction's turn. Not before protocol 5.
+	// If it is alone, it also waits for the transaction's turn.
 	Books         bool `protobuf:"varint,8,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

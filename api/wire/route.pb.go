@@ -451,7 +451,7 @@ type NodesResponse struct {
 	Limited bool `protobuf:"varint,29,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
 	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// These count for no age (T4). Nodes before protocol 6 give none.
+	// These count for no age (T4).
 	Jumps         []*ClockJump `protobuf:"bytes,6,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

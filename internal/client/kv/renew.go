@@ -87,7 +87,7 @@ func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
 		// The range may have split.
 		for rest := groups[i]; len(rest) > 0; {
 			resp, _ := db.router.Do(ctx, &wire.Request{Key: rest[0], Begun: true, Get: get})
-			if len(resp.GetRoutes()) == 0 { // It failed, or came to an older node, which renews nothing.
+			if len(resp.GetRoutes()) == 0 { // It failed.
 				break
 			}
 			rest = rest[countIn(resp.Routes[0], rest):]

@@ -22,7 +22,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/cores"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/importer/extsort"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
@@ -60,8 +59,6 @@ type Config struct {
 	HeapBytes, PieceBytes int64
 	// Fetch reaches any node's [Service.SendSorted].
 	Fetch wire.Fetcher
-	// Has, if it is set, reports whether the cluster has a feature.
-	Has func(context.Context, protocol.Feature) (bool, error)
 	// InTurn is for an operator's call that has just arrived, and returns what runs its change unless a later one has overtaken it.
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// Standby, if it is set, reports whether the cluster is a standby, which runs no schedule.

@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/store"
@@ -53,8 +52,6 @@ type Cluster struct {
 	ShelfBytes int64
 	// CopyTime is that of the logs of stores that start from now on.
 	CopyTime time.Duration
-	// Has is given to the stores that start from now on.
-	Has func(protocol.Feature) bool
 }
 
 // node is what outlasts a crash.
@@ -148,7 +145,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
-		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net, Has: c.Has,
+		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net,
 	})
 	if err != nil {
 		p.live.Close()
