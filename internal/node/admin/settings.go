@@ -90,7 +90,12 @@ func (s *Service) ListSettings(ctx context.Context, _ *api.ListSettingsRequest) 
 
 // SetSetting implements api.Admin.
 func (s *Service) SetSetting(ctx context.Context, req *api.SetSettingRequest) (*api.Setting, error) {
-	now := s.cfg.DB.Router().Time()
+	// A setting must be dated within the run, or it passes for one from before the stop (T4).
+	run := s.cfg.Members.Run()
+	if run.ID == 0 {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "this node has yet to join the cluster's run")
+	}
+	now := max(s.cfg.DB.Router().Time(), run.Began)
 	p, err := s.amender(req.NextRevision)(ctx, func(p *wire.Policy) error { return policy.SetAt(p, req.Name, req.Value, now) })
 	if err != nil {
 		return nil, err
