@@ -10,6 +10,7 @@ import (
 // cursor is where a listing goes on. Give it to your caller as an opaque token.
 type cursor struct {
 	At    waybill.Timestamp
+	Stamp waybill.Stamp
 	After []byte
 }
 
@@ -19,6 +20,9 @@ func page(ctx context.Context, db *waybill.DB, prefix string, c cursor, size int
 		if c.At, err = db.Now(ctx); err != nil {
 			return nil, nil, err
 		}
+		c.Stamp = db.StampOf(c.At)
+	} else if err := db.Adopt(c.At, c.Stamp); err != nil {
+		return nil, nil, err
 	}
 	span := waybill.Prefix(prefix)
 	if span.Contains(c.After) {
@@ -29,7 +33,7 @@ func page(ctx context.Context, db *waybill.DB, prefix string, c cursor, size int
 			return nil, nil, err
 		}
 		if len(rows) == size {
-			return rows, &cursor{c.At, rows[size-1].Key}, nil
+			return rows, &cursor{c.At, c.Stamp, rows[size-1].Key}, nil
 		}
 		rows = append(rows, row)
 	}

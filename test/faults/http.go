@@ -25,12 +25,12 @@ type object = map[string]any
 
 // answer is any response, or one line of a scan's or a feed's.
 type answer struct {
-	Key, Value       string
-	Timestamp        uint64 `json:",string"`
-	ReadTimestamp    uint64 `json:"read_timestamp,string"`
-	Import, Resolved uint64 `json:",string"`
-	Deleted, Done    bool
-	Error            *struct{ Code, Message string }
+	Key, Value, Stamp string
+	Timestamp         uint64 `json:",string"`
+	ReadTimestamp     uint64 `json:"read_timestamp,string"`
+	Import, Resolved  uint64 `json:",string"`
+	Deleted, Done     bool
+	Error             *struct{ Code, Message string }
 }
 
 func (a answer) row() *api.KeyValue {
@@ -77,12 +77,15 @@ func (s httpStub) Get(ctx context.Context, in *api.GetRequest, _ ...grpc.CallOpt
 	if in.GetAsOf() != 0 {
 		fields["as_of"] = strconv.FormatUint(in.GetAsOf(), 10)
 	}
+	if in.GetStamp() != "" {
+		fields["stamp"] = in.GetStamp()
+	}
 	a, err := s.call(ctx, "/v1/get", fields)
 	row := a.row()
 	if row.Absent = api.HasCode(err, api.Code_NOT_FOUND); row.Absent {
 		err = nil
 	}
-	return &api.GetResponse{Row: row, ReadTimestamp: a.ReadTimestamp}, err
+	return &api.GetResponse{Row: row, ReadTimestamp: a.ReadTimestamp, Stamp: a.Stamp}, err
 }
 
 func (s httpStub) Txn(ctx context.Context, in *api.TxnRequest, _ ...grpc.CallOption) (*api.TxnResponse, error) {
@@ -93,9 +96,11 @@ func (s httpStub) Txn(ctx context.Context, in *api.TxnRequest, _ ...grpc.CallOpt
 	for _, w := range in.GetWrites() {
 		writes = append(writes, object{"put": object{"key": string(w.GetKey()), "value": string(w.GetValue())}})
 	}
-	a, err := s.call(ctx, "/v1/txn", object{
-		"id": in.GetId(), "read_timestamp": strconv.FormatUint(in.GetReadTimestamp(), 10), "reads": reads, "then": writes,
-	})
+	fields := object{"id": in.GetId(), "read_timestamp": strconv.FormatUint(in.GetReadTimestamp(), 10), "reads": reads, "then": writes}
+	if in.GetStamp() != "" {
+		fields["stamp"] = in.GetStamp()
+	}
+	a, err := s.call(ctx, "/v1/txn", fields)
 	return &api.TxnResponse{Timestamp: a.Timestamp}, err
 }
 
@@ -111,6 +116,9 @@ func (s httpStub) Scan(ctx context.Context, in *api.ScanRequest, _ ...grpc.CallO
 
 func (s httpStub) Changes(ctx context.Context, in *api.ChangesRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[api.ChangesResponse], error) {
 	fields := object{"from": string(in.GetSpan().GetFrom()), "to": string(in.GetSpan().GetTo()), "since": strconv.FormatUint(in.GetSince(), 10)}
+	if in.GetUnproven() {
+		fields["unproven"] = true
+	}
 	if in.GetFollow() {
 		fields["follow"] = true
 	} else {

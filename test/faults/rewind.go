@@ -102,7 +102,7 @@ func (r *rewind) continueBackups(ctx context.Context, l *load.Load) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	db, keys := r.nemesis.operator, r.first.BackedUp()
-	switch sum, err := db.AsOf(r.at).Fingerprint(ctx, waybill.Prefix(r.first.Prefix)); {
+	switch sum, err := db.AsOf(r.at).Unproven().Fingerprint(ctx, waybill.Prefix(r.first.Prefix)); {
 	case err != nil:
 		return err
 	case sum != r.sum:

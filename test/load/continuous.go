@@ -77,7 +77,7 @@ func (c *client) useJoined(ctx context.Context) {
 	_ = c.readArchive(ctx, c.keys.data(), at)
 	_ = c.restore(ctx, history.Span{From: c.keys.data().From, To: c.keys.of(lists(), 0)}, at)
 	s := c.span(bulk())
-	c.readChanges("joined-changes", s, uint64(link.Start), at, archive.Changes(ctx, link.Start, waybill.Timestamp(at), new(spanOf(s))))
+	c.readChanges("joined-changes", s, uint64(link.Start), at, archive.Feed(ctx, new(spanOf(s)), period(uint64(link.Start), at)))
 }
 
 // listImports takes the backup's word on each import as one more answer about its outcome. No job is running.

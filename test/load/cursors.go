@@ -57,7 +57,7 @@ func (c *client) readInParts(ctx context.Context) {
 	c.readChanges("parts", s, since, until, func(yield func(waybill.Event, error) bool) {
 		var versions []waybill.Event
 		var end waybill.Event
-		_, cursor, err := c.db.AsOf(waybill.Timestamp(since)).WithCursor(ctx, spanOf(s))
+		_, cursor, err := c.past(since).WithCursor(ctx, spanOf(s))
 		for part := uint32(1); part <= parts && err == nil; part++ {
 			o := waybill.FeedOptions{Cursor: cursor, Until: waybill.Timestamp(until), Part: waybill.Part{Index: part, Of: parts}}
 			for end, err = range c.consume(ctx, spanOf(s), o) {
@@ -83,7 +83,9 @@ func (c *client) followInCrowd(ctx context.Context) {
 	db := c.db
 	c.together(8, func(c *client) {
 		if s, since := c.span(c.anyArea()), c.newest.Load(); since != 0 {
-			c.readChanges("crowd", s, since, 0, db.Follow(ctx, spanOf(s), waybill.Timestamp(since))) // It has no end but an error.
+			o := period(since, 0)
+			o.Follow = true
+			c.readChanges("crowd", s, since, 0, db.Feed(ctx, spanOf(s), o)) // It has no end but an error.
 		}
 	})
 }

@@ -13,6 +13,11 @@ import (
 // ProbeSuffix ends the keys that others may delete among a Load's, unrecorded, to see that a range takes writes.
 const ProbeSuffix = "\x00probe"
 
+// period names the changes since a time of any run. The record shows whether a stop of all nodes has cost them a version.
+func period(since, until uint64) waybill.FeedOptions {
+	return waybill.FeedOptions{Since: waybill.Timestamp(since), Until: waybill.Timestamp(until), Unproven: since != 0}
+}
+
 // follow reads the one feed of all keys for a while, through any handle, from where that was last resolved.
 func (c *client) follow(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, c.upTo(c.Timeout))
@@ -25,7 +30,8 @@ func (c *client) follow(ctx context.Context) {
 func (c *client) feedOfAll(ctx context.Context, db *waybill.DB, follow bool) iter.Seq2[waybill.Event, error] {
 	o := waybill.FeedOptions{Cursor: c.cursor, Follow: follow}
 	if c.cursor == "" {
-		o.Since = waybill.Timestamp(c.resolved)
+		o = period(c.resolved, 0)
+		o.Follow = follow
 	}
 	return func(yield func(waybill.Event, error) bool) {
 		for event, err := range db.Feed(ctx, spanOf(c.keys.all()), o) {
@@ -63,10 +69,10 @@ func (c *client) readPeriod(ctx context.Context) {
 	switch {
 	case a == b:
 	case c.oneIn(2):
-		c.readChanges("period", s, min(a, b), max(a, b), c.db.Changes(ctx, spanOf(s), waybill.Timestamp(min(a, b)), waybill.Timestamp(max(a, b))))
+		c.readChanges("period", s, min(a, b), max(a, b), c.db.Feed(ctx, spanOf(s), period(min(a, b), max(a, b))))
 	default:
 		op := c.recorder.Begin(history.Now, "changes-end")
-		end, err := c.noteFeed("recent", s, a, c.db.Changes(ctx, spanOf(s), waybill.Timestamp(a), 0))
+		end, err := c.noteFeed("recent", s, a, c.db.Feed(ctx, spanOf(s), period(a, 0)))
 		c.end(op, waybill.Timestamp(end), err)
 	}
 }
@@ -94,7 +100,7 @@ func (c *client) archiveChanges(ctx context.Context, archive *waybill.Archive, o
 	if c.oneIn(3) {
 		s = c.keys.data()
 	}
-	_, err := c.noteFeed("archive-changes", s, op.ReadAt, archive.Changes(ctx, waybill.Timestamp(op.ReadAt), waybill.Latest, new(spanOf(s))))
+	_, err := c.noteFeed("archive-changes", s, op.ReadAt, archive.Feed(ctx, new(spanOf(s)), period(op.ReadAt, 0)))
 	if errors.Is(err, waybill.ErrNotCovered) || errors.Is(err, waybill.ErrInvalid) {
 		return nil // A later gap says nothing of the Op's own time.
 	}

@@ -46,8 +46,11 @@ func (c *client) beginRead(name string) (*history.Op, waybill.Snapshot) {
 	}
 	op := c.recorder.Begin(history.Txn, name)
 	op.ReadAt, op.Fresh = at, at == 0
-	return op, c.db.AsOf(waybill.Timestamp(at))
+	return op, c.past(at)
 }
+
+// past reads a time anew, whichever run gave it. The record holds each answer against the others, across stops of all nodes too.
+func (c *client) past(at uint64) waybill.Snapshot { return c.db.AsOf(waybill.Timestamp(at)).Unproven() }
 
 func (c *client) get(ctx context.Context) {
 	key := c.key(c.anyArea())
@@ -84,7 +87,7 @@ func (c *client) fingerprint(ctx context.Context) {
 func (c *client) sum(ctx context.Context, s history.Span, at uint64) error {
 	op := c.recorder.Begin(history.Txn, "fingerprint")
 	op.ReadAt = at
-	sum, err := c.db.AsOf(waybill.Timestamp(at)).Fingerprint(ctx, spanOf(s))
+	sum, err := c.past(at).Fingerprint(ctx, spanOf(s))
 	if err == nil {
 		op.Sum = &history.Sum{Span: s, Rows: sum.Rows, Hex: sum.Sum}
 	}

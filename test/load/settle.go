@@ -210,7 +210,7 @@ func (c *client) verifyBackup(ctx context.Context) error {
 func (c *client) scanAll(ctx context.Context, s history.Span, at uint64) error {
 	op := c.recorder.Begin(history.Txn, "scan-all")
 	op.Asked, op.ReadAt, op.Fresh, op.NeedsClocks = &s, at, at == 0, true
-	err := scanning{Span: s}.note(op, c.db.AsOf(waybill.Timestamp(at)).Scan(ctx, spanOf(s)))
+	err := scanning{Span: s}.note(op, c.past(at).Scan(ctx, spanOf(s)))
 	c.end(op, 0, err)
 	return err
 }

@@ -33,16 +33,16 @@ func (c *client) callStub(ctx context.Context) {
 func (c *client) stubGetOnly(ctx context.Context, stub Stub) {
 	op := c.recorder.Begin(history.Txn, stub.Name+"-get")
 	op.Fresh = true
-	c.end(op, 0, stubGet(ctx, stub, op, c.key(c.anyArea())))
+	c.end(op, 0, stubGet(ctx, stub, op, c.key(c.anyArea()), new(string)))
 }
 
-// stubGet reads a key at the Op's timestamp, or gives it one.
-func stubGet(ctx context.Context, stub Stub, op *history.Op, key string) error {
-	got, err := stub.Get(ctx, &api.GetRequest{Key: []byte(key), AsOf: op.ReadAt})
+// stubGet reads a key at the Op's timestamp and with its stamp, or gives it both.
+func stubGet(ctx context.Context, stub Stub, op *history.Op, key string, stamp *string) error {
+	got, err := stub.Get(ctx, &api.GetRequest{Key: []byte(key), AsOf: op.ReadAt, Stamp: *stamp})
 	if err != nil {
 		return stubError(err, waybill.ErrUnavailable)
 	}
-	op.ReadAt = got.GetReadTimestamp()
+	op.ReadAt, *stamp = got.GetReadTimestamp(), got.GetStamp()
 	return noteRow(op, key, stubRow(got.GetRow()), nil)
 }
 
@@ -76,7 +76,7 @@ func (c *client) stubChanges(ctx context.Context, stub Stub) {
 	if since == 0 || since >= until {
 		return
 	}
-	request := &api.ChangesRequest{Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Since: since, Until: until}
+	request := &api.ChangesRequest{Span: &api.KeySpan{From: []byte(s.From), To: []byte(s.To)}, Since: since, Until: until, Unproven: true}
 	if !c.oneIn(16) {
 		c.readChanges(stub.Name+"-changes", s, since, until, stubFeed(ctx, stub, request))
 		return
@@ -114,7 +114,7 @@ func (c *client) stubUpdate(ctx context.Context, stub Stub) {
 	op := c.recorder.Begin(history.Txn, stub.Name+"-update")
 	request := &api.TxnRequest{Id: fmt.Sprintf("%s%d", c.Prefix, op.ID)}
 	for _, key := range c.distinct(3, func() string { return c.key(c.anyArea()) }) {
-		if err := stubGet(ctx, stub, op, key); err != nil {
+		if err := stubGet(ctx, stub, op, key, &request.Stamp); err != nil {
 			c.end(op, 0, err)
 			return
 		}

@@ -166,7 +166,9 @@ func (r *Router) settled(ctx context.Context) (hlc.Timestamp, error) {
 		}
 		err = r.askAny(ctx, tries, func(ctx context.Context, client wire.RoutingClient) error {
 			resp, err := client.Now(ctx, &wire.NowRequest{})
-			now = resp.GetTimestamp()
+			if now = resp.GetTimestamp(); resp.GetRun() != 0 {
+				r.heardRun.Store(resp.Run)
+			}
 			return err
 		})
 		return now, err

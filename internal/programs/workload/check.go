@@ -57,7 +57,7 @@ func (r *run) checkPresent(ctx context.Context) error {
 // checkMoment restores a moment under a prefix, which keeps it out of the chain's span. It also reads
 // the cluster as of that moment, so that a difference can be laid at the right door.
 func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
-	if _, err := r.audit(ctx, "the scan as of "+m.String(), m.At, driver.Scanner(r.db.AsOf(m.At), "")); err != nil {
+	if _, err := r.audit(ctx, "the scan as of "+m.String(), m.At, driver.Scanner(r.db.AsOf(m.At).Unproven(), "")); err != nil {
 		return err
 	}
 	return r.checkRestore(ctx, m, prefix, nil)
