@@ -1,22 +1,25 @@
 import type { Timestamp } from "./data.js";
 
-const kept = 4096;
+export const recentTimes = 1024;
 
 /** The stamps that go with the times that `now` has given. A time is a plain string, so its stamp is looked up. */
 export class Stamps {
-  /** In the order in which they were last given or used. */
-  private readonly byTime = new Map<Timestamp, string>();
+  private readonly recent = new Map<bigint, string>();
+  /** For each stamp, a period that holds all its times that are no longer recent. */
+  private readonly earlier = new Map<string, [first: bigint, last: bigint]>();
 
   keep(time: Timestamp, stamp: string | undefined): void {
-    if (!stamp) return;
-    this.byTime.delete(time);
-    this.byTime.set(time, stamp);
-    if (this.byTime.size > kept) this.byTime.delete(this.byTime.keys().next().value!);
+    if (stamp) this.recent.set(BigInt(time), stamp);
+    if (this.recent.size <= recentTimes) return;
+    const [oldest, its] = this.recent.entries().next().value!;
+    const [first, last] = this.earlier.get(its) ?? [oldest, oldest];
+    this.earlier.set(its, [oldest < first ? oldest : first, oldest > last ? oldest : last]);
+    this.recent.delete(oldest);
   }
 
-  of(time: string | undefined): string | undefined {
-    const stamp = time && this.byTime.get(time);
-    if (stamp) this.keep(time, stamp);
-    return stamp || undefined;
+  of(time = ""): string | undefined {
+    if (!/^\d+$/.test(time)) return undefined;
+    const at = BigInt(time);
+    return this.recent.get(at) ?? [...this.earlier].find(([, [first, last]]) => first <= at && at <= last)?.[0];
   }
 }

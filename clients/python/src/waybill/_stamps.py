@@ -1,28 +1,30 @@
 """The stamps that go with the times that `now` has given."""
 
 import threading
-from collections import OrderedDict
 
-_KEPT = 4096
+RECENT = 1024
 
 
 class Stamps:
-    """A time is a plain number, so its stamp is looked up. Those that were last given or used are kept."""
+    """A time is a plain number, so its stamp is looked up."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._by_time: OrderedDict[int, str] = OrderedDict()
+        self._recent: dict[int, str] = {}
+        # For each stamp, a period that holds all its times that are no longer recent.
+        self._earlier: dict[str, tuple[int, int]] = {}
 
     def keep(self, time: int, stamp: str) -> None:
+        if not stamp:
+            return
         with self._lock:
-            self._by_time[time] = stamp
-            if len(self._by_time) > _KEPT:
-                self._by_time.popitem(last=False)
+            self._recent[time] = stamp
+            if len(self._recent) > RECENT:
+                oldest, its = next(iter(self._recent.items()))
+                first, last = self._earlier.get(its, (oldest, oldest))
+                self._earlier = {**self._earlier, its: (min(first, oldest), max(last, oldest))}
+                del self._recent[oldest]
 
     def of(self, time: int) -> str:
-        if time not in self._by_time:
-            return ""
-        with self._lock:
-            if stamp := self._by_time.get(time, ""):
-                self._by_time.move_to_end(time)
-            return stamp
+        """Takes no lock, since a time joins its period before it stops being recent."""
+        return self._recent.get(time) or next((stamp for stamp, (first, last) in self._earlier.items() if first <= time <= last), "")

@@ -5,19 +5,31 @@ import java.util.Map;
 
 /** The stamps that go with the times that {@link Client#now} has given. A time is a plain number, so its stamp is looked up. */
 final class Stamps {
-  private static final int KEPT = 4096;
+  static final int RECENT = 1024;
 
-  /** In the order in which they were last given or used. */
-  private final Map<Long, String> byTime = new LinkedHashMap<>(16, 0.75f, true);
+  private record Period(long first, long last) {
+    Period with(Period other) {
+      return new Period(Math.min(first, other.first), Math.max(last, other.last));
+    }
+  }
+
+  private final Map<Long, String> recent = new LinkedHashMap<>();
+  /** For each stamp, a period that holds all its times that are no longer recent. */
+  private final Map<String, Period> earlier = new LinkedHashMap<>();
 
   synchronized void keep(long time, String stamp) {
-    byTime.put(time, stamp);
-    if (byTime.size() > KEPT) {
-      byTime.remove(byTime.keySet().iterator().next());
+    if (!stamp.isEmpty()) {
+      recent.put(time, stamp);
+    }
+    if (recent.size() > RECENT) {
+      long oldest = recent.keySet().iterator().next();
+      earlier.merge(recent.remove(oldest), new Period(oldest, oldest), Period::with);
     }
   }
 
   synchronized String of(long time) {
-    return byTime.getOrDefault(time, "");
+    String stamp = recent.get(time);
+    return stamp != null ? stamp : earlier.entrySet().stream().filter(e -> e.getValue().first <= time && time <= e.getValue().last)
+        .map(Map.Entry::getKey).findFirst().orElse("");
   }
 }
