@@ -63,6 +63,10 @@ func callStandby[Req, Resp any](ctx context.Context, db *DB, method func(api.Sta
 	return resp, err
 }
 
+// FencedAt returns the time as of which a standby has taken over from this cluster, or zero. Reads here then lack the standby's
+// writes. It asks no node, and so may be 10 s out of date.
+func (db *DB) FencedAt() Timestamp { return Timestamp(db.router.FencedAt()) }
+
 // Unfence has a cluster that a switch or a fence has stopped take writes again, and reports whether it was stopped.
 // Call it only if no standby of this cluster takes writes, or is about to.
 func (db *DB) Unfence(ctx context.Context) (lifted bool, err error) {

@@ -449,6 +449,8 @@ type NodesResponse struct {
 	IdSpace []byte `protobuf:"bytes,20,opt,name=id_space,json=idSpace,proto3" json:"id_space,omitempty"`
 	// The caller has prefixes. A node before protocol 7 says so by id_space alone.
 	Limited bool `protobuf:"varint,29,opt,name=limited,proto3" json:"limited,omitempty"`
+	// If the cluster is fenced, the time as of which its standby took over.
+	FencedAt uint64 `protobuf:"fixed64,30,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
 	// The stores that recoveries have given up. A node whose list lacks one of another's is from before that recovery (R22).
 	GivenUp []uint32 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// These count for no age (T4).
@@ -534,6 +536,13 @@ func (x *NodesResponse) GetLimited() bool {
 		return x.Limited
 	}
 	return false
+}
+
+func (x *NodesResponse) GetFencedAt() uint64 {
+	if x != nil {
+		return x.FencedAt
+	}
+	return 0
 }
 
 func (x *NodesResponse) GetGivenUp() []uint32 {
@@ -736,7 +745,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x16\n" +
 	"\x06routes\x18\x04 \x01(\fR\x06routes\"\x0e\n" +
-	"\fNodesRequest\"\x81\x03\n" +
+	"\fNodesRequest\"\x9e\x03\n" +
 	"\rNodesResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x14\n" +
@@ -744,7 +753,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2 .waybill.wire.NodesResponse.NodeR\x05nodes\x12'\n" +
 	"\x0fother_addresses\x18\x05 \x03(\tR\x0eotherAddresses\x12\x19\n" +
 	"\bid_space\x18\x14 \x01(\fR\aidSpace\x12\x18\n" +
-	"\alimited\x18\x1d \x01(\bR\alimited\x12\x19\n" +
+	"\alimited\x18\x1d \x01(\bR\alimited\x12\x1b\n" +
+	"\tfenced_at\x18\x1e \x01(\x06R\bfencedAt\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\rR\agivenUp\x12-\n" +
 	"\x05jumps\x18\x06 \x03(\v2\x17.waybill.wire.ClockJumpR\x05jumps\x1aJ\n" +
 	"\x04Node\x12\x14\n" +

@@ -207,6 +207,7 @@ func (m *NodesResponse) CloneVT() *NodesResponse {
 	r.Store = m.Store
 	r.Clock = m.Clock
 	r.Limited = m.Limited
+	r.FencedAt = m.FencedAt
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodesResponse_Node, len(rhs))
 		for k, v := range rhs {
@@ -735,6 +736,14 @@ func (m *NodesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencedAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Limited {
 		i--
 		if m.Limited {
@@ -1127,6 +1136,9 @@ func (m *NodesResponse) SizeVT() (n int) {
 	}
 	if m.Limited {
 		n += 3
+	}
+	if m.FencedAt != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2461,6 +2473,16 @@ func (m *NodesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAt", wireType)
+			}
+			m.FencedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3910,6 +3932,16 @@ func (m *NodesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAt", wireType)
+			}
+			m.FencedAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -33,6 +34,8 @@ type nodeList struct {
 	// limited says that the certificate had a remit at Open.
 	limited bool
 	history history
+	// fencedAt is as in the last list.
+	fencedAt atomic.Uint64
 
 	mu         sync.Mutex
 	advertised map[wire.StoreID]string
@@ -50,6 +53,9 @@ func (r *Router) IDSpace() []byte {
 	}
 	return r.nodeList.idSpace
 }
+
+// FencedAt is that of a client's last list of the members.
+func (r *Router) FencedAt() uint64 { return r.nodeList.fencedAt.Load() }
 
 // Open returns a client's router, once the endpoints have shown which cluster they mean. It keeps trying
 // them until ctx ends. The router finds the other nodes by itself, and never talks to another cluster.
@@ -162,6 +168,7 @@ func (ro *nodeList) note(list *wire.NodesResponse, endpoint string) {
 			return !slices.ContainsFunc(list.Nodes, func(n *wire.NodesResponse_Node) bool { return n.Store == store })
 		})
 	}
+	ro.fencedAt.Store(list.FencedAt)
 	ro.relays.choose(list.Nodes)
 	ro.advertised = map[wire.StoreID]string{}
 	for _, node := range list.Nodes {

@@ -97,6 +97,8 @@ type NodeConfig struct {
 	OtherAddresses func() []string
 	// GivenUp, if set, returns the stores that recoveries have given up.
 	GivenUp func() []wire.StoreID
+	// FencedAt, if set, returns the time as of which a standby has taken over, or zero.
+	FencedAt func() uint64
 	// Cells, if set, numbers the cell of each store, from 1.
 	Cells func() map[wire.StoreID]uint32
 	// Has reports whether the cluster has a feature. Only a node with certificates needs it.

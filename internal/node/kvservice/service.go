@@ -69,6 +69,9 @@ func (r routingService) Nodes(ctx context.Context, _ *wire.NodesRequest) (*wire.
 	for _, j := range s.node.Clock.Jumps.All() {
 		list.Jumps = append(list.Jumps, &wire.ClockJump{From: j.From, To: j.To})
 	}
+	if s.node.FencedAt != nil {
+		list.FencedAt = s.node.FencedAt()
+	}
 	var cells map[wire.StoreID]uint32
 	if s.node.Cells != nil {
 		cells = s.node.Cells()

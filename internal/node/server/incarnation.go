@@ -177,13 +177,13 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 			return err
 		}
 	}
+	inc.writes = fence.NewGate(inc.members.Policy)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, Has: inc.members.Has,
+		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, Has: inc.members.Has, FencedAt: inc.writes.FencedAt,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
-	inc.writes = fence.NewGate(inc.members.Policy)
 	inc.store, err = store.Open(store.Config{
 		ID: self, Engine: inc.storage.engine, Log: inc.storage.raft, Clock: n.clock, Liveness: inc.liveness,
 		Network: network, Cluster: router, Logger: inc.log, Fatal: inc.fatal, Reactor: runs,

@@ -33,6 +33,7 @@ type app struct {
 	json, csv    bool
 
 	running bool // the command line parsed, and the command has begun
+	reads   bool // it changes nothing
 }
 
 type (
@@ -103,7 +104,10 @@ func (a *app) connected(ctx context.Context, args []string, run clusterFunc) err
 		return err
 	}
 	defer db.Close()
-	return run(ctx, db, args)
+	if err = run(ctx, db, args); err == nil && a.reads && db.FencedAt() != 0 {
+		a.logf("this cluster is fenced: its standby took over as of %s, and has the later writes", showTime(db.FencedAt()))
+	}
+	return err
 }
 
 // open connects to the cluster. The caller closes the result.

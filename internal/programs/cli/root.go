@@ -132,7 +132,7 @@ func (a *app) markRunning(cmd *cobra.Command) {
 	}
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			a.running = true
+			a.running, a.reads = true, isReader(cmd)
 			return run(cmd, args)
 		}
 	}
