@@ -2,6 +2,7 @@ package waybill
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 
@@ -63,7 +64,7 @@ func toItsEnd(call context.Context, produce produceRows) produceRows {
 			defer func() { ended <- err }()
 			err = produce(ctx, emit)
 		}()
-		if err := <-ended; err != nil || call.Err() == nil {
+		if err := <-ended; call.Err() == nil || err != nil && !errors.Is(err, call.Err()) {
 			return err
 		}
 		return api.Errorf(api.Code_UNAVAILABLE, "the import was given up before its input was sent, and nothing was imported: %v", context.Cause(call))

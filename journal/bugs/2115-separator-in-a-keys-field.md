@@ -15,7 +15,7 @@
 
 Escaping by default was not chosen: a nightly import would silently write other keys than the night before.
 
-**Older nodes.** The client parses local files, so the formats work with any cluster. Nodes parse URLs, and one of protocol 6 would take `a:url` for a field's name. An import of a URL with a format therefore needs cluster version 7.
+**Older nodes.** The client parses local files, so the formats work with any cluster. Nodes parse URLs, and one of protocol 6 would take `a:url` for a field's name. An import of a URL with a format therefore needs cluster version 7. Sent straight to an old node, it fails for lack of that field.
 One without a format runs during an upgrade, and an old node then reads it by the old rule.
 
 **Tests.** `TestKeyWithTwoReadingsIsRefused`, `TestTemplateEscapesKeepsOrPadsItsFields`, `TestKeyFormatsOnAURLNeedVersion7`.
