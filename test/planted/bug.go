@@ -70,13 +70,18 @@ func (b bug) applies(root string) error {
 	return fmt.Errorf("%s has no test that matches %s", pkg, top)
 }
 
-// writeOverlay puts the edited files in dir, and returns the file that tells go about them.
-func (b bug) writeOverlay(root, dir string) (string, error) {
+// compiler returns the command that builds the bug's tests as program. The simulator's are built so that a run repeats.
+func (b bug) compiler(root, pkg, program string) (*exec.Cmd, error) {
 	files, err := b.sources(root)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return files.Write(dir)
+	dir, args := filepath.Dir(program), []string{"-c", "-ldflags=-s -w", "-o", program, pkg}
+	if pkg == simTests {
+		return files.ReplayCommand(dir, args...)
+	}
+	list, err := files.Write(dir)
+	return exec.Command("go", append([]string{"test", "-overlay", list, "-vet=off"}, args...)...), err
 }
 
 // try runs the bug's test with the bug in place. It succeeds if a test fails in each run, and returns what the last one printed.
@@ -93,13 +98,12 @@ func (b bug) try(runs int) (output string, err error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	list, err := b.writeOverlay(root, dir)
+	pkg, flags, _ := strings.Cut(b.pkg, " ")
+	program := filepath.Join(dir, "test")
+	build, err := b.compiler(root, pkg, program)
 	if err != nil {
 		return "", err
 	}
-	pkg, flags, _ := strings.Cut(b.pkg, " ")
-	program := filepath.Join(dir, "test")
-	build := exec.Command("go", "test", "-c", "-overlay", list, "-vet=off", "-ldflags=-s -w", "-o", program, pkg)
 	build.Dir = root
 	if printed, err := build.CombinedOutput(); err != nil {
 		return string(printed), errors.New("the tests do not compile")

@@ -15,12 +15,13 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 func main() {
-	only := flag.String("only", "", "plant only the bugs whose rule or name matches this expression")
+	only := flag.String("only", "", "plant only the bugs whose rule, name or tests' package matches this expression")
 	runs := flag.Int("runs", 1, "require this many catches of each bug, to find a test that catches it only by luck")
 	verbose := flag.Bool("v", false, "show how each test failed")
 	flag.Parse()
@@ -31,12 +32,13 @@ func main() {
 	}
 	var caught, missed atomic.Int32
 	var group errgroup.Group
-	group.SetLimit(max(runtime.NumCPU()/4, 1))
+	group.SetLimit(max(runtime.NumCPU()*2/3, 1))
 	for _, b := range allBugs() {
-		if !wanted.MatchString(b.String()) {
+		if !wanted.MatchString(b.String()) && !wanted.MatchString(b.pkg) {
 			continue
 		}
 		group.Go(func() error {
+			began := time.Now()
 			output, err := b.try(max(*runs, 1))
 			if err != nil {
 				missed.Add(1)
@@ -47,7 +49,7 @@ func main() {
 			if !*verbose {
 				output = ""
 			}
-			fmt.Printf("caught  %s, by %s\n%s", b, b.test, output)
+			fmt.Printf("caught  %s, by %s, in %.0f s\n%s", b, b.test, time.Since(began).Seconds(), output)
 			return nil
 		})
 	}

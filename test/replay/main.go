@@ -1,16 +1,14 @@
-// Replay runs the simulator's seeds so that a failure comes back when its seed is run again. It takes the flags of TestSeeds.
+// Replay runs the simulator's seeds so that a failure comes back when its seed is run again. It takes the flags of TestSeeds,
+// and -run, which chooses among the simulator's scenes.
 //
 // A seed fixes the faults and the load, but Go also chooses the order of goroutines, timers, select's cases and
 // maps' keys. So this builds the simulator on an edited copy of Go's runtime, in which those choices are fixed.
-// Nothing else is built on that copy.
+// Only the simulator is built on that copy.
 package main
 
 import (
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 
 	"github.com/tallowmere/waybill/test/overlay"
 )
@@ -23,28 +21,15 @@ func main() {
 }
 
 func run() error {
-	root, err := exec.Command("go", "env", "GOROOT").Output()
-	if err != nil {
-		return err
-	}
-	files := overlay.Files{}
-	for _, e := range edits {
-		if err := files.Replace(filepath.Join(strings.TrimSpace(string(root)), "src", e.file), e.old, e.with); err != nil {
-			return fmt.Errorf("the edits are for Go 1.26: %w", err)
-		}
-	}
 	dir, err := os.MkdirTemp("", "waybill-replay")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	list, err := files.Write(dir)
+	test, err := overlay.Files{}.ReplayCommand(dir, append([]string{"github.com/tallowmere/waybill/test/sim", "-run=^TestSeeds$"}, os.Args[1:]...)...)
 	if err != nil {
 		return err
 	}
-	args := []string{"test", "-overlay", list, "-vet=off", "-trimpath", "-tags=invariants,replay", "github.com/tallowmere/waybill/test/sim", "-run=^TestSeeds$"}
-	test := exec.Command("go", append(args, os.Args[1:]...)...)
-	test.Env = append(os.Environ(), "CGO_ENABLED=0") // With -trimpath, every machine then builds the same program.
 	test.Stdout, test.Stderr = os.Stdout, os.Stderr
 	return test.Run()
 }

@@ -3,12 +3,12 @@
 package s3test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"os"
 	"os/exec"
@@ -18,9 +18,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/network/socket/sockettest"
 )
 
 // Stride is how far a test that makes requests for each byte of a file should step.
@@ -49,7 +51,7 @@ func Serve(t testing.TB) (endpoint, dir string) {
 	for _, bucket := range []string{"test", "backups"} {
 		require.NoError(t, os.Mkdir(filepath.Join(dir, bucket), 0o755))
 	}
-	front := httptest.NewServer(unreliable(launch(t, dir)))
+	front := sockettest.NewServer(t, unreliable(launch(t, dir)))
 	t.Cleanup(front.Close)
 	return front.URL, dir
 }
@@ -61,7 +63,7 @@ func launch(t testing.TB, dir string) string {
 	socket := filepath.Join(short, "socket")
 	server := exec.Command("versitygw", "--port", socket, "--quiet", "--keep-alive", "posix", "--sidecar", t.TempDir(), dir)
 	server.Env = []string{"ROOT_ACCESS_KEY=" + os.Getenv("AWS_ACCESS_KEY_ID"), "ROOT_SECRET_KEY=" + os.Getenv("AWS_SECRET_ACCESS_KEY")}
-	server.Stderr = t.Output()
+	server.Stderr = os.Stderr // Any other writer takes a goroutine, beside which simulated time would stand still.
 	require.NoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
@@ -69,6 +71,7 @@ func launch(t testing.TB, dir string) string {
 		os.RemoveAll(short)
 	})
 	require.Eventually(t, func() bool {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(10*time.Millisecond))), nil) // The server starts on real time.
 		conn, err := net.Dial("unix", socket)
 		return err == nil && conn.Close() == nil
 	}, time.Minute, 10*time.Millisecond)
@@ -94,6 +97,12 @@ func unreliable(socket string) http.Handler {
 		case failEvery:
 			w.WriteHeader(http.StatusServiceUnavailable)
 		default:
+			// Simulated time stands still during the real request, so the whole body must have come by then.
+			body, err := io.ReadAll(r.Body)
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
 			proxy.ServeHTTP(w, r)
 		}
 	})

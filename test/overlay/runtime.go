@@ -1,6 +1,35 @@
-package main
+package overlay
 
-import _ "embed"
+import (
+	_ "embed"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// ReplayCommand returns a go test with these files and some arguments, which builds on a copy of Go's runtime whose
+// choices are fixed. The copies go in dir.
+func (f Files) ReplayCommand(dir string, args ...string) (*exec.Cmd, error) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range edits {
+		if err := f.Replace(filepath.Join(strings.TrimSpace(string(root)), "src", e.file), e.old, e.with); err != nil {
+			return nil, fmt.Errorf("the edits are for Go 1.26: %w", err)
+		}
+	}
+	list, err := f.Write(dir)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command("go", slices.Concat([]string{"test", "-overlay", list, "-vet=off", "-trimpath", "-tags=invariants,replay"}, args)...)
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // With -trimpath, every machine then builds the same program.
+	return cmd, nil
+}
 
 //go:embed additions.txt
 var additions string
