@@ -3,9 +3,6 @@ package waybill
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/tallowmere/waybill/api"
 )
 
@@ -15,9 +12,6 @@ import (
 func (db *DB) FinishUpgrade(ctx context.Context) (version int, err error) {
 	err = db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
 		resp, err := admin.FinishUpgrade(ctx, &api.FinishUpgradeRequest{})
-		if status.Code(err) == codes.Unimplemented {
-			return api.Errorf(api.Code_REFUSED, "a node runs an earlier release: start every node with this one first")
-		}
 		version = int(resp.GetVersion())
 		return err
 	})

@@ -62,6 +62,9 @@ func AsError(err error) *Error {
 			return e
 		}
 	}
+	if s.Code() == codes.Unimplemented && strings.HasPrefix(s.Message(), "unknown method") { // The service is there, so this is a node.
+		return &Error{Code: Code_REFUSED, Message: "the node runs an earlier release, so start every node with this one first: " + s.Message()}
+	}
 	switch s.Code() {
 	case codes.DeadlineExceeded, codes.Canceled:
 		return &Error{Code: Code_UNAVAILABLE, Message: "no answer came in time"}

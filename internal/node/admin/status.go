@@ -85,6 +85,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	}
 	s.resolveDoubts(ctx, &f)
 	status := f.judge()
+	noteUpgrade(report{status}, s.cfg.Members)
 	status.Cluster = ClusterName(s.cfg.Members.Cluster())
 	return status, ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
@@ -31,4 +32,23 @@ func (s *Service) RaiseVersion(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	return enrol.RaiseVersion(ctx, s.cfg.DB, members, version)
+}
+
+// noteUpgrade says how far an upgrade has come, if some member speaks a newer protocol version than the cluster has.
+func noteUpgrade(r report, members *member.Table) {
+	var version uint32
+	for _, m := range members.Members() {
+		if !members.Removed(m.Store) {
+			version = max(version, m.Protocol)
+		}
+	}
+	switch behind := enrol.Behind(members, version, 0); {
+	case version <= members.ClusterVersion():
+	case len(behind) > 0:
+		r.note("The upgrade to protocol version %d is unfinished: it has yet to reach %s, such as node %d. See 'waybill node list'.",
+			version, count(len(behind), "node"), behind[0])
+	default:
+		r.note("The upgrade to protocol version %d is unfinished, so the last release can still be put back. "+
+			"That ends a day after the last node's upgrade, or with 'waybill upgrade finish'.", version)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,6 +136,14 @@ func TestClusterVersionRisesOnlyWhenEveryMemberHasIt(t *testing.T) {
 func TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished(t *testing.T) {
 	versions := map[int]protocol.Versions{0: lastRelease, 1: lastRelease, 2: lastRelease}
 	c := releases(t, 3, versions)
+	requireNote := func(want string) {
+		eventually(t, func(t *assert.CollectT) {
+			status, err := c.db.Status(c.ctx)
+			require.NoError(t, err)
+			require.Empty(t, status.Problems)
+			require.Regexp(t, want, strings.Join(status.Notes, " "))
+		})
+	}
 	run := func(release protocol.Versions, nodes ...int) {
 		for _, i := range nodes {
 			versions[i] = release
@@ -143,9 +152,11 @@ func TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished(t *testing.T) {
 		}
 	}
 	run(protocol.Versions{}, 0, 1, 2)
+	requireNote("can still be put back")
 	time.Sleep(wayBack / 2)
 	run(lastRelease, 1)
 	time.Sleep(3 * time.Second) // Each node looks once a second.
+	requireNote("has yet to reach 1 node, such as node")
 	conn, err := rpc.Dial(c.Endpoints()[0], rpc.Options{})
 	require.NoError(t, err)
 	defer conn.Close()
@@ -159,6 +170,7 @@ func TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, protocol.Newest, version)
 	}
+	requireNote("^The cluster keeps no backup up to date.$")
 	c.requireEvent("FinishUpgrade")
 	c.Stop(0)
 	versions[0] = lastRelease
