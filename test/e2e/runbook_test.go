@@ -144,7 +144,7 @@ func TestRunbookLostMajority(t *testing.T) {
 	d.requireWhole()
 	d.refused(`waybill backup create "$URL"`, "refused")
 	d.run(`waybill backup release "$URL"`)
-	require.Contains(t, d.run(`waybill backup create "$URL"; waybill backup fingerprint "$URL"`, "URL="+d.BackupURL()), d.sum)
+	require.Contains(t, d.run(`waybill backup create "$URL"; waybill backup fingerprint "$URL"`, "URL="+strings.Replace(d.BackupURL(), "?", "-new?", 1)), d.sum)
 }
 
 func TestRunbookLostCluster(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
@@ -66,11 +67,24 @@ func (s stage) spreadRanges() {
 	require.NoError(s.t, s.awaitHealth())
 }
 
+// ownKey lies in the cluster's own tables. Unlike users' keys, those are served by a minority of the members (M1).
+var ownKey = keys.System("test", nil)
+
+// ownNodes returns the nodes of that key's range.
+func (s stage) ownNodes() (nodes []int) {
+	resp, err := s.node(1).process.node.KV().Router().Do(s.within(patience), &wire.Request{Key: ownKey, Describe: &wire.Describe{}})
+	require.NoError(s.t, err)
+	for _, r := range resp.Routes[0].Range.Replicas {
+		nodes = append(nodes, int(wire.NodeOf(r.Store)))
+	}
+	return nodes
+}
+
 // They cannot tell their downtime from a jump of their clocks.
 func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *testing.T) {
 	onStage(t, 7, func(s stage) {
 		s.spreadRanges()
-		first := s.rangeOf("k").Replicas
+		first := s.ownNodes()
 		for _, m := range s.machines {
 			m.crash()
 		}
@@ -81,7 +95,7 @@ func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *te
 		time.Sleep(20 * time.Second)
 		s.requireProblem("clock is not confirmed")
 		time.Sleep(2 * time.Minute)
-		_, err := s.node(first[0]).process.node.KV().Put(s.within(patience), keys.User([]byte("k")), nil)
+		_, err := s.node(first[0]).process.node.KV().Put(s.within(patience), ownKey, nil)
 		require.NoError(t, err)
 	})
 }
@@ -90,7 +104,7 @@ func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *te
 func TestNodeThatRestartsBesideAnAbsentMajorityTakesTheTimeFromOneThatStayedUp(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		s.spreadRanges()
-		staying := s.rangeOf("k").Replicas[:2]
+		staying := s.ownNodes()[:2]
 		for i, m := range s.machines {
 			if !slices.Contains(staying, i+1) {
 				m.crash()
@@ -102,7 +116,7 @@ func TestNodeThatRestartsBesideAnAbsentMajorityTakesTheTimeFromOneThatStayedUp(t
 		time.Sleep(2 * time.Minute)
 		m.start(0)
 		time.Sleep(5 * time.Second)
-		_, err := m.process.node.KV().Put(s.within(10*time.Second), keys.User([]byte("k")), nil)
+		_, err := m.process.node.KV().Put(s.within(10*time.Second), ownKey, nil)
 		require.NoError(t, err)
 	})
 }
@@ -127,10 +141,10 @@ func TestCutOffPairGivesNoTimeFromWrongClocks(t *testing.T) {
 func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		s.spreadRanges()
-		replicas := s.rangeOf("k").Replicas
+		replicas := s.ownNodes()
 		pair, other := replicas[:2], s.node(replicas[2])
 		put := func() hlc.Timestamp {
-			at, _ := s.node(pair[0]).process.node.KV().Put(s.within(time.Second), keys.User([]byte("k")), nil)
+			at, _ := s.node(pair[0]).process.node.KV().Put(s.within(time.Second), ownKey, nil)
 			return at
 		}
 		requireCovered := func(committed hlc.Timestamp) {
