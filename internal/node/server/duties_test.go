@@ -94,7 +94,7 @@ func TestKeysWaitForTheTablesOnlyAfterAStopOfAllNodes(t *testing.T) {
 	c.Launch(1)
 	require.Eventually(t, func() bool { return runAt(c, 1) == first }, time.Second, 10*time.Millisecond)
 	require.NoError(t, getSoon(t, db))
-	require.Contains(t, problemsOf(t, db), "tables cannot be read")
+	require.Contains(t, problemsOf(t, db), "No node serves 3 ranges: 3 of the cluster's own")
 
 	others := []int{0, 1, 3}
 	cutPower(others...)
