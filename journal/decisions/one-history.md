@@ -28,11 +28,14 @@ A run begins at the tables' time of the draw. A cluster's first run begins at ze
 |---|---|
 | A majority of members at the start only | The lost nodes can be that majority, and need not restart |
 | Messages of its own to half of the members | 500 calls from each of 1,000 nodes, and old nodes would not answer |
-| **The ages of gossip's signs of life** | Chosen. No new message, and old nodes count. It is recounted once a second |
+| **The ages of gossip's signs of life** | Chosen. No new message, and old nodes count. It is recounted once a second, which takes 61 µs among 1,000 |
+
+Among 300 simulated nodes, the news of half was never older than 4.5 s, against a lease of 23 s. Asking for the lease and the run costs a request 41 ns on a busy machine, for one reading of the clock.
 
 Half, and not most, lets a cluster of two and one of two zones survive a loss. So it is `recover` and a revocation that need more than half.
 
 Ages leave out the time in transit, and a call can wait in a paused node's buffers for any time. So a call that comes over 3 s after its partner's last is aged by the delay, and `recover` waits 5 s beyond the lease.
+At first a node without the lease refused every request. Clients then no longer heard that a range lacked its majority, and blamed a single node. It now redirects whatever it would have redirected.
 Gossip's calls time out after 2 s, which a starved cluster may miss while its ranges still work. So heartbeats keep a lease that is held.
 
 ## The new identity

@@ -212,7 +212,7 @@ func (s *Server) submit(req *wire.Request, waited time.Duration, to submitter, d
 func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
 	switch refusal := s.checkHolding(req); {
 	case refusal != nil:
-		done(wire.Failure(refusal))
+		turnDown(req, refusal, to, done)
 	case req.Expired(waited):
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
@@ -240,6 +240,16 @@ func (s *Server) checkHolding(req *wire.Request) error {
 		return nil
 	}
 	return s.may(serving.HoldKeys)
+}
+
+// turnDown refuses a request, unless the store would have redirected it. The caller then still learns where the range stands.
+func turnDown(req *wire.Request, refusal error, to submitter, done func(*wire.Response)) {
+	to(&wire.Request{Key: req.Key, TimeoutMs: req.TimeoutMs, Describe: &wire.Describe{}}, func(resp *wire.Response) {
+		if !resp.Redirect {
+			resp = wire.Failure(refusal)
+		}
+		done(resp)
+	})
 }
 
 // A commit's wait for a busy key is not the node's load: less credit would hold up the calls for all other keys, and leave
