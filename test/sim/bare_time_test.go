@@ -11,10 +11,6 @@ import (
 
 // S11, in all of this file.
 
-func (s stage) resumeUnproven(since waybill.Timestamp) error {
-	return firstError(s.db.Feed(s.within(patience), waybill.Span{}, waybill.FeedOptions{Since: since, Unproven: true}))
-}
-
 func TestBareTimeFromAfterACopyOfAllDisksIsRefused(t *testing.T) {
 	onStage(t, 5, func(s stage) {
 		kept, cursor := s.written("kept"), s.scanned()
@@ -29,7 +25,7 @@ func TestBareTimeFromAfterACopyOfAllDisksIsRefused(t *testing.T) {
 				s.requireNotResumed(since)
 				_, err := s.resume(waybill.Span{}, since)
 				require.ErrorContains(t, err, "--unproven")
-				require.NoError(t, s.resumeUnproven(since))
+				s.requireResumed(unproven(since))
 			}
 			s.requireResumed(cursor)
 			s.powerCut()
@@ -65,7 +61,7 @@ func TestBareTimeFromLostHistoryIsRefusedOnceTheDisksThatWentBackAreGone(t *test
 		require.ErrorIs(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept}), waybill.ErrNotCovered)
 		require.NoError(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept, Unproven: true, DryRun: true}))
 		require.NoError(t, s.importKey("kept", waybill.ImportOptions{UnchangedSince: kept, Unproven: true}))
-		require.NoError(t, s.resumeUnproven(kept))
+		s.requireResumed(unproven(kept))
 	})
 }
 
@@ -85,6 +81,6 @@ func TestFeedFromNowIsRefusedThoughTheClocksWentBackToo(t *testing.T) {
 		var lost waybill.Timestamp
 		s.loseWithTheClocks(func() { lost = s.now() })
 		s.requireNotResumed(lost)
-		require.NoError(t, s.resumeUnproven(lost))
+		s.requireResumed(unproven(lost))
 	})
 }

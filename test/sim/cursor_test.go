@@ -17,7 +17,13 @@ import (
 )
 
 // startAt takes a cursor or a timestamp.
+// unproven is a time at which a feed starts whichever run gave it.
+type unproven waybill.Timestamp
+
 func startAt(position any) waybill.FeedOptions {
+	if at, is := position.(unproven); is {
+		return waybill.FeedOptions{Since: waybill.Timestamp(at), Unproven: true}
+	}
 	if cursor, is := position.(waybill.Cursor); is {
 		return waybill.FeedOptions{Cursor: cursor}
 	}
@@ -295,8 +301,8 @@ func TestPowerCutMomentsAfterAPositionRefusesNothing(t *testing.T) {
 				s.requireResumed(cursor)
 			}
 			for _, since := range []waybill.Timestamp{commit, followed.Resolved} {
-				s.requireResumed(since)
-				_, err := s.resume(waybill.Span{From: []byte("j")}, since)
+				s.requireResumed(unproven(since))
+				_, err := s.resume(waybill.Span{From: []byte("j")}, unproven(since))
 				require.NoError(t, err)
 			}
 		}

@@ -59,7 +59,7 @@ func TestLoadExcusesOnlyARefusalForDisksThatWereLost(t *testing.T) {
 		require.False(t, s.falseLoss(refusal))
 		s.node(3).mayRejoin = true
 		require.True(t, s.falseLoss(refusal), "%v", refusal)
-		s.requireResumed(since)
+		s.requireResumed(unproven(since))
 
 		_, ahead := s.resume(waybill.Span{}, since+waybill.Timestamp(time.Hour))
 		require.ErrorIs(t, ahead, waybill.ErrNotCovered)

@@ -68,14 +68,14 @@ func (c Catalog) CheckPosition(since, until, known hlc.Timestamp) error {
 }
 
 // CheckBare fails unless a time that came with no cursor can only be from the history that the links hold (S11). That is so of a link's
-// end, and of a time in the run that made its link, unless another cluster may have given that too. None gave one that is relative to a clock.
+// start and end, and of a time in the run that made its link, unless another cluster may have given that too. None gave one that is relative to a clock.
 func (c Catalog) CheckBare(since hlc.Timestamp, relative bool) error {
 	var why string
 	for _, chain := range c {
 		for _, l := range chain.Links {
 			switch {
 			case since < l.Start || since > l.End:
-			case since == l.End:
+			case since == l.Start || since == l.End:
 				return nil
 			case since < l.RunBegan:
 				why = "all nodes were down between then and the next backup, and their disks may have been put back"

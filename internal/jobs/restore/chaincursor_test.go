@@ -41,7 +41,7 @@ func TestChainTakesACursorOfThePastThatWasGivenAfterARestart(t *testing.T) {
 	past := c.now("").at
 	c.backUp()
 	c.coldCopy()
-	_, cursor, err := c.db.AsOf(past).WithCursor(t.Context(), waybill.Span{})
+	_, cursor, err := c.db.AsOf(past).Unproven().WithCursor(t.Context(), waybill.Span{})
 	require.NoError(t, err)
 	_, err = c.pollChain(cursor)
 	require.NoError(t, err)

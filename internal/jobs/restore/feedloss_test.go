@@ -20,10 +20,10 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	ctx, cancel := context.WithCancel(c.patience())
 	defer cancel()
 	seen, ended := make(chan struct{}), make(chan error, 1)
-	kept := c.now("").at
+	kept := c.scanned()
 	go func() {
 		ghost := false
-		for event, err := range c.db.Follow(ctx, waybill.Span{}, kept) {
+		for event, err := range c.db.Feed(ctx, waybill.Span{}, waybill.FeedOptions{Cursor: kept, Follow: true}) {
 			if err != nil {
 				ended <- err
 			} else if ghost && event.Resolved != 0 {
@@ -42,7 +42,7 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 	lost, err := c.resume(kept)
 	require.NoError(t, err)
 
-	given := c.now("").at | 1
+	given := c.now("").at
 	chosen := waybill.At(given.Time().Truncate(time.Millisecond))
 	c.putBack(saved)
 	require.ErrorIs(t, <-ended, waybill.ErrNotCovered)
@@ -50,9 +50,10 @@ func TestFeedIsToldThatAllDisksWerePutBack(t *testing.T) {
 		_, err = c.resume(lost)
 		require.ErrorIs(t, err, waybill.ErrNotCovered)
 		require.ErrorIs(t, failureOf(c.resume(given)), waybill.ErrNotCovered)
+		require.ErrorIs(t, failureOf(c.resume(chosen)), waybill.ErrNotCovered)
 		c.coldCopy()
 	}
-	for _, since := range []waybill.Timestamp{kept, chosen, c.now("").at} {
+	for _, since := range []any{kept, unproven(chosen), c.now("").at} {
 		_, err = c.resume(since)
 		require.NoError(t, err)
 	}

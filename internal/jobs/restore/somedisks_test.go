@@ -19,7 +19,13 @@ import (
 )
 
 // startAt takes a cursor or a timestamp.
+// unproven is a time at which a feed starts whichever run gave it.
+type unproven waybill.Timestamp
+
 func startAt(position any) (o waybill.FeedOptions) {
+	if at, is := position.(unproven); is {
+		return waybill.FeedOptions{Since: waybill.Timestamp(at), Unproven: true}
+	}
 	o.Cursor, _ = position.(waybill.Cursor)
 	o.Since, _ = position.(waybill.Timestamp)
 	return o
@@ -73,7 +79,7 @@ func ofUsers(saved copies) copies {
 // F4, here and below.
 func TestLossOfSomeRangesDisksIsTold(t *testing.T) {
 	c := apart(t)
-	kept := c.now("").at
+	keptAt, kept := c.now("").at, c.scanned()
 	saved := ofUsers(c.coldCopy())
 	id := c.hold(state{"m": "lost"})
 	_, err := c.db.CommitImport(t.Context(), id)
@@ -86,8 +92,9 @@ func TestLossOfSomeRangesDisksIsTold(t *testing.T) {
 	_, err = c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 	require.ErrorIs(t, c.awaitState(id, waybill.JobFailed).Err, waybill.ErrOutcomeUnknown)
+	require.ErrorIs(t, failureOf(c.resume(unproven(keptAt))), waybill.ErrNotCovered, "the cluster knows of the loss")
 
-	rebuilt := c.now("").at
+	rebuilt := unproven(c.now("").at)
 	c.coldCopy()
 	_, err = c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)

@@ -113,7 +113,7 @@ func (c *cluster) eventually(what string, done func() bool) {
 func (c *cluster) collectedPast(key string, at waybill.Timestamp) {
 	c.eventually("history is collected", func() bool {
 		c.write(state{key: time.Now().String()})
-		_, err := c.db.AsOf(at).Get(c.t.Context(), []byte(key))
+		_, err := c.db.AsOf(at).Unproven().Get(c.t.Context(), []byte(key))
 		return errors.Is(err, waybill.ErrNotCovered)
 	})
 }

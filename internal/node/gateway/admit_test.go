@@ -10,12 +10,14 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s, release := &service{budget: admission.NewController(admission.Cost{})}, make(chan struct{})
+		s, release := &service{db: kv.New(new(route.Router)), budget: admission.NewController(admission.Cost{})}, make(chan struct{})
 		var calls sync.WaitGroup
 		for range 4096 {
 			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })

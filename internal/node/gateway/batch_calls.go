@@ -71,7 +71,8 @@ func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, 
 		if err := h.takePage(ctx); err != nil {
 			return nil, err
 		}
-		page, rest, err := h.db.OnePage(ctx, taggedSpan(req.Span), kv.ScanOptions{At: req.AsOf, OfPresent: req.OfPresent, Limit: int(req.Limit), Reverse: req.Reverse})
+		options := kv.ScanOptions{At: req.AsOf, OfPresent: req.OfPresent, Begun: goesOn(req), Limit: int(req.Limit), Reverse: req.Reverse}
+		page, rest, err := h.db.OnePage(ctx, taggedSpan(req.Span), options)
 		if err != nil {
 			return nil, err
 		}

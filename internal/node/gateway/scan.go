@@ -41,7 +41,8 @@ type scan struct {
 	rest    span.Span
 	options kv.ScanOptions // whose limit counts down
 	pin     *route.Pin
-	done    bool
+	// answered says that a message has been sent.
+	answered, done bool
 	// stride, unless zero, is the most rows to read at a time for a caller who has been slow.
 	stride int
 	pulse  pulse
@@ -66,6 +67,7 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
+	sc.options.Begun = goesOn(req)
 	defer sc.room.Release()
 	ctx = route.WithPin(ctx, sc.pin)
 	return s.admit(func() error {
@@ -80,6 +82,9 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 		return nil
 	})
 }
+
+// goesOn reports whether a request is for the rest of a scan of the present.
+func goesOn(req *api.ScanRequest) bool { return req.OfPresent && req.AsOf != 0 }
 
 // await waits, with no page in hand, for whatever holds the scan up.
 func (sc *scan) await(ctx context.Context) (err error) {
@@ -134,7 +139,7 @@ func (sc *scan) sendPages(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for rows, more := page.Rows, sc.pulse.sends(sc.options.Begun && len(page.Rows) == 0); more; more = len(rows) > 0 {
+		for rows, more := page.Rows, sc.pulse.sends(sc.answered && len(page.Rows) == 0); more; more = len(rows) > 0 {
 			resp, size := oneMessage(rows)
 			rows, resp.ReadTimestamp, resp.Stamp = rows[len(resp.Rows):], page.At, sc.db.Router().Stamp(sc.pin.Run())
 			if taken, err := sc.offer(resp, heldCopies*size); !taken {
@@ -153,7 +158,7 @@ func (sc *scan) sendPages(ctx context.Context) error {
 
 // pass moves the scan's position past a message.
 func (sc *scan) pass(resp *api.ScanResponse) {
-	sc.options.At, sc.options.Begun = resp.ReadTimestamp, true
+	sc.options.At, sc.options.Begun, sc.answered = resp.ReadTimestamp, true, true
 	if len(resp.Rows) == 0 {
 		return
 	}

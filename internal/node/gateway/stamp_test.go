@@ -28,7 +28,7 @@ func stopAll(c *servertest.Cluster) {
 // goingOn has each call that goes on from a time. What comes with that takes the place of %s.
 var goingOn = map[string]string{
 	"/v1/get":   `{"key":"a","as_of":%s}`,
-	"/v1/scan":  `{"of_present":true,"as_of":%s}`,
+	"/v1/scan":  `{"of_present":true,"limit":1,"as_of":%s}`,
 	"/v1/count": `{"as_of":%s}`,
 	"/v1/lock":  `{"owner":{"id":"1","since":"1"},"keys":[{"key":"a"}],"reads":[{"key":"b"}],"read_timestamp":%s}`,
 	"/v1/txn":   `{"reads":[{"key":"a"}],"then":[{"put":{"key":"c","value":""}}],"read_timestamp":%s}`,

@@ -74,6 +74,10 @@ func isBare(req *wire.Request) bool {
 	if step := req.ImportStep; step != nil {
 		return step.Step == wire.ImportStep_BEGIN && !step.Unproven
 	}
+	// So a revert asks whether a range covers its time. No row has been given before it, or the scan would have begun.
+	if req.Scan.GetLimit() == 1 && !req.Begun && !req.InTxn {
+		return false
+	}
 	return req.Run == 0 && !req.Export.GetUnproven()
 }
 
