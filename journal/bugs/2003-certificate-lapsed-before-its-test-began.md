@@ -1,4 +1,4 @@
-# 2003. A test's certificate lapsed before its first calls (open)
+# 2003. A test's certificate lapsed before its first calls
 
 **Found by** a loop of CI's tests, once, at a load of about 190 on 32 cores.
 
@@ -6,4 +6,4 @@
 
 **Cause.** By reading: the certificate lives for 5 s, and the starved test took that long to connect. The refusal was right.
 
-**Fix.** None was tried. The test needs a clock of its own.
+**Fix.** The test runs on [simulated time](../decisions/simulated-tests.md), with the same lifetimes and assertions.

@@ -99,7 +99,7 @@ type Limits struct {
 	SteadyTime, OutcomeTime time.Duration
 	// WayBack is how long all members must have had a newer protocol version before the cluster takes it by itself, by default a day.
 	WayBack time.Duration
-	// NoLevelling keeps the node from moving replicas for the sake of their counts, so that they stay where a test has put them.
+	// NoLevelling keeps the node from levelling or shedding replicas and leases, so that they stay where a test has put them.
 	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.
 	NoLevelling bool
 	// DirectPeers goes to the router.
