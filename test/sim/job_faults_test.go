@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 )
 
@@ -84,7 +85,8 @@ func (s stage) failFromStep(step int32, fault blobtest.Fault, run func(context.C
 	events := make(chan bool, 2)
 	met := sync.OnceFunc(func() { events <- true })
 	s.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
-		if call.Applied || calls.Add(1) < step {
+		// The looks for a fence are no job's.
+		if call.Applied || strings.HasPrefix(call.Name, archive.WordsPrefix) || calls.Add(1) < step {
 			return s.beforeBlob(ctx, call)
 		}
 		met()
