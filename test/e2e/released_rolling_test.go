@@ -5,10 +5,13 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,17 +52,20 @@ func requireEveryIncrement(t *testing.T, feed *process, total int64) {
 	}
 }
 
-// The steps are those of docs/install.md. In each mixture of programs the cluster takes transactions, holds imports that
-// the last release began, adds to that release's chains by hand and on its schedule, and feeds both programs' consumers.
+// The steps are those of docs/install.md: a node at a time to this release, back, and forth again for good. In each mixture of programs
+// the cluster takes both programs' transactions and imports, adds to the last release's chains by hand and on its schedule, and feeds both programs' consumers.
 func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
 	c, current, old := newMixedCluster(t), binary, buildReleased(t, lastRelease)
-	hold := func(key string) string {
+	rowsOf := func(key string) string {
 		file := filepath.Join(c.dir, "rows.csv")
 		require.NoError(t, os.WriteFile(file, []byte("key,value\n"+key+",v\n"), 0o600))
+		return file
+	}
+	hold := func(key string) string {
 		var held struct{ Job string }
-		c.run(old, "import", "run", file, "--hold", "--json").requireExit(0).decode(&held)
+		c.run(old, "import", "run", rowsOf(key), "--hold", "--json").requireExit(0).decode(&held)
 		return held.Job
 	}
 	endpoint := serveBlobs(t, t.TempDir())
@@ -82,16 +88,28 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 
 	var load restartLoad
 	clients, running := errgroup.WithContext(ctx)
+	var wentBack atomic.Bool
 	for range 4 {
-		clients.Go(func() error { return load.run(running, db) })
+		clients.Go(func() error {
+			// Once all nodes have gone back, none keeps the run's ID. So a scan that is under way when the next is drawn may fail (S11).
+			if err := load.run(running, db); !wentBack.Load() || !errors.Is(err, waybill.ErrConflict) {
+				return err
+			}
+			return load.run(running, db)
+		})
 	}
-	fingerprints := map[string]string{}
+	clients.Go(func() error { return load.runProgram(running, old, c.list()) })
+	fingerprints, imported := map[string]string{}, 0
 	goOn := func() {
 		// Each program resumes at its own position, and at the other's.
 		for _, program := range []string{current, current, old} {
 			var last feedLine
 			c.run(program, "changes", "--prefix", "none/", "--since", position, "--json").requireExit(0).decode(&last)
 			position = last.Resolved
+		}
+		for _, program := range []string{current, old} {
+			imported++
+			c.output(program, "import", "run", rowsOf(fmt.Sprint("each/", imported)))
 		}
 		load.awaitCommits(running, t)
 		now := c.output(old, "now")
@@ -101,30 +119,42 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 			return c.run(current, "backup", "fingerprint", scheduled, "--as-of", now).Wait() == nil
 		})
 	}
-	restart := func(i int) {
+	restart := func(i int, program string) {
 		nodes[i].interrupt().requireExit(0)
 		load.awaitCommits(running, t)
-		nodes[i] = c.node(current, i)
+		nodes[i] = c.node(program, i)
 		eventually(t, "the cluster is healthy", func() bool { return c.run(old, "status").Wait() == nil })
-	}
-	for i := range nodes {
+		require.NoError(t, context.Cause(running), "node %d was started with %s", i, program)
 		goOn()
-		_, err := db.ImportFiles(ctx, []string{filepath.Join(c.dir, "rows.csv")}, waybill.ImportOptions{HeaderLine: 1, DryRun: true})
-		require.ErrorIs(t, err, waybill.ErrRefused, "an old node would drop the header's line")
-		restart(i)
 	}
-	awaitClusterVersion(t, c.store(0), protocol.Newest)
 	goOn()
+	for _, program := range []string{current, old, current} {
+		for i := range nodes {
+			if program == current || i > 0 {
+				require.Contains(t, c.run(current, "upgrade", "finish").requireExit(1).stderr.String(), "start every node with this")
+			}
+			restart(i, program)
+		}
+		if program == current {
+			require.Contains(t, c.output(current, "status"), "waybill upgrade finish")
+		} else {
+			wentBack.Store(true)
+		}
+	}
 	c.output(current, "import", "commit", kept)
-	c.output(old, "import", "abort", aborted)
-	restart(0)
+	require.JSONEq(t, fmt.Sprintf(`{"version":%d}`, protocol.Newest), c.output(current, "upgrade", "finish", "--json"))
+	awaitClusterVersion(t, c.store(0), protocol.Newest)
+	require.NotContains(t, c.output(current, "status"), "upgrade")
 	goOn()
+	c.output(old, "import", "abort", aborted)
+	restart(0, current)
 	load.stop.Store(true)
 	require.NoError(t, clients.Wait())
 
 	total, err := sumAccounts(ctx, db)
 	require.NoError(t, err)
 	require.Equal(t, 2*load.committed.Load(), total)
+	require.JSONEq(t, fmt.Sprintf(`{"rows":%d}`, imported), c.output(old, "count", "--prefix", "each/", "--json"))
 	for _, feed := range feeds {
 		requireEveryIncrement(t, feed, total)
 	}
