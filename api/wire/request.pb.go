@@ -1325,7 +1325,9 @@ type Get struct {
 	// With a lock: it goes without that, rather than wait for a write of the key.
 	AtOnce bool `protobuf:"varint,10,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// If not zero, the longest value that the sender has memory for.
-	Room          uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
+	Room uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
+	// A recovery puts back the row as of timestamp. That may be a time at which the cluster waited to be filled.
+	Reverts       bool `protobuf:"varint,20,opt,name=reverts,proto3" json:"reverts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1437,13 @@ func (x *Get) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Get) GetReverts() bool {
+	if x != nil {
+		return x.Reverts
+	}
+	return false
 }
 
 // Beside describes reads with which an early read must agree.
@@ -4246,7 +4255,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\n" +
 	" \x01(\x06R\x06import\x12\x16\n" +
-	"\x06author\x18\v \x01(\fR\x06author\"\xcd\x02\n" +
+	"\x06author\x18\v \x01(\fR\x06author\"\xe7\x02\n" +
 	"\x03Get\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x1d\n" +
@@ -4260,7 +4269,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06beside\x18\t \x01(\v2\x14.waybill.wire.BesideR\x06beside\x12\x17\n" +
 	"\aat_once\x18\n" +
 	" \x01(\bR\x06atOnce\x12\x12\n" +
-	"\x04room\x18\x0f \x01(\rR\x04room\"4\n" +
+	"\x04room\x18\x0f \x01(\rR\x04room\x12\x18\n" +
+	"\areverts\x18\x14 \x01(\bR\areverts\"4\n" +
 	"\x06Beside\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\aR\x04keys\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x06R\x06newest\"\x85\x01\n" +

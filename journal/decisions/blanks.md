@@ -24,7 +24,10 @@ A link names the same periods in `reverted`, which the last release's readers he
 
 A cluster's own backup, a restore under a prefix and one beside live rows leave no blank. Clients of that cluster really saw those keys absent.
 
-## A wrong guess
+## Wrong guesses
 
 The first plan was to look for emptiness after the commit, as of the time before it. That read passes over every restored row. The job now looks just after its reservation,
 and after the commit only at the keys beside its target.
+
+A blank was first refused to every reader. `recover --whole` may go back to just before a restore, and its revert then never ended, as `TestRepeatOfARestoredCommitWhoseOutcomeIsLostAppliesOnce` showed.
+Its reads now pass that blank, and its plan knows the others.

@@ -18,6 +18,9 @@ const (
 	stopGrain = Timestamp(time.Hour)
 )
 
+// AgesConfirmed is the setting that goes to [Jumps.Confirm].
+const AgesConfirmed = "ages_confirmed"
+
 // stops is what [Jumps] knows of the times at which no node ran.
 type stops struct {
 	// ranUntil is the last time at which some node is known to have run.

@@ -141,6 +141,17 @@ func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 	return rows, ifAhead(err, at)
 }
 
+// GetReverted is GetMany for a recovery that goes back to a time.
+func (db *DB) GetReverted(ctx context.Context, wanted [][]byte, to hlc.Timestamp) ([]*wire.Row, error) {
+	reads := make([]*wire.Request, len(wanted))
+	for i, key := range wanted {
+		reads[i] = getRequest(key, to, 0)
+		reads[i].Get.Reverts = true
+	}
+	rows, _, err := db.readRows(ctx, reads)
+	return rows, err
+}
+
 // readAll is Read for each of several keys.
 func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, begun bool) ([]*wire.Row, []*wire.Response, error) {
 	reads := make([]*wire.Request, len(wanted))
@@ -148,13 +159,17 @@ func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, be
 		reads[i] = getRequest(key, at, 0)
 		reads[i].Begun = begun
 	}
+	return db.readRows(ctx, reads)
+}
+
+func (db *DB) readRows(ctx context.Context, reads []*wire.Request) ([]*wire.Row, []*wire.Response, error) {
 	responses, err := db.doReads(ctx, reads)
 	if err != nil {
 		return nil, nil, err
 	}
-	rows := make([]*wire.Row, len(wanted))
+	rows := make([]*wire.Row, len(reads))
 	for i, resp := range responses {
-		rows[i] = rowOf(wanted[i], resp)
+		rows[i] = rowOf(reads[i].Key, resp)
 	}
 	return rows, responses, nil
 }

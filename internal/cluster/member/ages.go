@@ -9,9 +9,6 @@ import (
 
 // This file has gossip carry the periods that count for no age (T4).
 
-// AgesConfirmed is the setting by which an operator has them count after all.
-const AgesConfirmed = "ages_confirmed"
-
 func (t *Table) tellAges(news *wire.Gossip) *wire.Gossip {
 	r := t.Jumps.Record()
 	news.Jumps, news.Stops, news.RanUntil = wirePeriods(r.Jumps), wirePeriods(r.Stops), r.RanUntil
@@ -24,7 +21,7 @@ func (t *Table) hearAges(news *wire.Gossip) {
 
 func (t *Table) heedConfirmation() {
 	var confirmed hlc.Timestamp
-	if at, err := time.Parse(time.RFC3339, t.policy.GetSettings()[AgesConfirmed]); err == nil {
+	if at, err := time.Parse(time.RFC3339, t.policy.GetSettings()[hlc.AgesConfirmed]); err == nil {
 		confirmed = hlc.Timestamp(at.UnixNano())
 	}
 	t.Jumps.Confirm(confirmed)

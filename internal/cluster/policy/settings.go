@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 // Values holds every setting. Each is explained in [Values.settings].
@@ -57,7 +56,7 @@ func (v *Values) settings() []setting {
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},
 		{"check_every", "How often each node reads all its blocks, and each range's replicas are compared", duration{&v.CheckEvery, 10 * time.Second}},
-		{member.AgesConfirmed, "When an operator last found the clocks, history and schedules right. No earlier jump or stop delays deletions", moment{&v.AgesConfirmed}},
+		{hlc.AgesConfirmed, "When an operator last found the clocks, history and schedules right. No earlier jump or stop delays deletions", moment{&v.AgesConfirmed}},
 		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
 	}
 }
@@ -150,7 +149,7 @@ func (m moment) set(text string) error {
 
 // SetAt is Set for what an operator has typed at a time.
 func SetAt(p *wire.Policy, name, text string, now hlc.Timestamp) error {
-	if (name == member.AgesConfirmed || name == "alone_since") && text == "now" {
+	if (name == hlc.AgesConfirmed || name == "alone_since") && text == "now" {
 		text = hlc.Format(now)
 	}
 	before := p.Settings[name]
@@ -158,7 +157,7 @@ func SetAt(p *wire.Policy, name, text string, now hlc.Timestamp) error {
 		return err
 	}
 	switch {
-	case name == member.AgesConfirmed && (Values{}).With(p).AgesConfirmed > now:
+	case name == hlc.AgesConfirmed && (Values{}).With(p).AgesConfirmed > now:
 		return api.Errorf(api.Code_INVALID, "%s cannot be %q, which is still to come: give now", name, text)
 	case name == "history" && p.Settings[name] != before:
 		p.HistorySet = now

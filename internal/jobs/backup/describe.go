@@ -8,11 +8,11 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/internal/cluster/member"
 )
 
 // describe adds what a link of format 4 says beside its versions: the cluster's setup and events, and the state's fingerprint where
@@ -57,7 +57,7 @@ func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {
 	}
 	setup := &chainpb.Setup{}
 	for _, name := range slices.Sorted(maps.Keys(policy.Settings)) {
-		if name != member.AgesConfirmed { // It speaks of this cluster's clocks.
+		if name != hlc.AgesConfirmed { // It speaks of this cluster's clocks.
 			setup.Settings = append(setup.Settings, &chainpb.Setting{Name: name, Value: policy.Settings[name]})
 		}
 	}

@@ -111,6 +111,8 @@ type Replica struct {
 	Eras *command.Standby `json:",omitempty"`
 	// Forfeits are the periods that earlier recoveries gave up.
 	Forfeits []*wire.Forfeit `json:",omitempty"`
+	// Blanks are its other periods without a state.
+	Blanks []*wire.Blank `json:",omitempty"`
 	// Odd has the keys in which a majority has agreed against its rows.
 	Odd span.Set `json:",omitempty"`
 }
@@ -120,7 +122,8 @@ func (r *Replica) Range() *wire.Descriptor { return r.Descriptors[len(r.Descript
 
 // canRead reports whether the replica has the state of some keys at a time.
 func (r *Replica) canRead(at hlc.Timestamp, of span.Span) bool {
-	eras := (&command.State{Range: r.Range(), Standby: r.Eras, Forfeits: r.Forfeits}).Eras()
+	eras := (&command.State{Range: r.Range(), Standby: r.Eras, Forfeits: r.Forfeits, Blanks: r.Blanks}).Eras()
+	eras = slices.DeleteFunc(eras, func(e command.Era) bool { return e.Cause == command.BeforeFill }) // A revert may empty the cluster again.
 	return r.Oldest <= at && eras.Refusing(command.ReadAt, at, of).Cause == command.Own && eras.Refusing(command.ShowAt, at, of).Cause == command.Own
 }
 
@@ -229,7 +232,8 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
 	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
 	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
-	r.Eras, r.Forfeits, r.Odd = m.State.Standby, m.State.Forfeits, within(s.odd, r.Range().Span())
+	r.Eras, r.Forfeits, r.Blanks = m.State.Standby, m.State.Forfeits, m.State.Blanks
+	r.Odd = within(s.odd, r.Range().Span())
 	for _, imp := range m.State.Imports {
 		if imp.Promised() {
 			r.Promised = earliest(r.Promised, imp.Timestamp)

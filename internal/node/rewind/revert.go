@@ -110,7 +110,7 @@ func (r *reverter) revertRows(ctx context.Context) error {
 
 // revertKeys reads the present too, since a page may begin among one key's older versions.
 func (r *reverter) revertKeys(ctx context.Context, changed [][]byte, now hlc.Timestamp) error {
-	was, err := r.DB.GetMany(ctx, changed, r.record.To)
+	was, err := r.DB.GetReverted(ctx, changed, r.record.To)
 	if err != nil {
 		return err
 	}

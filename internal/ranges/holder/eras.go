@@ -59,7 +59,7 @@ func (h *core) checkTimes(c *Call) error {
 		since := h.guardedSince(req.ImportStep)
 		return cmp.Or(check(command.ImportOn, since), check(command.Unnamed, onlyIf(req.ImportStep.Unnamed, since)))
 	default:
-		if err := check(command.ShowAt, cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp())); err != nil && !req.InTxn {
+		if err := check(command.ShowAt, cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp())); err != nil && !req.InTxn && !req.Get.GetReverts() {
 			return err
 		}
 		// A link's start is judged by the record of its parent instead.
