@@ -132,7 +132,8 @@ func scanOfLostHistory(c *lone) {
 	}
 	rows := 0
 	_, err := c.start("scan", []byte("a"), []byte("c"), 0, "forward").end(func(item []string) {
-		if rows++; rows == 1 {
+		rows++
+		if rows == 1 {
 			c.putBack()
 		}
 		require.NotEqual(c, "kept", string(unhex(item[1])))

@@ -170,7 +170,8 @@ func TestUpdateRunsAgainAfterAStopOfAllNodes(t *testing.T) {
 		runs := 0
 		_, err := s.db.Update(s.within(patience), func(tx *waybill.Tx) error {
 			err := failureOf(tx.Get([]byte("a")))
-			if runs++; runs == 1 {
+			runs++
+			if runs == 1 {
 				s.powerCut()
 			}
 			return cmp.Or(err, failureOf(tx.Get([]byte("b"))), tx.Put([]byte("a"), nil))
