@@ -31,9 +31,16 @@ every range's answer, so its being whole rests on no clock. The refusal comes af
 A recovery's own writes must pass, or a fenced cluster could never be read again. They are anchored in the cluster's tables, which no caller can do.
 
 The standby first has the primary make ordinary links until one is applied within 2 s. Otherwise an hourly schedule would stop the writes for an hour's worth of export.
-In the simulator, with three nodes on each side and four writers, the writes stop for 0.66 s.
+In the simulator, with three nodes on each side and four writers, the writes stop for 0.66 s. With real processes on four shared cores and three writers that turn to the standby
+when refused, three runs stopped them for 0.58 to 0.61 s, and lost none of 1,238. The command took 1.4 to 1.6 s. Large clusters are unmeasured; the stop costs a log entry in each range.
 
 A backup of some keys cannot switch, since the stop is of all keys. A stop by span would need a check of each key, and of own IDs, which belong to no span. Its takeover fences the whole primary, which `standby unfence` undoes.
+
+## Beside the last release
+
+Its primary neither answers nor looks, so each link now says whether its cluster heeds fences, and without that a takeover needs `--unfenced`. `backup release` leaves a note for the same reason.
+Its standby refuses any field that it does not know. The first version of the client stated no mode for a takeover, and so such a standby promoted unasked, while `--unfenced` was refused.
+The client now always states one, and leaves it out only for an order that wants no fence. An earlier client at an earlier standby still promotes unasked: its note looks the same after a drill, so no primary stops for it.
 
 ## What no program can check
 

@@ -222,7 +222,7 @@ func (w *chains) drawStop() func(blobtest.Call) bool {
 	op := pick(w.random, []blobtest.Op{blobtest.OpPutIfAbsent, blobtest.OpPut, blobtest.OpList, blobtest.OpGetRange, blobtest.OpDelete})
 	lastSlot := slices.ContainsFunc(w.paused, func(p paused) bool { return p.merges })
 	return func(call blobtest.Call) bool {
-		return call.Op == op && (!lastSlot || !strings.HasSuffix(call.Name, ".pack"))
+		return call.Op == op && !strings.HasPrefix(call.Name, archive.WordsPrefix) && (!lastSlot || !strings.HasSuffix(call.Name, ".pack"))
 	}
 }
 
