@@ -61,3 +61,13 @@ A negative duration needs neither, since no cluster gave it. The request says so
 Each of them is closed by the stamp or a cursor, which all four clients send by themselves.
 
 A store that is rolled back to protocol 6 has no record of when it ran, and counts as having run all the time, as after an upgrade from protocol 5.
+
+## What went wrong on the way
+
+- `revert` asks each range whether it covers a time, with a scan of one row that called itself one of the present. The rule took that for a next page, and refused every revert past a restart.
+  Released clients send the same, so such a scan is exempt unless it has begun.
+- The first `Now` after a restart can be answered by a call that is no part of a request stream, and so got the run that had ended. That answer now has the run too.
+- The planted bug that drops a stamp in the coordinator was missed at first: a generated ID's anchor tries the commit out, and had refused it already. An own ID's does not.
+
+Three nodes went from `7f87533c` to this program and back, a node at a time, beneath explicit transactions, snapshots and feeds from `Now`. No call of about 1,000 failed.
+A second upgrade after that draws a new ID, and failed the four snapshots that were open in a client which had lived through both.

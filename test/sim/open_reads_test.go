@@ -83,6 +83,8 @@ func TestTransactionCommitsOnNoLostReadThoughTheClocksWentBackToo(t *testing.T) 
 		require.ErrorIs(t, lastError(scanner.Scan(waybill.Span{})), waybill.ErrConflict)
 		oneShot := &api.TxnRequest{ReadTimestamp: uint64(now), ReadKeys: [][]byte{[]byte("a")}, Writes: []*api.TxnRequest_Write{{Key: []byte("a")}}}
 		require.ErrorIs(t, failureOf(s.db.Exec(s.within(patience), (*waybill.Txn)(oneShot))), waybill.ErrConflict)
+		oneShot.Id = "own" // Its anchor tries nothing out before the parts are sent.
+		require.ErrorIs(t, failureOf(s.db.Exec(s.within(patience), (*waybill.Txn)(oneShot))), waybill.ErrConflict)
 	})
 }
 

@@ -275,7 +275,8 @@ func TestGetManyAndCountOverHTTP(t *testing.T) {
 	first := h.field(h.post("/v1/txn", `{"then":[{"put":{"key":"a","value":"1"}},{"put":{"key":"b","value":"`+large+`"}}]}`, http.StatusOK), "timestamp")
 	h.post("/v1/txn", `{"then":[{"delete":{"key":"a"}}]}`, http.StatusOK)
 
-	require.JSONEq(t, `{"rows":[{"key":"c","absent":true},{"key":"a","value":"1","timestamp":"`+first+`"}],"read_timestamp":"`+first+`"}`,
+	stamp := h.field(h.post("/v1/now", "", http.StatusOK), "stamp")
+	require.JSONEq(t, `{"rows":[{"key":"c","absent":true},{"key":"a","value":"1","timestamp":"`+first+`"}],"read_timestamp":"`+first+`","stamp":"`+stamp+`"}`,
 		h.post("/v1/get", `{"keys":[{"key":"c"},{"key":"a"}],"as_of":"`+first+`"}`, http.StatusOK).Body.String())
 	require.Contains(t, h.post("/v1/get", `{"keys":[{"key":"a"},{"key":"b"}]}`, http.StatusOK).Body.String(), `{"key":"a","absent":true},{"key":"b","value":"`+large)
 	require.Contains(t, h.post("/v1/get", `{"keys":[`+strings.Repeat(`{"key":"b"},`, 16)+`{"key":"b"}]}`, http.StatusBadRequest).Body.String(), "16 MiB")

@@ -41,7 +41,7 @@ func TestNodeThatServesBeatsThoughHalfOfTheMembersAreDead(t *testing.T) {
 func TestScanThatHasBeatenGivesItsTimestampInALine(t *testing.T) {
 	t.Parallel()
 	lines := afterABeat(t, servertest.Start(t, 1).KV(0), "/v1/scan", `{}`)
-	require.Regexp(t, `^ +{"read_timestamp":"\d+"}\n *{"done":true}\n$`, string(lines))
+	require.Regexp(t, `^ +{"read_timestamp":"\d+","stamp":"[^"]+"}\n *{"done":true}\n$`, string(lines))
 }
 
 func requireBeats(t *testing.T, db *kv.DB) {
