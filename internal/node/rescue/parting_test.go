@@ -195,3 +195,22 @@ func TestPlanCompletesOneThatHasRenamedSomeSurvivors(t *testing.T) {
 		require.Equal(t, "before", c.getAt(i, key(1)))
 	}
 }
+
+// U7
+func TestSurvivorStartsThoughItsJoinListLeadsOnlyToTheOldCluster(t *testing.T) {
+	var p partition
+	c := start(t, 4, p.option)
+	plan, lost, survivors := c.cutOffTwo(&p)
+	plan.TakeLostForOff()
+	c.applyUnheard(&p, plan, survivors...)
+	c.launch(survivors...)
+	c.AwaitReady(survivors[0])
+	p.set()
+
+	c.Stop(survivors[0])
+	cfg := c.Config(survivors[0])
+	cfg.Join = []string{c.Endpoints()[lost[0]], c.Endpoints()[lost[1]]}
+	node := must(server.Start(cfg))
+	defer node.Close()
+	require.Eventually(t, func() bool { return node.Ready() == nil }, servertest.Patience, poll)
+}

@@ -29,7 +29,7 @@ func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) 
 	silent = n.cfg.sharedName()
 	for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, listed) {
 		switch {
-		case s.Err != nil:
+		case s.Err != nil || s.Cluster != cluster && slices.Contains(n.formerClusters(), s.Cluster): // A lost node's return stops no survivor.
 			silent = s.Address
 		case s.Nonce != n.standing.Load().nonce && (s.Cluster == 0 || s.Cluster == cluster):
 			return false, ""

@@ -33,13 +33,18 @@ func ownerLabel(id *wire.Identity) []byte { return fmt.Appendf(nil, "%016x/%d", 
 
 // isOwnLabel also takes the label of a store that was made before a recovery gave its cluster another ID.
 func (n *Node) isOwnLabel(id *wire.Identity, label []byte) bool {
-	if bytes.Equal(label, ownerLabel(id)) {
-		return true
-	}
-	order, _ := rewind.Beside(n.cfg.FS, n.dir.Store().Loss).Load() // The start reports one that cannot be read.
-	return order != nil && slices.ContainsFunc(order.Formerly, func(cluster uint64) bool {
+	return bytes.Equal(label, ownerLabel(id)) || slices.ContainsFunc(n.formerClusters(), func(cluster uint64) bool {
 		return bytes.Equal(label, ownerLabel(&wire.Identity{Cluster: cluster, Store: id.Store}))
 	})
+}
+
+// formerClusters returns the IDs that the store's cluster had before its recoveries.
+func (n *Node) formerClusters() []uint64 {
+	order, _ := rewind.Beside(n.cfg.FS, n.dir.Store().Loss).Load() // The start reports one that cannot be read.
+	if order == nil {
+		return nil
+	}
+	return order.Formerly
 }
 
 // foreignError says that a half lacks the label, so that nobody knows what it holds.
