@@ -7,6 +7,6 @@
 **Fix.** A revocation is confirmed only once most members have saved it, so any half has it. A node without the members' lease takes only nodes' certificates, on gRPC and HTTP, and hangs up on the others.
 Operators mend such a node with a node's certificate, as `recover apply` already needed. Any node's is taken, not only its own: the holder of one can send gossip, and so give the node a lease anyway.
 
-**What remains.** Nodes that are cut off together serve until their lease ends, at most 13 to 31 s after the cut. A revocation that is confirmed in that time reaches them late.
+**What failed.** That still let nodes that were cut off together serve the certificate for up to 10 s after the confirmation. So the command also waits for their lease, if two or more members have lately fallen silent.
 
-**Tests.** `TestNodeThatHasMissedARevocationTakesNoOperatorsCall`, `TestNodesThatHaveMissedARevocationTogetherTakeNoCall`, `TestRevocationIsConfirmedOnlyByMostMembers`.
+**Tests.** `TestNodeThatHasMissedARevocationTakesNoOperatorsCall`, `TestNodesThatHaveMissedARevocationTogetherTakeNoCall`, `TestRevocationIsConfirmedOnlyByMostMembers`, `TestRevocationIsConfirmedOnlyOnceNodesThatAreCutOffTogetherStop`.

@@ -218,3 +218,19 @@ func TestRevocationIsConfirmedOnlyByMostMembers(t *testing.T) {
 		require.ErrorContains(t, nodes[0].SpreadRevocations(t.Context()), "only 2 of 4 members")
 	})
 }
+
+// W4: it allows 5 s.
+func TestRevocationIsConfirmedOnlyOnceNodesThatAreCutOffTogetherStop(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, _ *world, nodes []*node) {
+		time.Sleep(time.Minute)
+		nodes[3].side.Store(1)
+		nodes[4].side.Store(1)
+		time.Sleep(4 * time.Second)
+		require.NoError(t, nodes[0].SpreadRevocations(t.Context()))
+		time.Sleep(2 * time.Second)
+		for _, n := range nodes[3:] {
+			leased, _ := n.Standing()
+			require.False(t, leased)
+		}
+	})
+}

@@ -3,10 +3,13 @@ package member
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // keepSaved ends with a save, so that a node which stops forgets no news.
@@ -56,13 +59,14 @@ func (g *Gossip) saveRevocations() (err error) {
 }
 
 // SpreadRevocations returns once every live member has saved those that this node knows of. It fails unless that is most members,
-// since the others could keep their lease without hearing of them (W4).
+// since the others could keep their lease without hearing of them. It also waits out the lease of members that may be cut off together (W4).
 func (g *Gossip) SpreadRevocations(ctx context.Context) error {
 	var telling errgroup.Group
 	telling.SetLimit(toldAtOnce)
 	telling.Go(g.saveRevocations)
 	live, _ := g.addresses()
 	_, members := g.cfg.Table.Attendance()
+	lapse := time.Now().Add(g.cfg.Table.leaseOfTheSilent())
 	for _, address := range live {
 		telling.Go(func() error {
 			conn, err := g.cfg.Dial(address)
@@ -80,5 +84,20 @@ func (g *Gossip) SpreadRevocations(ctx context.Context) error {
 	if told := len(live) + 1; err == nil && 2*told <= members {
 		err = fmt.Errorf("only %d of %d members answer: start the others or decommission them, and repeat the command", told, members)
 	}
+	if err == nil && time.Now().Before(lapse) && !pace.Sleep(ctx, time.Until(lapse)) {
+		err = fmt.Errorf("members that may be cut off can serve for another %v: repeat the command", time.Until(lapse).Round(time.Second))
+	}
 	return err
+}
+
+// leaseOfTheSilent returns how long the silent members may go on serving. One that is alone stops sooner, for want of any news.
+func (t *Table) leaseOfTheSilent() time.Duration {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	silences := t.silences(nil)
+	live, _ := slices.BinarySearch(silences, spreadAmong(len(t.nodes)))
+	if len(silences)-live < 2 {
+		return 0
+	}
+	return leaseAmong(len(t.nodes)) - min(silences[live], t.RunningFor()) // A stop of all the others forgets the ages.
 }
