@@ -27,6 +27,21 @@ var clusterBugs = []bug{
 		"./internal/cluster/enrol", "TestCommonVersionCountsEveryNodeThatMayReturn",
 	},
 	{
+		"U3", "the cluster version rises beside a node that has just gone back",
+		[]edit{{"internal/cluster/enrol/version.go", "s.Store != 0 && s.Protocol < version", "false"}},
+		"./internal/node/server", "TestNodeThatHasJustGoneBackHoldsTheClusterVersionDown",
+	},
+	{
+		"U3", "the way back does not begin again with a node's second upgrade",
+		[]edit{{"internal/node/server/version.go", "> 0 {\n			since = time.Now()", "> 0 {\n			continue"}},
+		"./internal/node/server", "TestLastReleaseCanBePutBackUntilTheUpgradeIsFinished",
+	},
+	{
+		"X7", "a recovery passes over the policy's past versions",
+		[]edit{{"internal/node/rescue/older.go", "stored.ClusterVersion < protocol.V5", "false"}},
+		"./internal/node/rescue", "TestRecoveryRisksNoRepeatForADayAfterTheUpgradeToProtocol5",
+	},
+	{
 		"U3", "a migration begins before older releases are shut out",
 		[]edit{{"internal/storage/datadir/datadir.go", "if err := d.writeIdentity(d.Store(), id); err != nil {", "if err := error(nil); err != nil {"}},
 		"./internal/storage/datadir", "TestMigrationShutsOlderReleasesOutAndResumes",

@@ -25,7 +25,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -101,8 +100,6 @@ type NodeConfig struct {
 	FencedAt func() uint64
 	// Cells, if set, numbers the cell of each store, from 1.
 	Cells func() map[wire.StoreID]uint32
-	// Has reports whether the cluster has a feature. Only a node with certificates needs it.
-	Has func(protocol.Feature) bool
 }
 
 // Local is the node that a router runs in, which it reaches without the network.

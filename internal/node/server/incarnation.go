@@ -180,7 +180,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.writes = fence.NewGate(inc.members.Policy)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
-		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, Has: inc.members.Has, FencedAt: inc.writes.FencedAt,
+		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, FencedAt: inc.writes.FencedAt,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
 	settings := inc.cfg.Limits.settings().Following(inc.members.Policy)
