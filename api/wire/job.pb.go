@@ -116,8 +116,11 @@ func (x *RunsJobRequest) GetToken() uint64 {
 }
 
 type RunsJobResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          bool                   `protobuf:"varint,1,opt,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  bool                   `protobuf:"varint,1,opt,name=runs,proto3" json:"runs,omitempty"`
+	// Since when one or another voter of the cluster's own tables has been up, or zero unless this node is one and knows that.
+	// A node of protocol 6 leaves it out.
+	TablesUpSince *uint64 `protobuf:"fixed64,2,opt,name=tables_up_since,json=tablesUpSince,proto3,oneof" json:"tables_up_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +160,13 @@ func (x *RunsJobResponse) GetRuns() bool {
 		return x.Runs
 	}
 	return false
+}
+
+func (x *RunsJobResponse) GetTablesUpSince() uint64 {
+	if x != nil && x.TablesUpSince != nil {
+		return *x.TablesUpSince
+	}
+	return 0
 }
 
 // JobRecord is a row of the job table.
@@ -1000,9 +1010,11 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"&\n" +
 	"\x0eRunsJobRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"%\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"f\n" +
 	"\x0fRunsJobResponse\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\bR\x04runs\"\xbd\x02\n" +
+	"\x04runs\x18\x01 \x01(\bR\x04runs\x12+\n" +
+	"\x0ftables_up_since\x18\x02 \x01(\x06H\x00R\rtablesUpSince\x88\x01\x01B\x12\n" +
+	"\x10_tables_up_since\"\xbd\x02\n" +
 	"\tJobRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
 	"\x03job\x18\x02 \x01(\v2\x0f.waybill.v1.JobR\x03job\x12\x12\n" +
@@ -1148,6 +1160,7 @@ func file_api_wire_job_proto_init() {
 	}
 	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
+	file_api_wire_job_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_wire_job_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -45,6 +45,10 @@ func (m *RunsJobResponse) CloneVT() *RunsJobResponse {
 	}
 	r := new(RunsJobResponse)
 	r.Runs = m.Runs
+	if rhs := m.TablesUpSince; rhs != nil {
+		tmpVal := *rhs
+		r.TablesUpSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -426,6 +430,12 @@ func (m *RunsJobResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TablesUpSince != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.TablesUpSince))
+		i--
+		dAtA[i] = 0x11
 	}
 	if m.Runs {
 		i--
@@ -1269,6 +1279,9 @@ func (m *RunsJobResponse) SizeVT() (n int) {
 	if m.Runs {
 		n += 2
 	}
+	if m.TablesUpSince != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1705,6 +1718,17 @@ func (m *RunsJobResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Runs = bool(v != 0)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesUpSince", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.TablesUpSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3609,6 +3633,17 @@ func (m *RunsJobResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Runs = bool(v != 0)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesUpSince", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.TablesUpSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

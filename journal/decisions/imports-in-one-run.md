@@ -25,6 +25,17 @@ A commit is acknowledged only once all its ranges show it, so no acknowledged on
 What stays is a limit of any commit point. If the power fails while the confirmation is on one disk alone, the next start may drop it and fail the import. Those same disks, put back later, may keep it and commit.
 Neither history has an order to abort before that cut.
 
+## A node that stays up
+
+The first build went by the run alone. But a spare node with no replica keeps a run going while the disks of all others are put back, and gossip does not always show that loss in time (F4).
+The aborted import then committed in 3 of 6 runs of `TestAbortOutlastsTheDisksOfAllNodesButASpare`. A marker would have stopped it where there was a backup.
+
+What matters is that some voter of the cluster's own tables was up at each moment. So each voter keeps in memory since when that has been so, and takes the earliest time that another tells it, once a second.
+An import from before that time fails as in another run. The test then passed 10 of 10 runs. That costs one round of calls to those voters before an import's promise, and one before its confirmation.
+While one of them is of protocol 6, only the run counts.
+
+Not chosen: a new run whenever those voters were all down, which would also end the transactions of sound ranges; and telling every node of each abort, which misses one that is cut off.
+
 ## An order that is sent again
 
 Disks may go back to before the job began, while its caller still repeats an order whose answer was lost. That would begin the aborted import anew, in the new run.

@@ -23,6 +23,11 @@ var abortBugs = []bug{
 		restoreTests, "TestOrderThatIsSentAgainBeginsNoAbortedImportAnew",
 	},
 	{
+		"I9", "a node without the cluster's own tables carries an import past a stop of all that have them",
+		[]edit{{"internal/jobs/job/upsince.go", "if since <= at {", "if true {"}},
+		restoreTests, "TestHeldImportEndsWithAStopOfAllNodesButASpare",
+	},
+	{
 		"I8", "a commit that a range shows is taken back in another run",
 		[]edit{{"internal/jobs/ingest/ruling.go", "case e.ranges.shown != 0:", "case false:"}},
 		"./internal/jobs/ingest", "TestRulings",

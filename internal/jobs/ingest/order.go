@@ -59,7 +59,16 @@ func (p *Protocol) evidenceOfJob(ctx context.Context, id uint64) (e evidence, _ 
 
 func (p *Protocol) inOtherRun(ctx context.Context, record *wire.JobRecord) (bool, error) {
 	current, err := p.router.AwaitRun(ctx)
-	return err == nil && !job.BeganIn(record, current), err
+	if err != nil || !job.BeganIn(record, current) {
+		return err == nil, err
+	}
+	return p.tablesStoppedSince(ctx, record.Job.Created)
+}
+
+// tablesStoppedSince counts like another run: the nodes that have kept this one going know nothing of any abort.
+func (p *Protocol) tablesStoppedSince(ctx context.Context, at hlc.Timestamp) (bool, error) {
+	up, err := job.TablesUpSince(ctx, p.router, at)
+	return err == nil && !up, err
 }
 
 // RanIntoLoss reports whether a job of any kind was running or held when its record last lost history.
@@ -153,6 +162,11 @@ func (p *Protocol) evidenceOfDecision(ctx context.Context, entry *wire.ImportEnt
 		}
 		// A node of protocol 6 confirms nothing, and may be carrying out at this moment what it has decided in this run.
 		e.otherRun = !job.BeganIn(record, current) && written <= current.Began
+		if !e.otherRun {
+			if e.otherRun, err = p.tablesStoppedSince(ctx, written); err != nil {
+				return e, err
+			}
+		}
 	}
 	lostUntil, err := p.LostUntil(ctx, span.Key(entryKey(entry.Id)))
 	if e.lost = lostUntil >= written; err != nil || e.rule() != askRanges {

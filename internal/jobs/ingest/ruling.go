@@ -7,7 +7,7 @@ package ingest
 type evidence struct {
 	// lost says that the cluster's own tables have recorded a loss of history since its job began, or since its decision.
 	lost bool
-	// otherRun says that all nodes have been down at once since then, so all disks may have been put back.
+	// otherRun says that all nodes, or all that have those tables, have been down at once since then, so their disks may have been put back.
 	otherRun bool
 	// decided says that the status table has a decision to commit, and confirmed that this was read back from there.
 	decided, confirmed bool
@@ -57,5 +57,5 @@ func (e evidence) reason() string {
 	if e.lost {
 		return "as after a recovery"
 	}
-	return "since all nodes have stopped while it was undecided, and disks may have been put back"
+	return "since all nodes have stopped while it was undecided, or all that have the cluster's own tables"
 }

@@ -65,7 +65,8 @@ type Manager struct {
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
 	renewNow chan struct{}
-	waiters  atomic.Int64 // the calls in GetJob
+	waiters  atomic.Int64  // the calls in GetJob
+	upSince  atomic.Uint64 // see keepUpSince
 
 	mu       sync.Mutex
 	owned    map[uint64]*Handle // by token
@@ -92,6 +93,7 @@ func (m *Manager) Register(kind string, r Runner) { m.runners[kind] = r }
 func (m *Manager) Start() {
 	m.tasks.Go(m.keepRenewing)
 	m.tasks.Go(m.keepRetiring)
+	m.tasks.Go(m.keepUpSince)
 	m.repeat(func() time.Duration { return renewEvery }, m.heed)
 	m.repeat(m.nextLook, m.adoptLapsed)
 }

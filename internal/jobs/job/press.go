@@ -110,7 +110,7 @@ func (m *Manager) stillRun(ctx context.Context, c *wire.JobRoster_Claim, within 
 
 // RunsJob implements wire.JobOwnersServer.
 func (m *Manager) RunsJob(_ context.Context, req *wire.RunsJobRequest) (*wire.RunsJobResponse, error) {
-	return &wire.RunsJobResponse{Runs: m.runs(req.Token)}, nil
+	return &wire.RunsJobResponse{Runs: m.runs(req.Token), TablesUpSince: new(m.upSince.Load())}, nil
 }
 
 func (m *Manager) runs(token uint64) bool {

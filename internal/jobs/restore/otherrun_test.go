@@ -69,6 +69,39 @@ func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
 	}
 }
 
+// heldBesideASpare holds an import. The run will go on in a node that has no replica, and so knows nothing of the import.
+func heldBesideASpare(t *testing.T) (*cluster, waybill.JobID) {
+	t.Parallel()
+	c := start(t, 3, blobtest.NewMemory().Faulty, noLevelling)
+	c.awaitProblem("")
+	id := c.hold(numbered("m/", 20, 1, "imported"))
+	c.Restart(c.Add())
+	c.awaitProblem("")
+	nodes, err := c.db.Nodes(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, nodes[3].Replicas)
+	return c, id
+}
+
+// Gossip shows no loss here, and need not when disks were put back either.
+func TestHeldImportEndsWithAStopOfAllNodesButASpare(t *testing.T) {
+	c, id := heldBesideASpare(t)
+	for i := range 3 {
+		c.Stop(i)
+	}
+	c.putBack(c.copyDisks(0, 1, 2))
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+}
+
+func TestAbortOutlastsTheDisksOfAllNodesButASpare(t *testing.T) {
+	c, id := heldBesideASpare(t)
+	saved := c.copyDisks(0, 1, 2)
+	require.NoError(t, c.db.AbortImport(t.Context(), id))
+	c.putBack(saved)
+	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	require.Empty(t, c.scan("m/"))
+}
+
 // forgetRun leaves a job's record as a node of protocol 6 writes it.
 func (c *cluster) forgetRun(id waybill.JobID) {
 	record, err := job.Record(c.t.Context(), c.KV(0), uint64(id))
