@@ -1,74 +1,105 @@
 package restore_test
 
 import (
-	"slices"
-	"strings"
+	"context"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 )
 
-func TestStatusNamesTheDamageThatCostsTimes(t *testing.T) {
+func TestBackupWhoseManifestIsInDoubtSaysOutcomeUnknown(t *testing.T) {
 	c := seeded(t, 1)
-	full := func() {
-		c.write(state{"k/000": "later"})
-		_, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true})
-		require.NoError(t, err)
-	}
-	c.threeLinks()
-	full()
-	full()
-	c.remove(c.catalog()[1].Links[0].Root[0].Object, c.catalog()[0].Links[1].Root[0].Object)
-	require.ErrorIs(t, c.verify(), waybill.ErrDamaged)
-	c.eventually("both chains to be named", func() bool {
-		problems, notes := c.health()
-		return containsAll(problems+notes, "link 0 of chain 2 is damaged", "link 1 of chain 1 is damaged", "which times are left")
+	var down atomic.Bool
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		if down.Load() || calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, true)(call) {
+			down.Store(true)
+			return blobtest.Unreachable()
+		}
+		return nil
 	})
+	_, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{})
+	c.blobs.SetFault(nil)
+	require.Len(t, c.catalog().Links(), 1)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 }
 
-func TestScheduleShowsDamageThatVerifyFound(t *testing.T) {
-	c := seeded(t, 1)
-	c.schedule(waybill.BackupSchedule{Every: time.Hour, FullEvery: 24 * time.Hour})
-	listed := func() waybill.BackupSchedule {
-		schedules, err := c.db.BackupSchedules(t.Context())
-		require.NoError(t, err)
-		return schedules[0]
+func TestCancelOfAnExpirySaysIfItMayHaveGivenUpATime(t *testing.T) {
+	for name, stop := range map[string]struct {
+		at   func(blobtest.Call) bool
+		want error
+	}{
+		"while it reads":  {calls(blobtest.OpGetRange, chain.ObjectsPrefix, false), nil},
+		"at its marker":   {calls(blobtest.OpPutIfAbsent, chain.ExpiredPrefix, true), waybill.ErrOutcomeUnknown},
+		"before its base": {calls(blobtest.OpPutIfAbsent, chain.BasesPrefix, false), waybill.ErrOutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := seeded(t, 1)
+			moments := c.extend(3)
+			if name == "at its marker" {
+				c.backUpInFull()
+			}
+			stopped := c.gate(1, stop.at)
+			id, err := c.db.StartExpiry(t.Context(), chainURL, waybill.ExpireOptions{Before: c.now("").at, Apply: true})
+			require.NoError(t, err)
+			stopped.await(t)
+			c.blobs.SetFault(nil)
+			_, err = c.db.CancelJob(t.Context(), id)
+			require.ErrorIs(t, err, stop.want)
+			if err == nil {
+				c.requireRestores(moments...)
+			}
+			c.requireLatest()
+		})
 	}
-	c.eventually("a first backup", func() bool { return listed().Covered != 0 })
-	c.remove(c.catalog()[0].Links[0].Root[0].Object)
-	require.ErrorIs(t, c.verify(), waybill.ErrDamaged)
-	c.eventually("the damage", func() bool { return containsAll(listed().Damage, "link 0 of chain 1 is damaged") })
 }
 
-func TestDamageToAMergedLinkIsNotedUntilItIsMended(t *testing.T) {
+// B9: the base's objects fit, and its manifest does not.
+func TestExpiryThatFillsTheStorageGivesTheRoomBack(t *testing.T) {
 	c := seeded(t, 1)
-	c.extend(10)
-	_, err := c.db.CompactBackup(t.Context(), chainURL)
-	require.NoError(t, err)
-	putBack := c.lose(c.catalog()[0].Merged[0].Root[0].Object)
-	require.ErrorIs(t, c.verify(), waybill.ErrDamaged)
-	require.NotEmpty(t, c.catalog()[0].MergedDamage)
-	require.NoError(t, c.catalog()[0].KnownDamage(), "it costs no time")
-	putBack()
-	require.NoError(t, c.verify())
-	require.Empty(t, c.catalog()[0].MergedDamage)
+	moments := c.extend(3)
+	c.blobs.SetFault(failing(calls(blobtest.OpPutIfAbsent, chain.BasesPrefix, false), waybill.ErrDiskFull))
+	_, err := c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: c.now("").at, Apply: true})
+	require.ErrorIs(t, err, waybill.ErrDiskFull)
+	c.requireNoWaste()
+	c.requireRestores(moments[0])
 }
 
-func TestReplacingRestoreNamesItsSpanAndItsDeletions(t *testing.T) {
+func TestRefusedDryRunOfARestoreIsNoAbortedImport(t *testing.T) {
 	c := seeded(t, 1)
 	c.backUp()
-	c.write(state{"k/new1": "v", "k/new2": "v"})
-	restored, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, Span: new(waybill.Prefix("k/")), ReplaceSpan: true})
-	require.NoError(t, err)
-	require.EqualValues(t, 2, restored.Deleted)
-	job, err := c.db.Job(t.Context(), restored.Job)
-	require.NoError(t, err)
-	require.Contains(t, job.Description, `replacing the keys from "k/" to "k0"`)
+	_, err := c.db.Restore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: waybill.Latest, DryRun: true})
+	require.ErrorIs(t, err, waybill.ErrAlreadyExists)
+	c.backUp()
+	for _, listed := range chain.StatusesOf(c.catalog().Links()) {
+		require.True(t, listed.Restore, "job %d, a dry run of a restore, is listed as an import that was aborted at %d", listed.Import, listed.GetAborted())
+	}
 }
 
-func containsAll(text string, parts ...string) bool {
-	return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) })
+func TestStatusGivesNoAgeForABackupThatHasNoLink(t *testing.T) {
+	c := seeded(t, 1)
+	c.blobs.SetFault(failing(calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false), waybill.ErrDiskFull))
+	_, err := c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.ErrorIs(t, err, waybill.ErrDiskFull)
+	require.Empty(t, c.catalog())
+	_, notes := c.health()
+	require.NotRegexp(t, `The backup at \S+ is \S+ old`, notes)
+	require.Contains(t, notes, "is known to have been made")
+}
+
+// The server may still carry the request out.
+func TestBackupThatIsCancelledWhileItsManifestIsOnItsWayHasAnUnknownOutcome(t *testing.T) {
+	c := seeded(t, 1)
+	gate := c.gate(1, calls(blobtest.OpPutIfAbsent, chain.LinksPrefix, false))
+	id, err := c.db.StartBackup(t.Context(), chainURL, waybill.BackupOptions{})
+	require.NoError(t, err)
+	gate.await(t)
+	_, err = c.db.CancelJob(t.Context(), id)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	_, err = c.db.WaitBackup(t.Context(), id, nil)
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
 }
