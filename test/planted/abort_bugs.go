@@ -1,15 +1,18 @@
 package main
 
+// A stop of all nodes is also one of the voters of the cluster's own tables, so either guard alone ends the import.
+var tablesNeverStop = edit{"internal/jobs/job/upsince.go", "if since <= at {", "if since != 0 {"}
+
 // These let an aborted import commit, or end one that nobody aborted.
 var abortBugs = []bug{
 	{
 		"I9", "an undecided import goes on in another run",
-		[]edit{{"internal/jobs/job/past.go", "return began == r.ID", "return true"}},
+		[]edit{{"internal/jobs/job/past.go", "return began == r.ID", "return true"}, tablesNeverStop},
 		restoreTests, "TestAbortOutlastsAllDisksBeingPutBack/with_no_backup",
 	},
 	{
 		"I9", "an import that an old node began goes on in any run",
-		[]edit{{"internal/jobs/job/past.go", "return record.GetJob().GetCreated() > r.Began", "return true"}},
+		[]edit{{"internal/jobs/job/past.go", "return record.GetJob().GetCreated() > r.Began", "return true"}, tablesNeverStop},
 		restoreTests, "TestAbortOutlastsAllDisksBeingPutBack/of_an_old_node",
 	},
 	{
@@ -24,7 +27,7 @@ var abortBugs = []bug{
 	},
 	{
 		"I9", "a node without the cluster's own tables carries an import past a stop of all that have them",
-		[]edit{{"internal/jobs/job/upsince.go", "if since <= at {", "if true {"}},
+		[]edit{tablesNeverStop},
 		restoreTests, "TestHeldImportEndsWithAStopOfAllNodesButASpare",
 	},
 	{
