@@ -231,11 +231,11 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 	}
 }
 
-// checkHolding refuses to read or write users' keys while the node may not. The cluster's own tables, the upkeep of ranges and
-// the ends of transactions go on, since the node may need them to serve again.
+// checkHolding refuses to read or write users' keys, or to tell their time, while the node may not. The cluster's own tables, the upkeep
+// of ranges and the ends of transactions go on, since the node may need them to serve again.
 func (s *Server) checkHolding(req *wire.Request) error {
 	uses := req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Refresh != nil || req.Prepare != nil ||
-		req.Commit != nil && req.Commit.Attempt == nil || req.Settle != nil && req.Settle.Attempt == nil
+		req.Observe != nil && !req.Begun || req.Commit != nil && req.Commit.Attempt == nil || req.Settle != nil && req.Settle.Attempt == nil
 	if !uses || !keys.IsUser(req.Key) && !keys.IsTxn(req.Key) {
 		return nil
 	}
