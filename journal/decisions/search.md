@@ -52,6 +52,6 @@ Histories that reach the same state are continued once. The state leaves out etc
 
 - The moves and endings were chosen with those four bugs in view. A hole that needs another kind of move is not found.
 - There are no merges, store 4's disk is never old, and no copy runs beside its original.
-- The news of starts finds out most old disks before the rules for vouchers are needed. `-search-untold` drops it, as nodes of protocol 5 do. Depth 2 was not run whole with that.
+- The news of starts finds out most old disks before the rules for vouchers are needed. A mode that dropped it went with protocol 5. It cannot be kept, since a holder stands in for a voucher only by that news. Unit tests hold the rules for vouchers.
 - Goroutines that are due at one instant run in any order, and only one order is tried.
 - Without the second half of 1181's fix, `decideAlone`, the search passes. So does that bug's own test, in 20 runs.

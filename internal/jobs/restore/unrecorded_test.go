@@ -17,7 +17,8 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
-// keepOnly takes all replicas off a stopped node but that of one key, as if they had moved away.
+// keepOnly takes all replicas off a stopped node but that of one key, as if they had moved away. It leaves no sign of
+// having had the cluster's own tables, since a recovery goes on from no replica of those that is known to be outdated (M2).
 func (c *cluster) keepOnly(i int, key string) {
 	store, err := server.OpenStopped(c.Disk(i), servertest.Dir)
 	require.NoError(c.t, err)
@@ -27,7 +28,11 @@ func (c *cluster) keepOnly(i int, key string) {
 		m, err := replica.Load(store.Engine.Local, id)
 		require.NoError(c.t, err)
 		if d := m.State.Range; !d.Span().Contains(keys.User([]byte(key))) {
-			require.NoError(c.t, replica.RemoveStopped(store.Engine, raftlog.GroupID{Range: id, Serial: d.ReplicaOn(store.Identity.Store).Serial}, m))
+			group := raftlog.GroupID{Range: id}
+			if !d.Span().Overlaps(keys.Systems) {
+				group.Serial = d.ReplicaOn(store.Identity.Store).Serial
+			}
+			require.NoError(c.t, replica.RemoveStopped(store.Engine, group, m))
 		}
 	}
 	require.NoError(c.t, store.Close())
