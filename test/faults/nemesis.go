@@ -49,6 +49,7 @@ func allFaults() []fault {
 		{"drain", (*strike).drain, 0},
 		{"pause", (*strike).pause, 0},
 		{"stutter", (*strike).stutter, 0},
+		{"blink", (*strike).blink, 0},
 		{"failover-kill", (*strike).failoverKill, alone},
 		{"failover-pause", (*strike).failoverPause, alone},
 		{"failover-cut", (*strike).failoverCut, alone | testNode},

@@ -101,3 +101,23 @@ func (s *strike) stutter() (err error) {
 	}
 	return err
 }
+
+// blink pauses one node or two for tens of milliseconds, again and again. No lease runs out in that time, so
+// whatever stands in for a late node works beside one that comes back at once, with its calls still under way.
+func (s *strike) blink() (err error) {
+	for range 4 {
+		m := s.aim()
+		for range 10 {
+			stalled := []*member{m, s.otherThan(m)}[:1+s.IntN(3)/2]
+			for _, m := range stalled {
+				err = errors.Join(err, m.Pause())
+				s.wait(5*time.Millisecond, 160*time.Millisecond>>s.IntN(3))
+			}
+			for _, i := range s.Perm(len(stalled)) {
+				err = errors.Join(err, stalled[i].Resume())
+				s.wait(0, 60*time.Millisecond)
+			}
+		}
+	}
+	return err
+}

@@ -72,6 +72,7 @@ func Check(record *Record) Report {
 		c.checkFeed(op)
 		c.checkRefusal(op)
 	}
+	c.checkReadOrder()
 	c.checkTimes()
 	c.checkCoverage()
 	c.checkLatest()

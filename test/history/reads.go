@@ -65,10 +65,12 @@ func (c *checker) checkReads(op *Op) {
 	} else if op.ReadAt == 0 {
 		c.checkAt(op, sights, earliest(op, sights, 0))
 	}
-	if op.Fresh && (!op.NeedsClocks || c.goodClocks(op)) {
+	if c.mustBeFresh(op) {
 		c.checkFresh(op, sights)
 	}
 }
+
+func (c *checker) mustBeFresh(op *Op) bool { return op.Fresh && (!op.NeedsClocks || c.goodClocks(op)) }
 
 // checkOrder checks that a scan gave each row once, in order, and none from outside its span.
 func (c *checker) checkOrder(op *Op, read Read) {
@@ -129,19 +131,30 @@ func earliest(op *Op, sights []sight, from uint64) uint64 {
 
 // checkFresh checks that an Op saw a state that includes every commit acknowledged before it began.
 func (c *checker) checkFresh(op *Op, sights []sight) {
-	var newest version
+	newest := newestAcked(op, sights)
+	if s, want, found := firstMismatch(op, sights, earliest(op, sights, newest.at)); found {
+		c.violate("P5", "fresh", evidence(op, want.op, newest.op), "%q was %v; after the commits acknowledged before, it is %v", s.Key, s, want)
+	}
+}
+
+// newestAcked returns the newest version of the sights' keys that was acknowledged before an Op began.
+func newestAcked(op *Op, sights []sight) (newest version) {
 	for _, s := range sights {
 		if v := s.newest(s.acked(op.Call)); v.at > newest.at {
 			newest = v
 		}
 	}
-	at := earliest(op, sights, newest.at)
+	return newest
+}
+
+// firstMismatch finds a sight that does not hold at a timestamp, and the version that does.
+func firstMismatch(op *Op, sights []sight, at uint64) (_ sight, want version, found bool) {
 	for _, s := range sights {
 		if want := s.seenBy(op, at); !s.matches(want) {
-			c.violate("P5", "fresh", evidence(op, want.op, newest.op), "%q was %v; after the commits acknowledged before, it is %v", s.Key, s, want)
-			return
+			return s, want, true
 		}
 	}
+	return sight{}, version{}, false
 }
 
 // checkConditions checks that a commit's conditions held, and that a refusal had a reason.

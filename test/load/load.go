@@ -199,6 +199,7 @@ func (l *Load) Run(ctx context.Context) {
 	repeat(2*l.JobPause, (*client).undoInBulk)
 	repeat(2*l.JobPause, (*client).abortUnheld)
 	repeat(2*l.JobPause, (*client).revertUnderWrites)
+	repeat(32*l.Pause, (*client).chaseWrite)
 	if l.Moves > 0 {
 		wg.Go(func() { l.client(next).moveLeases(ctx) })
 	}
