@@ -93,3 +93,49 @@ Deriving entries in every restore would keep them out of backups. But a restore 
 
 A lookup of 20 rows in under 3 ms; a write with one index at no more than a hand-over's cost; an import with one at twice the time at most.
 The risk is a hot key under an index: each of its commits then has a part in another range.
+
+## Attacks on paper
+
+A second reader held the design above against the rules and the code. The invariant stands, and the choice of a superset. Where the two parts differ, this one counts. Nothing here was run.
+
+### Wrong answers
+
+| | The history | The amendment |
+|---|---|---|
+| 1 | Every start runs `clearVacantRange`, which deletes all rows under the entries' tag. That range also never splits | Clear only the first release's keys, and give entries a prefix that none of those has. The first index waits for that clearing |
+| 2 | Rules go by tag. `checkHolding` (M1, M2), `Now` and `keys.BackedUp` pass over this one, so a node that was given up would serve entries | One predicate names the keys that hold users' data, and each rule asks it. The stop of a switch (S13) and a standby's passes need it too. No entry is ever an anchor |
+| 3 | An index is made. A sweeper's list is old, so it deletes the new entries as those of an unknown index, after the backfill has passed them | Deleting takes proof: a drop leaves a record of the ID, and only such an ID is swept whole |
+| 4 | A drop "ends lookups" by gossip. A node with an old list looks up while writers make no entries, or the purge has committed | The entries' ranges keep the *period* in which the index is whole, and their holders refuse any other time. A drop ends it there, above their high-water marks. The rows' ranges drop their marks only with a floor above that end |
+| 5 | A transaction looks up and finds none. The index is dropped, another row takes the value with no entry, and the first commits without a conflict | The same period is checked when a span of entries is validated, at the commit's timestamp |
+| 6 | A recovery takes a row back to its old value, whose entry was swept. A lookup of that value finds no entry, so it never meets the recovered range or its refusal | A recovered range with a mark serves only once the period has been ended in the entries' ranges. One that was made anew, or lagged, may lack the mark, so it asks the tables first |
+| 7 | A recovery of the cluster's own tables loses a drop. The definition says whole, though marks and entries are gone | By 4 the definition decides no lookup. Such a loss has every index marked and filled again |
+| 8 | A marked range merges with one that is not, and has an undecided import without entries. The job finds a mark, and goes on | Step 2 goes by keys, and always waits and returns the high-water mark, whatever marks it finds. The removal goes by keys too |
+| 9 | A restore to a time within a link, at which an index was whole that the link's end has dropped, or the reverse | A link lists every period that overlaps it. Joined and merged links and bases keep them. A standby tells its ranges before it shows the stretch |
+| 10 | A caller looks up a value, and a row outside its prefixes has it. It finds none, and puts a second | A transaction that writes may look up only if its caller can read the index's whole prefix |
+| 11 | A page may be empty, so the place to resume is an entry, with another's key and fields in it (W3). So is the end of a span that was read | Nodes encrypt that place, and clients send it back as it came, also with a commit |
+
+### Wrong refusals
+
+| | The history | The amendment |
+|---|---|---|
+| 12 | A commit under an own ID is repeated after an index is made. With its entries it has another digest, or a field that is now too long | The digest is of what the caller sent, and the outcome is looked for before anything is derived (X4) |
+| 13 | `recover --whole` reverts a row to a value from before the index, which is too long. No node serves until the revert ends (R20), so nobody can drop the index | That revert derives nothing and passes the marks. The index is filled again anyway |
+| 14 | An import has staged rows in one range, and then meets a new mark in another. A pipe cannot start again, and a large file loses hours | An import's entry in the status table lists its indexes, read in the same transaction. Creation stores its definition, waits for the earlier imports of the prefix to end, and only then marks |
+| 15 | A restore of all keys meets a cluster with indexes of its own, or an own backup has one that was dropped since | The target's are always derived. The backup's come only into a cluster that has none, and the result says which were left out |
+| 16 | A key of 4 KiB has an entry of 5 KiB, and a transaction of 16 MiB grows with each index | Entries have limits of their own, and are charged before they are made (A3, R17). The number of indexes over one key is limited, so that callers' limits stay as they are |
+
+### Costs that were left out
+
+- **An import has one span,** and one that holds both tags would cover the cluster's own tables. It needs a set of spans, each with its own rule for existing keys.
+  Its entries fall all over the index, so any two imports under one index overlap, and commit one at a time.
+- **A sweep that reads the whole index breaks the rule that work follows change.** A field such as `status` leaves a stale entry with each write, and lookups wade through those.
+  So the sweeper follows the prefix's feed, and derives the entries of each version's predecessor. Skipped rows leave no version, so an import that skips any asks for a pass over its entries.
+- **A field that only rises, such as a time, sends every write of the prefix to one range.** A lost majority of any range of entries stops those writes too. The manual must say both.
+- **The first index widens the backup's keys,** which needs an introduction, and a standby that reads the new format. So it is refused until the upgrade is finished, and the standby is upgraded first.
+- **Deriving must be bounded** for `1e999999999`, deep nesting and strings that are not UTF-8. `-0` is `0`. A member whose name has a dot has two readings beside a nested one, and is refused.
+
+### What held
+
+A sweep beside an import that brings the value back: before the promise the entry is stored anew above the deletion, and after it the sweep's read of the row conflicts.
+A row that enters a result over a stale entry, since every put writes its entry again. So no put may skip an entry that it believes to be there.
+An aborted import, since its entries have its tag.
