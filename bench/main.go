@@ -106,6 +106,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		b.paymentsCommand(),
 		b.standbyCommand(),
+		b.slowCommand(),
 		terabyteCommand(),
 		b.fullNodeCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),

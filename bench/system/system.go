@@ -30,6 +30,8 @@ type Config struct {
 	Postgres string
 	// CPUs is the servers' cores, as taskset takes them.
 	CPUs string
+	// Nodes is how many Waybill has, if not three, and Zones how many they are dealt to, if any.
+	Nodes, Zones int
 	// Handles is how many Waybill clients share the traffic.
 	Handles int
 	// Port is the first of a hundred that the peers may listen on.

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
-// Waybill is three nodes with default settings, and a blob server on this program's own cores.
+// Waybill is some nodes with default settings, and a blob server on this program's own cores.
 type Waybill struct {
 	DB           *waybill.DB
 	Cluster      *dev.Cluster
@@ -29,7 +29,8 @@ func (c Config) StartWaybill(ctx context.Context, partitionable bool) (w *Waybil
 		return nil, err
 	}
 	w.Cluster, err = dev.Start(ctx, dev.Config{
-		Binary: c.Waybill, Dir: w.dir, Port: c.WaybillPort, Nodes: replicas, CPUs: c.CPUs, Cache: c.Cache, Partitionable: partitionable || c.Delay > 0, Delay: c.Delay,
+		Binary: c.Waybill, Dir: w.dir, Port: c.WaybillPort, Nodes: max(c.Nodes, replicas), Zones: c.Zones, CPUs: c.CPUs, Cache: c.Cache,
+		Partitionable: partitionable || c.Delay > 0, Delay: c.Delay,
 	})
 	if err == nil {
 		w.DB, err = w.Cluster.Open(ctx)

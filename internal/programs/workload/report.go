@@ -57,7 +57,7 @@ type Report struct {
 	Clients   int    `json:"clients"`
 }
 
-// Figures is the speed of a run. Rates and CPU cover all of it, and Service the part without faults.
+// Figures is the speed of a run. No second is left out, except where a field says so.
 type Figures struct {
 	RowOpsPerSecond     float64   `json:"row_ops_per_s"`
 	RowOpsPerCoreSecond float64   `json:"row_ops_per_core_s"`
@@ -68,8 +68,9 @@ type Figures struct {
 	LeaseMovesPerSecond float64   `json:"lease_moves_per_s"`
 	WithinLimits        bool      `json:"within_limits"`
 	Service
-	// Disturbed covers the requests around a killed or cut-off node.
+	// Disturbed covers the requests around a killed or cut-off node, and Calm the others. Both are nil if there was no fault.
 	Disturbed *Service `json:"disturbed,omitempty"`
+	Calm      *Service `json:"calm,omitempty"`
 	// Slowest has each second's longest wait, which shows when a tail arose.
 	Slowest  []float64 `json:"slowest_ms_by_second"`
 	BySecond BySecond  `json:"by_second"`
@@ -146,17 +147,18 @@ func merged(reports []Report) Report {
 }
 
 func (r *Report) measured(rate float64, started time.Time, result ledger.Result, cpu cpuSeconds) {
-	seconds, rowOps := result.Duration.Seconds(), float64(result.Calm.RowOps+result.Disturbed.RowOps)
+	whole := result.Whole()
+	seconds, rowOps := result.Duration.Seconds(), float64(whole.RowOps)
 	r.Figures = &Figures{
 		RowOpsPerSecond:     math.Round(rowOps / seconds),
 		RowOpsPerCoreSecond: math.Round(rowOps / cmp.Or(cpu.nodes, math.Inf(1))),
-		RequestsPerSecond:   math.Round(float64(result.Calm.Requests+result.Disturbed.Requests) / seconds),
+		RequestsPerSecond:   math.Round(float64(whole.Requests) / seconds),
 		OfferedPerSecond:    math.Round(rate),
 		Seconds:             rounded(seconds),
 		Started:             started,
 		LeaseMovesPerSecond: math.Round(float64(r.LeaseMoves) / seconds),
-		WithinLimits:        result.Calm.WithinLimits(),
-		Service:             service(result.Calm),
+		WithinLimits:        whole.WithinLimits(),
+		Service:             service(whole),
 		NodeCPUSeconds:      rounded(cpu.nodes),
 		ClientCPUSeconds:    rounded(cpu.client),
 		BlobCPUSeconds:      cpu.blob,
@@ -166,7 +168,7 @@ func (r *Report) measured(rate float64, started time.Time, result ledger.Result,
 		r.BySecond.add(second)
 	}
 	if r.DisturbedSeconds = rounded(r.DisturbedSeconds); r.DisturbedSeconds > 0 {
-		r.Disturbed = new(service(result.Disturbed))
+		r.Disturbed, r.Calm = new(service(result.Disturbed)), new(service(result.Calm))
 	}
 }
 
@@ -206,7 +208,7 @@ func (r Report) String() string {
 			r.LeaseMoves, r.ImportsAborted, r.ImportsCommitted, r.RowsPurged, r.Backups)
 	}
 	if r.DisturbedSeconds > 0 {
-		line("Faults", "%d node killed and restarted, %d cut off and healed; %.0f s counted apart", r.NodesKilled, r.NodesCutOff, r.DisturbedSeconds)
+		line("Faults", "%d node killed and restarted, %d cut off and healed; %.0f s in all", r.NodesKilled, r.NodesCutOff, r.DisturbedSeconds)
 	}
 	if r.BrokenOff == "" {
 		line("Checked", "every answer, and %d rows in scans and in %d restores", r.RowsCompared, r.RestoresChecked)
@@ -233,6 +235,7 @@ func (f *Figures) describe(line func(label, format string, args ...any)) {
 	}
 	if f.Disturbed != nil {
 		line("In faults", "%v", f.Disturbed)
+		line("When calm", "%v", f.Calm)
 	}
 	if f.Probes != nil {
 		line("Probes", "%d, of which %d failed; the longest waited %.0f ms", f.Probes.Count, f.Probes.Failed, f.Probes.Max)

@@ -1,13 +1,17 @@
 package workload
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 func TestNodeCPUAddsUpAcrossARestart(t *testing.T) {
@@ -52,4 +56,37 @@ func TestARunThatIsBrokenOffKeepsItsLatencies(t *testing.T) {
 
 	r.ledger.Violatef("a stale read")
 	require.Nil(t, r.conclude(failure).Unchecked)
+}
+
+// absent answers no get while it is down.
+type absent struct {
+	ledger.Store
+	down *atomic.Bool
+}
+
+func (a absent) Get(context.Context, []byte) (ledger.Row, error) {
+	if a.down.Load() {
+		return ledger.Row{}, errors.New("the node is away")
+	}
+	return ledger.Row{}, nil
+}
+
+func TestLimitsAreJudgedWithNoSecondLeftOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var down atomic.Bool
+		l := ledger.New(absent{down: &down}, ledger.Config{Prefix: "run/", Shipments: 6, Ranges: 6, Mix: ledger.Mix{HeadersOnly: true}})
+		traffic := l.Start(t.Context(), 100)
+		time.Sleep(9 * time.Second)
+		calm := traffic.Disturb()
+		down.Store(true)
+		time.Sleep(time.Second)
+		down.Store(false)
+		calm()
+		report := Report{DisturbedSeconds: 1}
+		report.measured(100, time.Now(), traffic.Stop(), cpuSeconds{})
+		require.False(t, report.WithinLimits)
+		require.Positive(t, report.Misses)
+		require.Equal(t, report.Disturbed.Misses, report.Misses)
+		require.Zero(t, report.Calm.ReadP99)
+	})
 }

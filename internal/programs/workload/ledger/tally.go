@@ -49,6 +49,14 @@ func Merge(results ...Result) Result {
 	return sum
 }
 
+// Whole returns the tally of all requests, calm or not.
+func (r Result) Whole() *Tally {
+	sum := newTally()
+	sum.merge(r.Calm)
+	sum.merge(r.Disturbed)
+	return sum
+}
+
 // Slowest returns, for each second, the longest wait of a request that fell due in it.
 func (r Result) Slowest() (slowest []time.Duration) {
 	for _, second := range r.Seconds {
