@@ -104,7 +104,7 @@ func (b bug) try(runs int) (output string, err error) {
 	if err != nil {
 		return "", err
 	}
-	build.Dir = root
+	build.Dir, build.Env = root, append(build.Environ(), "GOGC=400") // It spares a tenth of the compiler's time.
 	if printed, err := build.CombinedOutput(); err != nil {
 		return string(printed), errors.New("the tests do not compile")
 	}

@@ -7,5 +7,8 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	simulate.Main(m)
+	simulate.Main(m,
+		// This one has no cluster, and the search for its smallest failure ends only by the clock.
+		"TestSplitsPagesBackupTimesAndCompactionNeverChangeARestore",
+	)
 }

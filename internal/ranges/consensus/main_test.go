@@ -8,6 +8,7 @@ import (
 
 func TestMain(m *testing.M) {
 	short.Main(m,
+		"TestNoShortHistoryOfElectionsOverwritesAnEntry",
 		"TestRandomHistoriesAreSafeAndEndSteady",
 	)
 }
