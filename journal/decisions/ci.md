@@ -1,0 +1,42 @@
+# CI gives real time first call on the cores
+
+## The problem
+
+`.ci/run` took 27 minutes on 32 cores, and ran up to five stages at once with tests on real time among them. It installed the newest Python tools, and a failure's text
+could be lost amid the output. [Simulated time](simulated-tests.md) made most tests indifferent to load, which allowed another layout.
+
+## What takes the time
+
+These were measured piece by piece, on two to four cores of a machine with a load of 50 to 200. They are too high for an idle one.
+
+| Work | Cost |
+|---|---|
+| `test/guards`, `test/overload`, `test/bulk`, each test in turn on two cores | 347, 238 and 201 s of wall time, mostly waiting |
+| `ranges/store`, whose 305 tests take turns | 126 s on one core, and many times that under the race detector |
+| The simulator's scenes, on the runtime that repeats | 1,220 s of CPU, about 1.4 times that of the plain runtime |
+| One planted bug in `ranges` | 15 s of CPU to compile, before its test |
+| `go test -short ./...` | 130 s of CPU in tests, and 215 s to link and vet them |
+
+## The layout
+
+| Option | Verdict |
+|---|---|
+| Fixed sets of cores for real and simulated tests | By the sums above, neither set ends in 20 minutes, and each idles while the other works |
+| Simulated work at idle priority, and off an eighth of the cores | Chosen. Tests on real time take any core at once, and none is wasted |
+| Tests that compare rates beside the rest, on cores of their own | Not built. A neighbour on the same physical core changes a rate between its two measurements |
+| Those last, one process for each test, on four cores each | Chosen. All three packages pass on two cores |
+
+`go test ./...` stays one command: `-exec` gives each package to `.ci/exec`, which places it. That also spreads the tests of `ranges/store` over eight processes.
+Planted bugs begin at once, and 18 run at a time where 8 did. One stage first compiles what the others share.
+
+## Runs that repeat
+
+The simulator's scenes and its planted bugs now run on the runtime of `test/replay`, as its seeds did. Four scenes, run twice, gave the same logs.
+The simulator's run under the race detector cannot, since that runtime is built without cgo. Nor do the tests under `test/simulate`: they use real files and processes, and that runtime has no monitor
+to take a thread back from a system call.
+
+## Two cores
+
+The simulator's scenes need more than the ten minutes that `go test` gives a package, and no package can change that limit. Skipping scenes near the
+deadline would have passed with fewer tests. So on under four cores, `test/sim/parts` spreads them over four packages.
+`-short` now leaves out whole clusters, and the tests of over a second in the ten slowest packages. Linking is most of what is left.
