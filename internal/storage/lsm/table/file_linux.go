@@ -17,6 +17,10 @@ func readCached(fd uintptr, into []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(into)
 }
 
+func startRead(fd uintptr, offset, length int64) bool {
+	return unix.Fadvise(int(fd), offset, length, unix.FADV_WILLNEED) == nil
+}
+
 func uncache(fd uintptr, offset, length int64) {
 	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)
 }

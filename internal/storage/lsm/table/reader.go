@@ -27,6 +27,7 @@ func (r *reader) forget() {
 func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 	offset := at.offset
 	if brief && at.length > briefBytes {
+		t.start(at)
 		return nil, ErrWouldWait
 	}
 	r.sequence++

@@ -32,8 +32,8 @@ type Writer struct {
 	written   int64
 
 	current, history streamWriter
-	// stretched lets the current stream's open block grow by half. It follows a copied one, so a few new entries
-	// do not shift the bounds of all later blocks, which could then not be copied.
+	// stretched lets the current stream's open block grow by half. It follows a copied one, or takes in one that could have been.
+	// So a few new entries do not shift the bounds of all later blocks, which could then not be copied.
 	stretched bool
 	// historyBytes is how much history the keys of the current stream's open block have.
 	historyBytes int
@@ -114,7 +114,9 @@ func (w *Writer) count(ts uint64) {
 // nothing of from, if a small block would come of it.
 func (w *Writer) Copy(from *Iterator, keep func(entry.Entry) bool) bool {
 	s, open := &from.current, &w.current[0]
-	if s.size() < w.blockBytes/2 || open.entries > 0 && open.size < w.blockBytes/3 {
+	if s.size() < w.blockBytes/2 {
+		return false
+	} else if open.entries > 0 && open.size < w.blockBytes/3 {
 		w.stretched = true
 		return false
 	}

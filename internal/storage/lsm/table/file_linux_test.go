@@ -1,0 +1,54 @@
+package table
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+)
+
+// coldBlock returns a table whose index is in memory, the key of a block that is only on the disk, and a look at whether it still is.
+func coldBlock(t *testing.T, valueBytes int) (table *Table, key []byte, cached func() bool) {
+	keys := 4 << 20 / valueBytes
+	table, key = writeTable(t, vfs.Default, filepath.Join(t.TempDir(), "table"), 32<<10, noise(keys, valueBytes)), numbered(keys/2)
+	var it Iterator
+	it.Reset(table, allKeys)
+	require.True(t, it.locate(&it.current, key, entry.Latest))
+	at, page := it.current.page.extent(it.current.inPage), int64(unix.Getpagesize())
+	mapped, err := unix.Mmap(int(table.file.fd), (at.end()-1)/page*page, int(page), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(mapped)) })
+	cached = func() bool {
+		var resident byte
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(page), uintptr(unsafe.Pointer(&resident)))
+		return errno == 0 && resident&1 != 0
+	}
+	if table.file.uncache(0, 0); cached() {
+		t.Skip("this file system keeps its files in memory")
+	}
+	return table, key, cached
+}
+
+func findsBriefly(table *Table, key []byte) bool {
+	it := Iterator{Brief: true}
+	it.Reset(table, allKeys)
+	return it.Find(key)
+}
+
+func TestABriefReadStartsTheDiskWhateverTheBlocksSize(t *testing.T) {
+	for _, valueBytes := range []int{256, 100 << 10} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			table, key, cached := coldBlock(t, valueBytes)
+			findsBriefly(table, key)
+			require.Eventually(t, cached, 20*time.Second, time.Millisecond)
+			require.Equal(t, valueBytes < briefBytes, findsBriefly(table, key))
+		})
+	}
+}
