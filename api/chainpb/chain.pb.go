@@ -195,8 +195,8 @@ type Manifest struct {
 	MarkersSignedFrom uint32 `protobuf:"varint,82,opt,name=markers_signed_from,json=markersSignedFrom,proto3" json:"markers_signed_from,omitempty"`
 	// When the cluster's own times begin, or 0 if it was never promoted. A chain that was begun before then lacks rows from then on.
 	OwnFrom *uint64 `protobuf:"fixed64,125,opt,name=own_from,json=ownFrom,proto3,oneof" json:"own_from,omitempty"`
-	// The cluster looks for a fence under this URL.
-	HeedsFences bool `protobuf:"varint,130,opt,name=heeds_fences,json=heedsFences,proto3" json:"heeds_fences,omitempty"`
+	// The URL under which the cluster looks for a fence, if it does. A copy of the link lies elsewhere.
+	FenceUrl string `protobuf:"bytes,130,opt,name=fence_url,json=fenceUrl,proto3" json:"fence_url,omitempty"`
 	// The cluster had run without a stop of all its nodes since this time, when the link was witnessed.
 	RunBegan uint64 `protobuf:"fixed64,140,opt,name=run_began,json=runBegan,proto3" json:"run_began,omitempty"`
 	// The cluster has taken some of scope over from another, which may give the times before this one too.
@@ -501,11 +501,11 @@ func (x *Manifest) GetOwnFrom() uint64 {
 	return 0
 }
 
-func (x *Manifest) GetHeedsFences() bool {
+func (x *Manifest) GetFenceUrl() string {
 	if x != nil {
-		return x.HeedsFences
+		return x.FenceUrl
 	}
-	return false
+	return ""
 }
 
 func (x *Manifest) GetRunBegan() uint64 {
@@ -2120,7 +2120,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd6\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd0\n" +
 	"\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
@@ -2167,8 +2167,8 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06events\x18P \x03(\v2\x14.waybill.chain.EventR\x06events\x12!\n" +
 	"\fevents_until\x18Q \x01(\x06R\veventsUntil\x12.\n" +
 	"\x13markers_signed_from\x18R \x01(\rR\x11markersSignedFrom\x12\x1e\n" +
-	"\bown_from\x18} \x01(\x06H\x00R\aownFrom\x88\x01\x01\x12\"\n" +
-	"\fheeds_fences\x18\x82\x01 \x01(\bR\vheedsFences\x12\x1c\n" +
+	"\bown_from\x18} \x01(\x06H\x00R\aownFrom\x88\x01\x01\x12\x1c\n" +
+	"\tfence_url\x18\x82\x01 \x01(\tR\bfenceUrl\x12\x1c\n" +
 	"\trun_began\x18\x8c\x01 \x01(\x06R\brunBegan\x12\"\n" +
 	"\fshared_until\x18\x8d\x01 \x01(\x06R\vsharedUntilB\v\n" +
 	"\t_own_from\"\x7f\n" +

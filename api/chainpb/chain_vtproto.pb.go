@@ -74,7 +74,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Setup = m.Setup.CloneVT()
 	r.EventsUntil = m.EventsUntil
 	r.MarkersSignedFrom = m.MarkersSignedFrom
-	r.HeedsFences = m.HeedsFences
+	r.FenceUrl = m.FenceUrl
 	r.RunBegan = m.RunBegan
 	r.SharedUntil = m.SharedUntil
 	if rhs := m.Parent; rhs != nil {
@@ -835,17 +835,14 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
-	if m.HeedsFences {
-		i--
-		if m.HeedsFences {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if len(m.FenceUrl) > 0 {
+		i -= len(m.FenceUrl)
+		copy(dAtA[i:], m.FenceUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FenceUrl)))
 		i--
 		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0x92
 	}
 	if m.OwnFrom != nil {
 		i -= 8
@@ -2772,8 +2769,9 @@ func (m *Manifest) SizeVT() (n int) {
 	if m.OwnFrom != nil {
 		n += 10
 	}
-	if m.HeedsFences {
-		n += 3
+	l = len(m.FenceUrl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RunBegan != 0 {
 		n += 10
@@ -4411,10 +4409,10 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 			m.OwnFrom = &v
 		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeedsFences", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceUrl", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4424,12 +4422,24 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HeedsFences = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 140:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunBegan", wireType)
@@ -8909,10 +8919,10 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 			m.OwnFrom = &v
 		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeedsFences", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceUrl", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8922,12 +8932,28 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HeedsFences = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FenceUrl = stringValue
+			iNdEx = postIndex
 		case 140:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunBegan", wireType)

@@ -331,7 +331,9 @@ type StandbyCheckpoint struct {
 	// Some link has said that the primary looks for a fence.
 	HeedsFences bool `protobuf:"varint,24,opt,name=heeds_fences,json=heedsFences,proto3" json:"heeds_fences,omitempty"`
 	// Set with promoting: the fence that it has left, if any.
-	Fence         *chainpb.Word `protobuf:"bytes,25,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *chainpb.Word `protobuf:"bytes,25,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The primary looks at this very URL, and not at one that this is a copy of: a link names it, or the primary has answered here.
+	SharesUrl     bool `protobuf:"varint,26,opt,name=shares_url,json=sharesUrl,proto3" json:"shares_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *StandbyCheckpoint) GetFence() *chainpb.Word {
 	return nil
 }
 
+func (x *StandbyCheckpoint) GetSharesUrl() bool {
+	if x != nil {
+		return x.SharesUrl
+	}
+	return false
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +580,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bSTOPPING\x10\x01\x12\v\n" +
 	"\aOFFERED\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\xd7\x04\n" +
+	"\x06FENCED\x10\x03\"\xf6\x04\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -592,7 +601,9 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\fwent_back_at\x18\x17 \x01(\x06R\n" +
 	"wentBackAt\x12!\n" +
 	"\fheeds_fences\x18\x18 \x01(\bR\vheedsFences\x12)\n" +
-	"\x05fence\x18\x19 \x01(\v2\x13.waybill.chain.WordR\x05fence\"S\n" +
+	"\x05fence\x18\x19 \x01(\v2\x13.waybill.chain.WordR\x05fence\x12\x1d\n" +
+	"\n" +
+	"shares_url\x18\x1a \x01(\bR\tsharesUrl\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +

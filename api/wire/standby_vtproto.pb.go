@@ -121,6 +121,7 @@ func (m *StandbyCheckpoint) CloneVT() *StandbyCheckpoint {
 	r.ScopeFrom = m.ScopeFrom
 	r.WentBackAt = m.WentBackAt
 	r.HeedsFences = m.HeedsFences
+	r.SharesUrl = m.SharesUrl
 	if rhs := m.Scope; rhs != nil {
 		tmpContainer := make([]*chainpb.Span, len(rhs))
 		for k, v := range rhs {
@@ -496,6 +497,18 @@ func (m *StandbyCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesUrl {
+		i--
+		if m.SharesUrl {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Fence != nil {
 		if vtmsg, ok := interface{}(m.Fence).(interface {
@@ -996,6 +1009,9 @@ func (m *StandbyCheckpoint) SizeVT() (n int) {
 			l = proto.Size(m.Fence)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SharesUrl {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2034,6 +2050,26 @@ func (m *StandbyCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesUrl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesUrl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3184,6 +3220,26 @@ func (m *StandbyCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesUrl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesUrl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

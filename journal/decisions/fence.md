@@ -13,7 +13,7 @@ An earlier entry ([K10](../bugs/K10-old-primary-takes-writes.md)) held that no f
 | **Numbered files, by put-if-absent** | Chosen. The place after the primary's offer goes to the fence or to the call-off, never both. Several standbys, repeats and a job's earlier owner fall under the same rule. Backups already refuse a server whose put-if-absent is not atomic |
 
 The primary shows that it lives by answering, and not by a heartbeat. So no clock of one site is held against the other's, and an idle primary writes nothing.
-Three nodes look, with two GETs each a second, whatever the cluster's size. With one, its death would pass for the primary's. The price is 5 s more for a takeover.
+Three nodes look, with two GETs each a second, whatever the cluster's size. One of the three is each other node in turn ([2302](../bugs/2302-first-nodes-could-not-look.md)). With one looker, its death would pass for the primary's. The price is 5 s more for a takeover.
 
 The files lie under `fence/`, since the manual lets a standby's credentials write `pins/` and nothing else. They are not signed: a standby has no key, and
 the stop can be undone, while whoever can write the rest of the URL can delete the chain. In an encrypted backup they need its key.

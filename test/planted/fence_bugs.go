@@ -34,6 +34,21 @@ var fenceBugs = []bug{
 		"./test/sim", fenceAtReturn,
 	},
 	{
+		"S12", "a standby takes a copy of the backup for the primary's own",
+		[]edit{{fenceStandby, "if !t.saved.Standby.SharesUrl {", "if false {"}},
+		"./internal/jobs/restore", "TestStandbyOfACopyCannotFenceThePrimary",
+	},
+	{
+		"S12", "only the first three nodes look for a fence",
+		[]edit{{"internal/jobs/fence/service.go", "|| before < fixed ||", "|| before <= fixed || false &&"}},
+		"./test/sim", "TestPrimaryIsHeardThoughItsFirstNodesCannotReachTheStorage",
+	},
+	{
+		"S12", "a primary takes writes after a pause, before it has looked",
+		[]edit{{"internal/jobs/fence/gate.go", "g.looked.Load() && g.awake()", "g.looked.Load()"}},
+		"./internal/jobs/fence", "TestGateWaitsAfterAPause",
+	},
+	{
 		"S13", "a stopped range takes a commit",
 		[]edit{{"internal/ranges/holder/evaluate.go", "cmp.Or(e.stopped, h.writable(e))", "h.writable(e)"}},
 		"./test/sim", switchUnder,

@@ -30,6 +30,13 @@ func identity(location blob.Location) string {
 	return server + "/" + location.Bucket + "/" + location.Path
 }
 
+// SamePlace reports whether two URLs can be told to be one place without asking a server.
+func SamePlace(a, b string) bool {
+	first, errA := blob.ParseURL(a)
+	second, errB := blob.ParseURL(b)
+	return errA == nil && errB == nil && identity(first) == identity(second)
+}
+
 // aliases returns the URLs of the schedules that reach a URL's very files under another name of their server.
 func (c Config) aliases(ctx context.Context, location blob.Location) (found []blob.Location, err error) {
 	for stored, err := range c.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {

@@ -29,8 +29,10 @@ func (a *attempt) describe(ctx context.Context, catalog chain.Part) (err error) 
 	if a.link.Setup, err = a.setup(ctx); err != nil {
 		return err
 	}
-	if a.link.HeedsFences, err = a.Has(ctx, protocol.Fences); err != nil {
+	if looks, err := a.Has(ctx, protocol.Fences); err != nil {
 		return err
+	} else if looks {
+		a.link.FenceUrl = a.location.String()
 	}
 	return a.addEvents(ctx, catalog)
 }

@@ -2,12 +2,14 @@ package fence
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/uptime"
 )
 
 // Gate says whether a node's ranges take users' writes. They take none until its [Service] has run.
@@ -17,10 +19,19 @@ type Gate struct {
 	looked atomic.Bool
 	// seen is a stop that this node has found cause for, and that its policy lacks.
 	seen atomic.Pointer[wire.Stop]
+	// awakeUntil is a reading of clock that passes only if the process stands still. A standby may take over meanwhile.
+	awakeUntil atomic.Int64
+	clock      *uptime.Clock
 }
 
 // NewGate returns the gate of a node that has heard of the given policy.
-func NewGate(policy func() *wire.Policy) *Gate { return &Gate{policy: policy} }
+func NewGate(policy func() *wire.Policy) *Gate {
+	g := &Gate{policy: policy, clock: uptime.Start()}
+	g.awakeUntil.Store(math.MaxInt64)
+	return g
+}
+
+func (g *Gate) awake() bool { return int64(g.clock.Now()) < g.awakeUntil.Load() }
 
 // Stop returns the stop in force, or nil.
 func (g *Gate) Stop() *wire.Stop {
@@ -40,7 +51,7 @@ func (g *Gate) FencedAt() hlc.Timestamp {
 
 // Writable is for a range that has stored the stop which began at a time. The range knows of that even if gossip has yet to bring it.
 func (g *Gate) Writable(stopped hlc.Timestamp) (wait bool, refusal error) {
-	looked := g.looked.Load() // The look sets seen first.
+	looked := g.looked.Load() && g.awake() // The look sets seen first.
 	seen, stop := g.seen.Load(), g.policy().GetStop()
 	switch {
 	case stop.GetPhase() != wire.Stop_LIFTED:

@@ -50,8 +50,10 @@ func (l *lookout) lookAtStart(ctx context.Context) {
 func (l *lookout) run(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for ; ctx.Err() == nil; pace.Sleep(ctx, l.pause()) {
-		if !l.onDuty() {
-			continue
+		for !l.onDuty() {
+			if !pace.Sleep(ctx, lookEvery) {
+				return
+			}
 		}
 		err := panics.Logged(l.Logger, func() error { return l.tend(ctx) })
 		if err != nil && !errors.Is(err, errOvertaken) && l.last.GetNumber() > 0 && ctx.Err() == nil {
@@ -79,6 +81,7 @@ func (l *lookout) look(ctx context.Context) (_ *chainpb.Word, err error) {
 	}
 	ctx, cancel := briefly(ctx)
 	defer cancel()
+	seen := l.Gate.seen.Load() // This look may be older than one that sets it meanwhile.
 	last, err := archive.LastWord(ctx, l.store, l.last)
 	if err != nil {
 		return nil, err
@@ -90,7 +93,7 @@ func (l *lookout) look(ctx context.Context) (_ *chainpb.Word, err error) {
 	if l.last = last; last.Primary != l.Cluster && (len(last.Key) == 0 || !bytes.Equal(last.Key, *l.key.Load())) {
 		last = &chainpb.Word{}
 	}
-	if seen := l.Gate.seen.Load(); forbidsWrites(last) && l.Gate.policy().GetStop().GetPhase() == wire.Stop_LIFTED {
+	if forbidsWrites(last) && l.Gate.policy().GetStop().GetPhase() == wire.Stop_LIFTED {
 		l.Gate.seen.CompareAndSwap(nil, stopFor(nil, l.url, last, l.DB.Router().Time()))
 	} else if seen.GetUrl() == l.url {
 		l.Gate.seen.CompareAndSwap(seen, nil)

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -28,6 +30,8 @@ const (
 	callWithin = 3 * time.Second
 	// youngRun is for how long after a start of the whole cluster a node cannot count on the others having looked.
 	youngRun = 10 * time.Second
+	// stillTime is a pause too short for a standby to take over in.
+	stillTime = 3 * time.Second
 )
 
 // Config is what a Service needs.
@@ -38,9 +42,9 @@ type Config struct {
 	Gate    *Gate
 	Blobs   blob.Opener
 	Logger  *slog.Logger
-	// Looks reports whether this node is among the first [Lookers] that are live.
-	Looks func() bool
-	Run   func() run.Run
+	// Rank returns how many live nodes have a lower number than this one, and how many are live in all.
+	Rank func() (before, live int)
+	Run  func() run.Run
 	// Has reports whether all members understand a feature.
 	Has         func(context.Context, protocol.Feature) (bool, error)
 	EditPolicy  func(context.Context, func(*wire.Policy) error) error
@@ -60,6 +64,7 @@ func (s *Service) Watch(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.openInOldRun(ctx) })
+	running.Go(func() { s.lookAfterPauses(ctx) })
 	lookouts := map[string]*lookout{}
 	for first := true; ctx.Err() == nil; {
 		wait := lookEvery
@@ -88,7 +93,50 @@ func (s *Service) openInOldRun(ctx context.Context) {
 	}
 }
 
-func (s *Service) onDuty() bool { return s.Gate.seen.Load() != nil || s.Looks() }
+// lookAfterPauses has a node that has stood still look as it does at a start, since all lookers may have stood still with it.
+func (s *Service) lookAfterPauses(ctx context.Context) {
+	defer s.Gate.awakeUntil.Store(math.MaxInt64)
+	for ; ctx.Err() == nil; pace.Sleep(ctx, lookEvery/2) {
+		now := s.Gate.clock.Now() // A pause after this reading counts in the next round.
+		if int64(now) >= s.Gate.awakeUntil.Load() {
+			s.lookAtAll(ctx)
+			now = min(s.Gate.clock.Now(), now+callWithin)
+		}
+		s.Gate.awakeUntil.Store(int64(now + stillTime))
+	}
+}
+
+func (s *Service) lookAtAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	for range (retry.Policy{First: busyEvery, Max: lookEvery}).Attempts(ctx) {
+		held, err := s.held(ctx)
+		if err != nil {
+			continue
+		}
+		for url, key := range held {
+			looking.Go(func() { s.newLookout(url, key).lookAtStart(ctx) })
+		}
+		return
+	}
+}
+
+func (s *Service) newLookout(url string, key []byte) *lookout {
+	l := &lookout{Service: s, url: url}
+	l.key.Store(&key)
+	return l
+}
+
+// onDuty reports whether this node looks now. The last of the [Lookers] is each of the other nodes in turn, since the
+// first few may be just those that cannot reach the storage.
+func (s *Service) onDuty() bool {
+	const fixed = Lookers - 1
+	before, live := s.Rank()
+	return s.Gate.seen.Load() != nil || before < fixed ||
+		s.DB.Router().Time()/hlc.Timestamp(lookEvery)%hlc.Timestamp(live-fixed) == hlc.Timestamp(before-fixed)
+}
 
 // held returns the URLs that the cluster backs up to, each with the key of its chain.
 func (s *Service) held(ctx context.Context) (map[string][]byte, error) {
@@ -123,8 +171,7 @@ func (s *Service) post(ctx context.Context, running *sync.WaitGroup, lookouts ma
 			l.key.Store(&key)
 			continue
 		}
-		l = &lookout{Service: s, url: url}
-		l.key.Store(&key)
+		l = s.newLookout(url, key)
 		lookouts[url] = l
 		ctx, end := context.WithCancel(ctx)
 		l.end = end

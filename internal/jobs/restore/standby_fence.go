@@ -64,6 +64,28 @@ func (s *standby) introduce(ctx context.Context, first chain.Link) {
 	}
 }
 
+// seekEcho finds out, a step at each call, whether the primary hears what is said at a URL that its links do not name. That
+// may be another name of its storage, or a copy. It reports whether the answer has just come.
+func (s *standby) seekEcho(ctx context.Context, store blob.Store) bool {
+	at := s.saved.Standby
+	if at.SharesUrl || !at.HeedsFences {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(retry.Optional(ctx), time.Second)
+	defer cancel()
+	t := &talk{standby: s, store: store}
+	if t.listen(ctx) != nil {
+		return false
+	}
+	switch kind := t.last.Kind; {
+	case t.said(chainpb.Word_ALIVE):
+		at.SharesUrl = true
+	case kind == chainpb.Word_FOLLOW, kind == chainpb.Word_ALIVE, kind == chainpb.Word_CALLED_OFF: // Any other word must stay the last.
+		_ = t.say(ctx, &chainpb.Word{Kind: chainpb.Word_ASK})
+	}
+	return at.SharesUrl
+}
+
 // leaveFence returns the standby's fence once the backup has it, or nil if the order wants none.
 func (s *standby) leaveFence(ctx context.Context, order *api.PromoteStandbyRequest) (*chainpb.Word, error) {
 	if !leavesFence(order) {
@@ -146,6 +168,7 @@ func (t *talk) takeOver(ctx context.Context) error {
 			"If it lives, run 'waybill backup create' there, and give --switch. Otherwise %s", ifUnfenced)
 	}
 	t.handle.Report("asking whether the primary lives", 0, 0, "")
+	t.saved.Standby.SharesUrl = t.saved.Standby.SharesUrl || t.said(chainpb.Word_ALIVE)
 	if answered, err := t.ask(ctx, &chainpb.Word{Kind: chainpb.Word_ASK}, silence); err != nil {
 		return err
 	} else if answered {
@@ -157,6 +180,10 @@ func (t *talk) takeOver(ctx context.Context) error {
 		} else if moved {
 			return errLives
 		}
+	}
+	if !t.saved.Standby.SharesUrl {
+		return api.Errorf(api.Code_REFUSED, "the primary backs up to another URL than this standby follows, and has never answered here. "+
+			"If this is a copy of its backup, it may live, and would see no fence: %s", ifUnfenced)
 	}
 	return t.fence(ctx, false)
 }
@@ -207,7 +234,7 @@ func (t *talk) catchUp(ctx context.Context) error {
 				return err
 			} else if !answered {
 				return api.Errorf(api.Code_REFUSED, "the primary does not answer through the backup's storage. If it is lost, promote without --switch. "+
-					"If it lives, it must reach the storage, have finished its upgrade, and not have released this backup")
+					"If it lives, this must be its backup and no copy, and it must reach the storage, have finished its upgrade, and not have released the backup")
 			} else if !t.said(chainpb.Word_ALIVE) {
 				return t.objection()
 			}
@@ -302,7 +329,7 @@ func (t *talk) listen(ctx context.Context) error {
 func (t *talk) say(ctx context.Context, word *chainpb.Word) error {
 	ctx, cancel := context.WithTimeout(ctx, listWithin)
 	defer cancel()
-	word.Primary, word.Key, word.Standby, word.Order = t.saved.Standby.Cluster, t.saved.Standby.Key, t.DB.Router().Cluster(), t.order.Order
+	word.Primary, word.Key, word.Standby, word.Order = t.saved.Standby.Cluster, t.saved.Standby.Key, t.DB.Router().Cluster(), t.order.GetOrder()
 	stored, won, err := archive.Say(ctx, t.store, t.last, word)
 	if err != nil {
 		return errNoStorage(err)

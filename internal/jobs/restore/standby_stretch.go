@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
 // This file has how a standby's owner applies one stretch of the chain.
@@ -41,6 +42,9 @@ func (s *standby) keepUp(ctx context.Context) error {
 	store, err := s.Blobs(ctx, s.req.Url)
 	if err != nil {
 		return err
+	}
+	if s.seekEcho(ctx, store) {
+		return s.checkpoint(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, listEvery)
 	defer cancel()
@@ -196,7 +200,8 @@ func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
 	if at.Reached == nil {
 		at.Cluster, at.Key = link.Cluster, link.Key
 	}
-	at.HeedsFences = at.HeedsFences || link.HeedsFences
+	at.HeedsFences = at.HeedsFences || link.FenceUrl != ""
+	at.SharesUrl = at.SharesUrl || backup.SamePlace(link.FenceUrl, s.req.Url)
 	if next.Plan.AsOf >= at.Reached.GetEnd() || link.Chain > at.Reached.Chain {
 		at.Reached = &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: next.Plan.AsOf}
 	}

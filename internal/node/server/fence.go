@@ -27,21 +27,23 @@ func (n *Node) tellOfFence(setHeader func(name, value string)) {
 func (inc *incarnation) watchForFences(backups *backup.Service, archives blob.Opener) {
 	service := &fence.Service{Config: fence.Config{
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Gate: inc.writes, Blobs: archives, Logger: inc.log,
-		Looks: inc.looksForFences, Run: inc.members.Run, Has: inc.has, EditPolicy: inc.editPolicy, StartBackup: backups.StartBackup,
+		Rank: inc.rankAmongLive, Run: inc.members.Run, Has: inc.has, EditPolicy: inc.editPolicy, StartBackup: backups.StartBackup,
 		Note: func(message string) { inc.events.Note(eventlog.Order, "", message) },
 	}}
 	api.RegisterPrimaryServer(guarded{inc.server, inc.log}, service)
 	inc.background(service.Watch)
 }
 
-func (inc *incarnation) looksForFences() bool {
-	var before int
+func (inc *incarnation) rankAmongLive() (before, live int) {
+	self := wire.NodeOf(inc.identity.Store)
 	for _, store := range inc.members.Stores() {
-		if wire.NodeOf(store) < wire.NodeOf(inc.identity.Store) && inc.members.Live(store) {
-			before++
+		if node := wire.NodeOf(store); node != self && inc.members.Live(store) {
+			if live++; node < self {
+				before++
+			}
 		}
 	}
-	return before < fence.Lookers
+	return before, live + 1
 }
 
 // takesNoWrites goes by gossip, so it may be a moment out of date.
