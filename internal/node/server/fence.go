@@ -38,7 +38,8 @@ func (inc *incarnation) rankAmongLive() (before, live int) {
 	self := wire.NodeOf(inc.identity.Store)
 	for _, store := range inc.members.Stores() {
 		if node := wire.NodeOf(store); node != self && inc.members.Live(store) {
-			if live++; node < self {
+			live++
+			if node < self {
 				before++
 			}
 		}
