@@ -30,9 +30,11 @@ Beside a spare node, repair began after five minutes, and at `repair_rate` a ter
 | Rebuild, and let the node take its old replicas back | Saves the second terabyte but not the first, and needs a way to compare versions, which lost above |
 | Wait for a node that an operator has drained | Chosen first. Somebody has said that it will return, and is there to say otherwise. It does nothing for a crash |
 | Give its ranges a third voter that keeps only the log | Would keep a majority through a second loss, at the cost of what is written. Not built: a voter without rows needs new cases in elections, vouching, seals and `recover` |
-| Wait in proportion to what the node holds | Chosen too. See below |
+| Wait in proportion to what the node holds | Chosen too, at first for up to five hours, and now for 30 minutes. See below |
 
 **Nothing tells a dead node from one that will return.** So four hours' absence can cost 1.5 times what was missed only if a dead node of that size also goes unrepaired for four hours. The choice is how to bound that risk.
+At five hours, a silent node of 1 TB left 1,500 ranges on two disks for all that time, unless somebody acted. So the long wait is now only for an absence that an operator has announced, by a drain, which may come after the node has gone.
+An unannounced one gets 30 minutes, which outlasts a machine's restart. If it takes longer it costs a rebuild: that is bandwidth, where the other mistake can cost writes.
 Nodes of up to 16 GiB, which are rebuilt in a minute, wait no longer than before. The wait ends at any sign of trouble among the node's peers, and when the shelf gives way. `status` says that the node is awaited, and what ends that.
 
 **What it costs,** by arithmetic from assumed rates, for 120 nodes of 1 TB with eight peers each, if no operator ever acts. Take each machine to be lost for good once in 25 years, and to crash twice a year, all independently.
@@ -40,7 +42,8 @@ Nodes of up to 16 GiB, which are rebuilt in a minute, wait no longer than before
 | Two replicas for | A peer crashes meanwhile, and their ranges wait for it | A peer is lost meanwhile, and they need `recover` |
 |---|---|---|
 | 1 hour, as before under load | Once in 110 years | Once in 5,700 |
-| 6 hours | Once in 19 | Once in 950 |
+| 1.5 hours, with a wait of 30 minutes | Once in 75 | Once in 3,800 |
+| 6 hours, with a wait of five | Once in 19 | Once in 950 |
 
 Failures that go together make both rows worse. In the simulator, an unannounced absence beside a spare node, with splits, imports and lease moves, cost no copy, and 1.14 times the values missed in all bytes sent to the node.
-The test waits a minute, with a `dead_after` of 5 s. One run that waited four more hours, idle and with the default, gave 1.13.
+The test waits a minute, with a `dead_after` of 5 s. One run that waited four more hours, idle, gave 1.13.

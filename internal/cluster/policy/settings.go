@@ -51,7 +51,7 @@ func (v *Values) settings() []setting {
 		{"split_load", "The reads a second, or other requests of that cost, above which a range may split", number{&v.SplitLoad, 10}},
 		{"merge_after", "How long two small neighbours must be quiet before they merge", duration{&v.MergeAfter, time.Second}},
 		{"dead_after", "How long a node may be silent before its replicas are rebuilt elsewhere", duration{&v.DeadAfter, time.Second}},
-		{"dead_after_size", "A node that holds more gets dead_after for each so many bytes, up to five hours", size{&v.DeadAfterSize, 1 << 10}},
+		{"dead_after_size", "A node that holds more gets dead_after for each so many bytes, up to 30 minutes", size{&v.DeadAfterSize, 1 << 10}},
 		{"backup_rate", "The bytes a second that backups read for each core of a node that is serving clients", size{&v.BackupRate, 64 << 10}},
 		{"import_rate", "The bytes a second that imports and restores put among live rows for each core of a node that is serving clients", size{&v.ImportRate, 64 << 10}},
 		{"repair_rate", "The compressed bytes a second that each node sends in copies of ranges", size{&v.RepairRate, 1 << 20}},

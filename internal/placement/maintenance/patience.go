@@ -15,8 +15,9 @@ import (
 const (
 	// An operator who has drained a node expects it back, so it gets so many times dead_after whatever it holds.
 	drainedPatience = 60
-	// longestPatience is about as far as the peers' shelves reach. A larger node has more writes, but also larger disks.
-	longestPatience = 5 * time.Hour
+	// longestPatience is for an absence that nobody has announced. It outlasts a machine's restart, and bounds the time for which
+	// a second loss would stop ranges.
+	longestPatience = 30 * time.Minute
 )
 
 // Patience returns the longest that a node with so many bytes may be silent before its replicas are rebuilt.

@@ -17,7 +17,7 @@ func (w *world) ShelfGaveWay() bool { return locked(w, func() bool { return w.sh
 
 func TestPatienceFollowsSize(t *testing.T) {
 	v := policy.Defaults()
-	for bytes, want := range map[uint64]time.Duration{0: 5 * time.Minute, 16 << 30: 5 * time.Minute, 192 << 30: time.Hour, 4e12: 5 * time.Hour} {
+	for bytes, want := range map[uint64]time.Duration{0: 5 * time.Minute, 16 << 30: 5 * time.Minute, 48 << 30: 15 * time.Minute, 4e12: 30 * time.Minute} {
 		require.Equal(t, want, Patience(v, bytes, false), bytes)
 		require.Equal(t, 5*time.Hour, Patience(v, bytes, true))
 	}
@@ -37,16 +37,23 @@ func withALargeNodeAway(t *testing.T) *world {
 	return w
 }
 
-func TestANodeOfATerabyteIsAwaitedForFourHoursButNotFive(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(4, 1, 2, 3)
-		w.silent[2], w.members[1].Bytes = true, 1e12
-		w.start(t)
-		time.Sleep(4*time.Hour + time.Minute)
-		require.Equal(t, []wire.StoreID{1, 2, 3}, w.voters())
-		time.Sleep(time.Hour - time.Minute)
-		require.Equal(t, []wire.StoreID{1, 3, 4}, w.voters())
-	})
+func TestANodeOfATerabyteIsAwaitedForHalfAnHourUnlessItIsDrainedMeanwhile(t *testing.T) {
+	for order, patience := range map[wire.Order_Kind]time.Duration{wire.Order_NONE: 30 * time.Minute, wire.Order_DRAIN: 5 * time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(4, 1, 2, 3)
+			w.silent[2], w.members[1].Bytes = true, 1e12
+			w.start(t)
+			time.Sleep(20 * time.Minute)
+			w.change(func() {
+				w.gossiped = &wire.Policy{}
+				w.gossiped.SetOrder(&wire.Order{Node: 2, Kind: order})
+			})
+			time.Sleep(patience - 21*time.Minute)
+			require.Equal(t, []wire.StoreID{1, 2, 3}, w.voters())
+			time.Sleep(time.Minute + 10*time.Second)
+			require.Equal(t, []wire.StoreID{1, 3, 4}, w.voters())
+		})
+	}
 }
 
 func TestTheWaitForALargeNodeEndsOnceItIsUnsafeOrUseless(t *testing.T) {
@@ -106,10 +113,10 @@ func TestAnAwaitedNodeGetsDeadAfterToComeIntoTouch(t *testing.T) {
 func TestALargeNodeThatOnlyGossipsNowAndThenIsAwaitedNoLonger(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(4, 1, 2, 3)
-		w.silent[2], w.unheard, w.members[1].Bytes = true, []wire.StoreID{2}, 192<<30 // an hour's worth
+		w.silent[2], w.unheard, w.members[1].Bytes = true, []wire.StoreID{2}, 1e12
 		w.start(t)
 		for range 2 {
-			time.Sleep(25 * time.Minute)
+			time.Sleep(10 * time.Minute)
 			w.change(func() { w.silent[2] = false })
 			time.Sleep(time.Minute)
 			w.change(func() { w.silent[2] = true })
