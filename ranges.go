@@ -20,6 +20,9 @@ type Range struct {
 	Replicas    []int
 	// Problem says why there is no leaseholder.
 	Problem string
+	// System is empty for users' keys. A range of the cluster's own has no Span, and this says what it holds:
+	// "tables", "own_ids" or "nothing".
+	System string
 }
 
 // Ranges yields the ranges that overlap a span, in key order, each as its leaseholder describes it.
@@ -27,7 +30,8 @@ func (db *DB) Ranges(ctx context.Context, s Span) iter.Seq2[Range, error] {
 	return db.listRanges(ctx, s, false)
 }
 
-// UnavailableRanges yields those of [DB.Ranges] that no node serves within a few seconds.
+// UnavailableRanges yields those of [DB.Ranges] that no node serves within a few seconds. If the span is all keys,
+// the cluster's own such ranges come first: see [Range.System].
 func (db *DB) UnavailableRanges(ctx context.Context, s Span) iter.Seq2[Range, error] {
 	return db.listRanges(ctx, s, true)
 }
@@ -37,6 +41,9 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		req := &api.ListRangesRequest{From: s.From, To: s.To, OnlyUnavailable: onlyUnavailable}
+		req.WithSystem = onlyUnavailable && len(s.From)+len(s.To) == 0
+		// Another node would list the cluster's own ranges from their start.
+		listed := map[[2]string]bool{}
 		err := db.administer(ctx, func(admin api.AdminClient) error {
 			stream, err := admin.ListRanges(ctx, req)
 			if err != nil {
@@ -44,10 +51,19 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 			}
 			for {
 				r, err := stream.Recv()
-				if err != nil || !yield(publicRange(r), nil) || len(r.To) == 0 {
+				if err != nil {
 					return err
 				}
-				req.From = r.To // Another node can go on from here.
+				place := [2]string{r.System, string(r.From)}
+				switch {
+				case listed[place]:
+				case !yield(publicRange(r), nil) || r.System == "" && len(r.To) == 0:
+					return nil
+				case r.System != "":
+					listed[place] = true
+				default:
+					req.From, req.WithSystem = r.To, false // Another node can go on from here.
+				}
 			}
 		})
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -57,7 +73,10 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 }
 
 func publicRange(r *api.Range) Range {
-	out := Range{ID: r.Id, Span: Between(bytes.Clone(r.From), bytes.Clone(r.To)), Leaseholder: int(r.Leaseholder), Problem: r.Problem}
+	out := Range{ID: r.Id, Leaseholder: int(r.Leaseholder), Problem: r.Problem, System: r.System}
+	if r.System == "" {
+		out.Span = Between(bytes.Clone(r.From), bytes.Clone(r.To))
+	}
 	for _, node := range r.Replicas {
 		out.Replicas = append(out.Replicas, int(node))
 	}

@@ -656,7 +656,9 @@ type Range struct {
 	// The nodes whose replicas vote.
 	Replicas []uint32 `protobuf:"varint,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Why the range has no leaseholder.
-	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	// For a range of the cluster's own, what it holds: "tables", "own_ids" or "nothing". Its bounds are then no users' keys.
+	System        string `protobuf:"bytes,7,opt,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,14 +735,23 @@ func (x *Range) GetProblem() string {
 	return ""
 }
 
+func (x *Range) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
 // ListRangesRequest names the ranges that overlap a span. An empty end is unbounded.
 type ListRangesRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	From            []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To              []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	OnlyUnavailable bool                   `protobuf:"varint,3,opt,name=only_unavailable,json=onlyUnavailable,proto3" json:"only_unavailable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// List the cluster's own ranges first, whatever the span.
+	WithSystem    bool `protobuf:"varint,4,opt,name=with_system,json=withSystem,proto3" json:"with_system,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRangesRequest) Reset() {
@@ -790,6 +801,13 @@ func (x *ListRangesRequest) GetTo() []byte {
 func (x *ListRangesRequest) GetOnlyUnavailable() bool {
 	if x != nil {
 		return x.OnlyUnavailable
+	}
+	return false
+}
+
+func (x *ListRangesRequest) GetWithSystem() bool {
+	if x != nil {
+		return x.WithSystem
 	}
 	return false
 }
@@ -1843,18 +1861,21 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10ListNodesRequest\";\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\"\x15\n" +
-	"\x13DescribeNodeRequest\"\x93\x01\n" +
+	"\x13DescribeNodeRequest\"\xab\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12 \n" +
 	"\vleaseholder\x18\x04 \x01(\rR\vleaseholder\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\rR\breplicas\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\"b\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x16\n" +
+	"\x06system\x18\a \x01(\tR\x06system\"\x83\x01\n" +
 	"\x11ListRangesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12)\n" +
-	"\x10only_unavailable\x18\x03 \x01(\bR\x0fonlyUnavailable\"(\n" +
+	"\x10only_unavailable\x18\x03 \x01(\bR\x0fonlyUnavailable\x12\x1f\n" +
+	"\vwith_system\x18\x04 \x01(\bR\n" +
+	"withSystem\"(\n" +
 	"\x12SplitRangesRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x15\n" +
 	"\x13SplitRangesResponse\"*\n" +

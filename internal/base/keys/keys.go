@@ -4,6 +4,7 @@ package keys
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -78,6 +79,22 @@ func Table(table string) span.Span { return span.Prefix(System(table, nil)) }
 func Txn(name string) []byte {
 	sum := sha256.Sum256([]byte(name))
 	return append([]byte{txnTag}, sum[:]...)
+}
+
+// TxnPlaces is how many equal parts of the own IDs [TxnAt] and [TxnPlace] tell apart.
+const TxnPlaces = 1 << 16
+
+// TxnAt returns the first key of such a part.
+func TxnAt(place int) []byte { return binary.BigEndian.AppendUint16([]byte{txnTag}, uint16(place)) }
+
+// TxnPlace returns the part that has a key of Txns, or TxnPlaces for its end.
+func TxnPlace(key []byte) int {
+	if !IsTxn(key) {
+		return TxnPlaces
+	}
+	var first [2]byte
+	copy(first[:], key[1:])
+	return int(binary.BigEndian.Uint16(first[:]))
 }
 
 // IDSpaceBytes is the length of what sets one caller's own IDs apart from all others'.

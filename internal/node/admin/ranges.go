@@ -172,11 +172,11 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 		return err
 	}
 	defer leave()
-	return s.visitRanges(stream.Context(), keys.UserSpan(req.From, req.To), func(r *wire.Route) error {
+	send := func(r *wire.Route) error {
 		if req.OnlyUnavailable && r.Holder != 0 {
 			return nil
 		}
-		out := &api.Range{Id: r.Range.Id, From: keys.Bare(r.Range.Start), To: keys.Bare(r.Range.End), Leaseholder: wire.NodeOf(r.Holder)}
+		out := &api.Range{Id: r.Range.Id, From: keys.Bare(r.Range.Start), To: keys.Bare(r.Range.End), Leaseholder: wire.NodeOf(r.Holder), System: systemOf(r.Range)}
 		for _, store := range voters(r.Range) {
 			out.Replicas = append(out.Replicas, wire.NodeOf(store))
 		}
@@ -185,7 +185,30 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 			out.Problem = whyUnavailable(r.Range, s.cfg.Members.Live)
 		}
 		return stream.Send(out)
-	})
+	}
+	listed := span.Set{keys.UserSpan(req.From, req.To)}
+	if req.WithSystem {
+		listed = span.NewSet(span.Span{Start: keys.All.Start, End: keys.Users.Start}, listed[0])
+	}
+	for _, in := range listed {
+		if err := s.visitRanges(stream.Context(), in, send); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// systemOf returns [api.Range.System].
+func systemOf(d *wire.Descriptor) string {
+	switch {
+	case keys.IsUser(d.Start):
+		return ""
+	case keys.IsTxn(d.Start):
+		return "own_ids"
+	case keys.Systems.Contains(d.Start):
+		return "tables"
+	}
+	return "nothing"
 }
 
 // AwaitReplicas returns once every range is served and has settled on that many voters.

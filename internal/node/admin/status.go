@@ -33,6 +33,7 @@ type findings struct {
 	tablesErr  error
 	now        hlc.Timestamp
 	jumps      *hlc.Jumps
+	policy     *wire.Policy
 	settings   policy.Values
 	placement  func() *balance.Cluster
 	// instead says, by node, what runs at the address of a member whose store does not answer.
@@ -50,6 +51,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	}
 	defer leave()
 	f := findings{now: s.router.Time(), jumps: s.cfg.Members.Jumps, settings: s.cfg.Defaults.With(s.cfg.Members.Policy()), placement: sync.OnceValue(s.cfg.Placement)}
+	f.policy = s.cfg.Members.Policy()
 	f.heard, f.members = s.cfg.Members.Attendance()
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -242,12 +244,29 @@ func (f findings) judgeRanges(r report) {
 		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable', "+
 			"and if their disks are gone for good, 'waybill recover --help'.",
 			count(len(unavailable), "range"), examples(unavailable))
+		judgeSystemRanges(r, unavailable, func(store wire.StoreID) bool { return live[store] })
 	}
 	if len(short) > 0 {
 		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short), "range"), examples(short))
 	}
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
+	}
+}
+
+// judgeSystemRanges says what stops with those of the unavailable ranges that are the cluster's own.
+func judgeSystemRanges(r report, unavailable []*wire.Descriptor, live func(wire.StoreID) bool) {
+	var ownIDs, places int
+	for _, d := range unavailable {
+		if keys.Systems.Contains(d.Start) {
+			r.problem("Imports, backups, splits and changes of settings or nodes wait for a range of the cluster's own tables: %s.", whyUnavailable(d, live))
+		} else if keys.IsTxn(d.Start) {
+			ownIDs, places = ownIDs+1, places+keys.TxnPlace(d.End)-keys.TxnPlace(d.Start)
+		}
+	}
+	if ownIDs > 0 {
+		r.problem("About %.3g%% of the writes under own IDs fail, whatever their keys, for want of %s of those IDs.",
+			100*float64(max(places, 1))/keys.TxnPlaces, count(ownIDs, "range"))
 	}
 }
 

@@ -24,8 +24,14 @@ func (f findings) notePatience(r report, n *api.Node) {
 	if n.Decommissioning || n.Bytes <= f.settings.DeadAfterSize {
 		return
 	}
-	r.note("Node %d is large, so it is awaited for up to %v before its replicas are rebuilt. If it will not return, decommission it now.",
-		n.Id, maintenance.Patience(f.settings, n.Bytes, n.Draining).Round(time.Second))
+	drained := f.policy.OrderFor(n.Id).GetKind() == wire.Order_DRAIN // Draining is also true after SIGTERM.
+	patience := maintenance.Patience(f.settings, n.Bytes, drained).Round(time.Second)
+	if drained {
+		r.note("Node %d was drained, so it is awaited for %v before its replicas are rebuilt. If it will not return, decommission it now.", n.Id, patience)
+		return
+	}
+	r.note("Node %d is large, so it is awaited for up to %v before its replicas are rebuilt. If it will not return, decommission it now. "+
+		"If it needs longer, run 'waybill node drain %[1]d'.", n.Id, patience)
 }
 
 func (f findings) lostZones() []string {

@@ -125,9 +125,15 @@ func TestStatusNamesALostMajority(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, r.Leaseholder)
 		require.Contains(t, r.Problem, "has lost touch with node 2 and node 3")
-		from = append(from, string(r.Span.From))
+		from = append(from, r.System+string(r.Span.From))
 	}
-	require.True(t, slices.Equal(from, []string{"", "k000", "k001"}), from)
+	require.True(t, slices.Equal(from, []string{"nothing", "tables", "own_ids", "", "k000", "k001"}), from)
+	for r, err := range c.db.UnavailableRanges(c.ctx, waybill.Prefix([]byte("k"))) {
+		require.NoError(t, err)
+		require.Empty(t, r.System)
+	}
+	c.awaitProblem("wait for a range of the cluster's own tables: it needs 2 of its 3 replicas, and has lost touch with node 2 and node 3.")
+	c.awaitProblem("About 100% of the writes under own IDs fail")
 }
 
 // gauged is a disk that is as full as a test says.

@@ -25,7 +25,7 @@ func rangeListCommand(a *app) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	keys := addSpanFlags(cmd)
-	unavailable := cmd.Flags().Bool("unavailable", false, "only ranges that no node serves; their leaseholder is 0")
+	unavailable := cmd.Flags().Bool("unavailable", false, "only ranges that no node serves, with the cluster's own unless keys are named; their leaseholder is 0")
 	cmd.RunE = a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		list := db.Ranges
 		if *unavailable {
@@ -34,12 +34,18 @@ func rangeListCommand(a *app) *cobra.Command {
 		t := a.table("ID", "FROM", "TO", "LEASEHOLDER", "REPLICAS", "PROBLEM")
 		for r, err := range list(ctx, keys.span()) {
 			if err == nil {
-				object := apijson.Object{}.With("id", r.ID).Bytes("from", r.Span.From).Bytes("to", r.Span.To).
-					With("leaseholder", r.Leaseholder).With("replicas", r.Replicas)
+				object, from, to := apijson.Object{}.With("id", r.ID), "(system)", r.System
+				if r.System != "" {
+					object = object.With("system", r.System)
+				} else {
+					object = object.Bytes("from", r.Span.From).Bytes("to", r.Span.To)
+					from, to = strconv.Quote(string(r.Span.From)), strconv.Quote(string(r.Span.To))
+				}
+				object = object.With("leaseholder", r.Leaseholder).With("replicas", r.Replicas)
 				if r.Problem != "" {
 					object = object.With("problem", r.Problem)
 				}
-				err = t.row(object, r.ID, strconv.Quote(string(r.Span.From)), strconv.Quote(string(r.Span.To)), r.Leaseholder, r.Replicas, r.Problem)
+				err = t.row(object, r.ID, from, to, r.Leaseholder, r.Replicas, r.Problem)
 			}
 			if err != nil {
 				_ = t.flush() // The ranges before the failure are still worth showing.
