@@ -134,7 +134,7 @@ func (k *Maintainer) Run(ctx context.Context) {
 	due := []chan struct{}{measured}
 	loops.Go(func() { newMover(k).run(ctx, measured) })
 	// The chores are apart, since each may wait for a range that is away.
-	for _, chore := range []func(context.Context){k.splitLarge, k.splitCrowded, k.splitBusy, k.mergeQuiet, (&collector{Maintainer: k}).runCycle} {
+	for _, chore := range []func(context.Context){k.splitLarge, k.splitCrowded, k.splitBusy, k.spreadOwnIDs, k.mergeQuiet, (&collector{Maintainer: k}).runCycle} {
 		signal := make(chan struct{}, 1)
 		due = append(due, signal)
 		loops.Go(func() { upon(ctx, signal, chore) })
