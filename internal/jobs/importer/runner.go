@@ -239,6 +239,9 @@ func onExisting(rule api.ImportSpec_OnExisting) (_ wire.ImportStep_OnExisting, k
 }
 
 func (t *task) ingest(ctx context.Context, have *inventory) error {
+	if err := t.checkRoom(ctx, have); err != nil {
+		return err
+	}
 	if err := t.enterRanges(ctx, have); err != nil {
 		return err
 	}

@@ -65,6 +65,8 @@ type Protocol struct {
 	Throttle *pace.Throttle
 	// Exhausted, if it is set before use, reports whether any node's disk is past the limit for deletions.
 	Exhausted func() bool
+	// Room, if it is set before use, fails if a job's rows of some size on disk plainly cannot fit in the cluster.
+	Room func(ctx context.Context, what string, bytes uint64) error
 
 	statuses         statusTable
 	router           *route.Router

@@ -134,6 +134,7 @@ func (r *run) ingest(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	begun := r.planned()
 	plan, stopRenewing, err := r.pinnedPlan(ctx, store)
 	if err != nil {
 		return err
@@ -143,6 +144,11 @@ func (r *run) ingest(ctx context.Context) (err error) {
 	// First of all, since readers are told that the rows do not exist until then.
 	if err := r.reserve(ctx, plan); err != nil {
 		return err
+	}
+	if !begun {
+		if err := r.checkRoom(ctx, "the restore", plan); err != nil {
+			return err
+		}
 	}
 	if err := r.noteEmpty(ctx, plan); err != nil {
 		return err

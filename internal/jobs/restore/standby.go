@@ -123,7 +123,7 @@ func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
 	return s.end(ctx, 0)
 }
 
-// begin takes the cluster for the job, if it is empty and the backup can be followed.
+// begin takes the cluster for the job, if it is empty and the backup can be followed and may fit.
 func (s *standby) begin(ctx context.Context) error {
 	catalog, err := s.readWhole(ctx, s.req.Url)
 	if err != nil {
@@ -133,7 +133,7 @@ func (s *standby) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.claim(ctx); err != nil {
+	if err := s.claim(ctx, first.Plan); err != nil {
 		return err
 	}
 	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_FOLLOW}); err != nil {
@@ -145,7 +145,7 @@ func (s *standby) begin(ctx context.Context) error {
 }
 
 // claim names the job in the policy. FOLLOW is the check that counts: the one here keeps a start by mistake from refusing live writes.
-func (s *standby) claim(ctx context.Context) error {
+func (s *standby) claim(ctx context.Context, first *chainpb.Plan) error {
 	p, err := s.ReadPolicy(ctx)
 	if err != nil {
 		return err
@@ -156,6 +156,10 @@ func (s *standby) claim(ctx context.Context) error {
 				return err
 			}
 			return api.Errorf(api.Code_ALREADY_EXISTS, "a standby needs an empty cluster, and this one has the key %q", keys.Bare(row.Key))
+		}
+		// Any other trouble is left to the load, which waits until it is mended.
+		if err := s.checkRoom(ctx, "the standby's backup", first); api.HasCode(err, api.Code_DISK_FULL) {
+			return err
 		}
 	}
 	return s.EditPolicy(ctx, func(p *wire.Policy) error {

@@ -27,6 +27,9 @@ type departure struct {
 	exposed []*wire.Descriptor
 	// members counts the cluster's nodes.
 	members int
+	// short is set if a decommission plainly cannot fit, and cramped says why room may hold it up.
+	short   *balance.Shortage
+	cramped string
 }
 
 func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind wire.Order_Kind) (*departure, error) {
@@ -42,6 +45,9 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 		} else if n.Live && !stopping && p.OrderFor(n.Id) == nil && !n.ClockBad && (kind == wire.Order_DRAIN || storeOf(n).TakesRepairs()) {
 			d.heirs = append(d.heirs, wire.NewStoreID(n.Id, n.Life))
 		}
+	}
+	if kind == wire.Order_DECOMMISSION {
+		d.weighRoom(nodes, func(n *api.Node) bool { return slices.Contains(d.leaving, n.Id) })
 	}
 	// The directory says which ranges to ask. It is only a hint, so all are asked before none is said to be left.
 	if err := s.visitSomeRanges(ctx, keys.All, d.concerns, d.add); err != nil || len(d.left) > 0 {
@@ -122,6 +128,8 @@ func (d *departure) obstacle() string {
 	case len(d.replicaStuck) > 0:
 		return fmt.Sprintf("no other node can take its replica of %s (%s): add a node, bring one back, undrain one, or free some disk space",
 			count(len(d.replicaStuck), "range"), examples(d.replicaStuck))
+	case d.short != nil && len(d.left) > 0:
+		return fmt.Sprintf("the replicas that are to move need %v: add a node, or free some disk space", d.short)
 	case d.kind == wire.Order_DRAIN && d.members == 2:
 		return "a cluster of two nodes stops with either, drained or not: add a third first"
 	}
@@ -133,6 +141,8 @@ func (d *departure) remaining() string {
 	switch why := d.obstacle(); {
 	case why != "":
 		return why
+	case len(d.left) > 0 && d.cramped != "":
+		return fmt.Sprintf("it has yet to give up %s (%s), and %s: add a node, or free some disk space", count(len(d.left), "range"), examples(d.left), d.cramped)
 	case len(d.left) > 0:
 		return fmt.Sprintf("it has yet to give up %s (%s)", count(len(d.left), "range"), examples(d.left))
 	case d.own.GetLive() && (!d.own.Draining || d.own.Leases > 0):

@@ -14,10 +14,15 @@ func (f findings) judgeBackups(r report) {
 		r.note("The cluster keeps no backup up to date.")
 	}
 	for _, b := range f.backups {
-		age := max(hlc.Time(f.now).Sub(hlc.Time(b.End)), 0).Round(time.Second)
+		age := f.ageOf(b)
 		f.judgeChain(r, b, age)
 		judgeSchedule(r, b, age)
 	}
+	f.judgeRoom(r)
+}
+
+func (f findings) ageOf(b *backup.Health) time.Duration {
+	return max(hlc.Time(f.now).Sub(hlc.Time(b.End)), 0).Round(time.Second)
 }
 
 func (f findings) judgeChain(r report, b *backup.Health, age time.Duration) {
@@ -79,7 +84,7 @@ func judgeSchedule(r report, b *backup.Health, age time.Duration) {
 	case s.GetFailure() != nil:
 		r.problem("Scheduled backups to %s are failing: %s. See 'waybill backup schedule list'.", b.URL, s.Failure.Message)
 	case s.GetOverdue() && b.End == 0:
-		r.problem("The first scheduled backup to %s is overdue. See 'waybill backup schedule list'.", b.URL)
+		r.problem("The first scheduled backup to %s is overdue. See 'waybill backup schedule list'. Beside traffic, a higher backup_rate makes it faster.", b.URL)
 	case s.GetOverdue():
 		r.problem("The backup at %s is overdue: it is %v old, and is scheduled every %v. See 'waybill backup schedule list'.", b.URL, age, time.Duration(s.Every))
 	}

@@ -94,7 +94,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterCertificatesServer(inc.server, admin.Certificates{Admin: inc.admin})
 	inc.background(inc.awaitCatchUp)
 
-	protocol.Scatter = inc.admin.Scatter
+	protocol.Scatter, protocol.Room = inc.admin.Scatter, inc.admin.CheckRoom
 	jobs.Start()
 	inc.onClose(jobs.Close)
 	jobs.Press(inc.store.AwaitedImports())
