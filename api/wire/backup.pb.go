@@ -137,7 +137,9 @@ type ExportSpansRequest struct {
 	// All spans are introduced, and the response is to have a fingerprint.
 	Fingerprint bool `protobuf:"varint,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The link lacks some users' keys, so each outcome under an own ID is to be stored as a refusal of that ID.
-	BareOutcomes  bool `protobuf:"varint,8,opt,name=bare_outcomes,json=bareOutcomes,proto3" json:"bare_outcomes,omitempty"`
+	BareOutcomes bool `protobuf:"varint,8,opt,name=bare_outcomes,json=bareOutcomes,proto3" json:"bare_outcomes,omitempty"`
+	// The nanoseconds between the backups of the schedule that the link keeps up to date, or zero.
+	Every         int64 `protobuf:"varint,9,opt,name=every,proto3" json:"every,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *ExportSpansRequest) GetBareOutcomes() bool {
 		return x.BareOutcomes
 	}
 	return false
+}
+
+func (x *ExportSpansRequest) GetEvery() int64 {
+	if x != nil {
+		return x.Every
+	}
+	return 0
 }
 
 type ExportSpan struct {
@@ -1454,7 +1463,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\"\x14\n" +
-	"\x12TryStorageResponse\"\x9a\x02\n" +
+	"\x12TryStorageResponse\"\xb0\x02\n" +
 	"\x12ExportSpansRequest\x12\x18\n" +
 	"\aauthors\x18\x1e \x01(\bR\aauthors\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
@@ -1464,7 +1473,8 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x18.waybill.wire.ExportSpanR\x05spans\x12!\n" +
 	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\x12 \n" +
 	"\vfingerprint\x18\a \x01(\bR\vfingerprint\x12#\n" +
-	"\rbare_outcomes\x18\b \x01(\bR\fbareOutcomes\"S\n" +
+	"\rbare_outcomes\x18\b \x01(\bR\fbareOutcomes\x12\x14\n" +
+	"\x05every\x18\t \x01(\x03R\x05every\"S\n" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +

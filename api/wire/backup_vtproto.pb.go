@@ -71,6 +71,7 @@ func (m *ExportSpansRequest) CloneVT() *ExportSpansRequest {
 	r.InlineBytes = m.InlineBytes
 	r.Fingerprint = m.Fingerprint
 	r.BareOutcomes = m.BareOutcomes
+	r.Every = m.Every
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ExportSpan, len(rhs))
 		for k, v := range rhs {
@@ -754,6 +755,11 @@ func (m *ExportSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Every != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Every))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.BareOutcomes {
 		i--
@@ -2302,6 +2308,9 @@ func (m *ExportSpansRequest) SizeVT() (n int) {
 	if m.BareOutcomes {
 		n += 2
 	}
+	if m.Every != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Every))
+	}
 	if m.Authors {
 		n += 3
 	}
@@ -3295,6 +3304,25 @@ func (m *ExportSpansRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BareOutcomes = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Every", wireType)
+			}
+			m.Every = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Every |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
@@ -7152,6 +7180,25 @@ func (m *ExportSpansRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BareOutcomes = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Every", wireType)
+			}
+			m.Every = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Every |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)

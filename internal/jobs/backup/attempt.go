@@ -36,11 +36,17 @@ type attempt struct {
 	*run
 	link     *chainpb.Manifest
 	progress *progress
+	// every is that of wire.ExportSpansRequest.
+	every int64
 }
 
 // write stores what earlier owners left undone of the link's objects, and returns its manifest.
 func (r *run) write(ctx context.Context, catalog chain.Part) (*chainpb.Manifest, error) {
-	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery())}
+	every, err := r.scheduledEvery(ctx, r.saved.Draft)
+	if err != nil {
+		return nil, err
+	}
+	a := &attempt{r, r.saved.Draft.CloneVT(), newProgress(r.store, r.saved.Prefix, r.Limits.saveEvery()), every}
 	if err := a.progress.recover(ctx); err != nil {
 		return nil, err
 	}
@@ -52,7 +58,6 @@ func (r *run) write(ctx context.Context, catalog chain.Part) (*chainpb.Manifest,
 	}
 	// Only now does the status table list every import that the exports met, and every commit at or below the
 	// link's end: such a commit may be recorded after that end, but the exports waited for it (B1).
-	var err error
 	if a.link.Ledger, a.link.LedgerAsOf, err = a.Protocol.Outcomes(ctx, a.link.LedgerAsOf); err != nil {
 		return nil, err
 	}
@@ -138,7 +143,7 @@ func (a *attempt) pieces(ctx context.Context) (byHolder map[wire.StoreID][]*wire
 func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, prefix string, spans []*wire.ExportSpan, inlineBytes int, total uint64) error {
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
 		Url: a.req.Url, Prefix: uniqueName(prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
-		Fingerprint: a.link.Link == 0 && a.link.Format != 0, Authors: a.link.Format != 0, BareOutcomes: !hasAllKeys(a.link),
+		Fingerprint: a.link.Link == 0 && a.link.Format != 0, Authors: a.link.Format != 0, BareOutcomes: !hasAllKeys(a.link), Every: a.every,
 	})
 	if err != nil {
 		return err

@@ -181,5 +181,5 @@ func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), throttle}, store, s.cfg.Limits, req, release)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), throttle, time.Duration(req.Every)}, store, s.cfg.Limits, req, release)
 }
