@@ -47,6 +47,12 @@ func (s *scene) skipTo(age time.Duration) {
 	s.cluster.Stop(0)
 	s.skipped.Store(int64(age))
 	s.cluster.Restart(0)
+	s.runTo(age)
+}
+
+// runTo is skipTo with no stop, which would end an undecided import by itself (I9).
+func (s *scene) runTo(age time.Duration) {
+	s.skipped.Store(int64(age))
 	s.exec(waybill.NewTxn().Put([]byte("today"), nil))
 	time.Sleep(3 * time.Second)
 }
@@ -73,10 +79,13 @@ func TestAHeldImportAbortsItselfAfterADay(t *testing.T) {
 		job, err := s.db.Job(s.ctx, held.Job)
 		return err == nil && job.State == state
 	}
-	s.skipTo(day - 5*time.Minute)
+	s.runTo(day - 5*time.Minute)
 	require.True(t, is(waybill.JobHeld))
-	s.skipTo(day + 5*time.Minute)
+	s.runTo(day + 5*time.Minute)
 	s.eventually("the import fails", func() bool { return is(waybill.JobFailed) })
+	job, err := s.db.Job(s.ctx, held.Job)
+	require.NoError(t, err)
+	require.ErrorContains(t, job.Err, "held for too long")
 	_, err = s.db.Get(s.ctx, []byte("k"))
 	require.ErrorIs(t, err, waybill.ErrNotFound)
 }

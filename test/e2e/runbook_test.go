@@ -180,7 +180,7 @@ func TestRunbookFullDisk(t *testing.T) {
 	const resumes = "until waybill put shipment/1 packed; do sleep 0.2; done"
 
 	fill()
-	d.refused(`printf 'key,value\nk,v\n' | waybill import run -`, "disk_full")
+	d.refused(`printf 'key,value\nk,v\n' | waybill import run - --rows 1`, "disk_full")
 	d.run("waybill get shipment/1; waybill delete absent\n" + d.steps[0])
 	require.NoError(t, os.Remove(ballast))
 	d.run(resumes)
@@ -210,7 +210,7 @@ func TestRunbookBackupStorageDown(t *testing.T) {
 func TestRunbookAccidentalDelete(t *testing.T) {
 	d := startDrill(t, "Accidental delete")
 	before := "T=" + strings.TrimSpace(d.run("waybill now"))
-	d.run(`waybill delete shipment/1; waybill put shipment/2 wrong; printf 'key,value\nshipment/9,v\n' | waybill import run -`)
+	d.run(`waybill delete shipment/1; waybill put shipment/2 wrong; printf 'key,value\nshipment/9,v\n' | waybill import run - --rows 1`)
 	d.run(d.steps[0], before)
 	d.requireWhole()
 
