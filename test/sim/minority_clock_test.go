@@ -139,12 +139,22 @@ func TestCutOffPairGivesNoTimeFromWrongClocks(t *testing.T) {
 
 // The pair keeps the time that it had agreed on, though its clocks are right again. The others' clocks never showed that.
 func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
+	t.Run("own tables", func(t *testing.T) {
+		requireNowCoversPair(t, ownKey, stage.ownNodes, 25*time.Second, time.Minute)
+	})
+	t.Run("within the lease", func(t *testing.T) {
+		nodes := func(s stage) []int { return s.rangeOf("k").Replicas }
+		requireNowCoversPair(t, keys.User([]byte("k")), nodes, 3*time.Second, 5*time.Second)
+	})
+}
+
+func requireNowCoversPair(t *testing.T, key []byte, nodesOfKey func(stage) []int, skew, lasting time.Duration) {
 	onStage(t, 5, func(s stage) {
 		s.spreadRanges()
-		replicas := s.ownNodes()
+		replicas := nodesOfKey(s)
 		pair, other := replicas[:2], s.node(replicas[2])
 		put := func() hlc.Timestamp {
-			at, _ := s.node(pair[0]).process.node.KV().Put(s.within(time.Second), ownKey, nil)
+			at, _ := s.node(pair[0]).process.node.KV().Put(s.within(time.Second), key, nil)
 			return at
 		}
 		requireCovered := func(committed hlc.Timestamp) {
@@ -155,11 +165,11 @@ func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
 		heal := s.cutOffTogether(pair)
 		time.Sleep(3 * time.Second)
 		for _, n := range pair {
-			s.node(n).skew.Store(int64(25 * time.Second))
+			s.node(n).skew.Store(int64(skew))
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(lasting)
 		ahead := put()
-		require.NotZero(t, ahead)
+		require.Greater(t, ahead, hlc.Timestamp(time.Now().Add(skew/2).UnixNano()))
 		for _, n := range pair {
 			s.node(n).skew.Store(0)
 		}

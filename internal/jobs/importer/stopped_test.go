@@ -36,19 +36,22 @@ func TestIteratorThatNeverReturnsImportsNothing(t *testing.T) {
 }
 
 // lateContext has ended a second before the contexts that are derived from it hear of that.
-type lateContext struct{ context.Context }
+type lateContext struct {
+	context.Context
+	heard chan struct{}
+}
 
 func (lateContext) Value(any) any { return nil }
 
-func (c lateContext) AfterFunc(f func()) func() bool {
-	return context.AfterFunc(c.Context, func() { time.AfterFunc(time.Second, f) })
-}
+func (c lateContext) Done() <-chan struct{} { return c.heard }
 
 func TestIteratorThatEndsWithItsContextImportsNothing(t *testing.T) {
 	e := start(t, 1)
 	ctx, cancel := context.WithCancel(e.ctx)
 	defer cancel()
-	_, err := e.db.ImportRows(lateContext{ctx}, stopping(cancel), waybill.ImportOptions{})
+	late := lateContext{ctx, make(chan struct{})}
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { close(late.heard) }) })
+	_, err := e.db.ImportRows(late, stopping(cancel), waybill.ImportOptions{})
 	require.ErrorIs(t, err, waybill.ErrUnavailable)
 	require.Empty(t, e.state())
 }

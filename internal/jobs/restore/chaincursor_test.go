@@ -111,7 +111,7 @@ func TestBareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss(t *testing.T) {
 	c := seeded(t, 1)
 	saved := c.coldCopy()
 	c.write(state{"k/ghost": "lost"})
-	lost := c.now("").at
+	lost := c.bare()
 	c.putBack(saved)
 	_, err := c.resume(lost)
 	require.ErrorIs(t, err, waybill.ErrNotCovered, "the feed went on from lost history")

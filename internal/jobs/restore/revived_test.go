@@ -237,6 +237,28 @@ func (c *cluster) requireAborted(id waybill.JobID) {
 	require.Equal(c.t, c.record, c.scan(""))
 }
 
+// The cluster can no longer tell the abort from a commit that it has lost. But no link calls the import whole, or has a row of it.
+func TestBackupRightAfterARecoveryKeepsAListedAbort(t *testing.T) {
+	var w lastWords
+	c := apart(t, w.listen)
+	id, _ := c.abortPastDecision(&w)
+	aborted := c.at("after the abort", c.backUp().End)
+	c.forget(id)
+	c.recoverWithout(1, 2)
+	recovered := c.at("right after the recovery", c.backUp().End)
+	require.ErrorIs(t, failureOf(c.db.WaitImport(c.patience(), id, nil)), waybill.ErrOutcomeUnknown)
+	ended := c.at("after the job's end", c.backUp().End)
+	var states []string
+	for _, link := range c.catalog().Links() {
+		for _, listed := range link.Ledger {
+			states = append(states, listed.State())
+		}
+	}
+	require.Equal(t, []string{"aborted", "partial"}, slices.Compact(states))
+	require.Equal(t, c.record, c.scan(""))
+	c.requireRestores(aborted, recovered, ended)
+}
+
 func TestBackupRightAfterAllDisksWerePutBackKeepsAListedAbort(t *testing.T) {
 	t.Parallel()
 	var w lastWords
