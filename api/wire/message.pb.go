@@ -46,6 +46,10 @@ const (
 	RangeMessage_SEAL RangeMessage_Kind = 13
 	// The follower relies on that seal.
 	RangeMessage_SEALED RangeMessage_Kind = 14
+	// The sender has a hedged read, and asks where the addressed replica's log ends. The telling has only a round.
+	RangeMessage_ASK RangeMessage_Kind = 15
+	// The answer, from a replica that is fit to give one.
+	RangeMessage_TELL RangeMessage_Kind = 16
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -62,6 +66,8 @@ var (
 		12: "KEEP",
 		13: "SEAL",
 		14: "SEALED",
+		15: "ASK",
+		16: "TELL",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -75,6 +81,8 @@ var (
 		"KEEP":    12,
 		"SEAL":    13,
 		"SEALED":  14,
+		"ASK":     15,
+		"TELL":    16,
 	}
 )
 
@@ -153,7 +161,7 @@ func (x SnapshotHeader_Body) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotHeader_Body.Descriptor instead.
 func (SnapshotHeader_Body) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_message_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_wire_message_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // RangeMessage goes from one replica of a range to another. It may be lost.
@@ -205,7 +213,13 @@ type RangeMessage struct {
 	// RAFT: stands for entries that are too large to be sent unasked. Only the transport sees it.
 	Withheld *Withheld `protobuf:"bytes,30,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Set on all but replication, if the sender relies on a seal or offers one.
-	Seal          *SealNote `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal *SealNote `protobuf:"bytes,31,opt,name=seal,proto3" json:"seal,omitempty"`
+	// CLAIM: the leader keeps the rules on which hedged reads rest, for the remainder of its term. BACKING: the follower has heard so.
+	Hedged bool `protobuf:"varint,26,opt,name=hedged,proto3" json:"hedged,omitempty"`
+	// A CLAIM that vouches: the follower may have told of entries that the holder has yet to commit. It may follow this
+	// term, but stays in doubt unless it has the log up to index.
+	Premature     bool     `protobuf:"varint,27,opt,name=premature,proto3" json:"premature,omitempty"`
+	Telling       *Telling `protobuf:"bytes,32,opt,name=telling,proto3" json:"telling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +443,117 @@ func (x *RangeMessage) GetSeal() *SealNote {
 	return nil
 }
 
+func (x *RangeMessage) GetHedged() bool {
+	if x != nil {
+		return x.Hedged
+	}
+	return false
+}
+
+func (x *RangeMessage) GetPremature() bool {
+	if x != nil {
+		return x.Premature
+	}
+	return false
+}
+
+func (x *RangeMessage) GetTelling() *Telling {
+	if x != nil {
+		return x.Telling
+	}
+	return nil
+}
+
+// Telling is what a voter says of its log, for another's hedged reads.
+type Telling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the question.
+	Round uint64 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Its descriptor's.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// No later entry of the log changes a row or the range's state.
+	Needed uint64 `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"`
+	// The rest is set only in the steady state: the term of the log's last entry, and how far it is known to be committed.
+	LastTerm uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Commit   uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// How far it is durable, if the voter is still in that term.
+	Synced        uint64 `protobuf:"varint,6,opt,name=synced,proto3" json:"synced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Telling) Reset() {
+	*x = Telling{}
+	mi := &file_api_wire_message_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Telling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Telling) ProtoMessage() {}
+
+func (x *Telling) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_message_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Telling.ProtoReflect.Descriptor instead.
+func (*Telling) Descriptor() ([]byte, []int) {
+	return file_api_wire_message_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Telling) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Telling) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Telling) GetNeeded() uint64 {
+	if x != nil {
+		return x.Needed
+	}
+	return 0
+}
+
+func (x *Telling) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Telling) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Telling) GetSynced() uint64 {
+	if x != nil {
+		return x.Synced
+	}
+	return 0
+}
+
 // Entry is a Raft log entry.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +567,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_wire_message_proto_msgTypes[1]
+	mi := &file_api_wire_message_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +579,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_message_proto_msgTypes[1]
+	mi := &file_api_wire_message_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +592,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_wire_message_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_message_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -510,7 +635,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_api_wire_message_proto_msgTypes[2]
+	mi := &file_api_wire_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +647,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_message_proto_msgTypes[2]
+	mi := &file_api_wire_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +660,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_api_wire_message_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Withheld) GetLastIndex() uint64 {
@@ -584,7 +709,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_api_wire_message_proto_msgTypes[3]
+	mi := &file_api_wire_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +721,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_message_proto_msgTypes[3]
+	mi := &file_api_wire_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +734,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_api_wire_message_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotHeader) GetRange() *Descriptor {
@@ -686,7 +811,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x93\a\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x8d\b\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -719,7 +844,10 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\aawaited\x18\x18 \x01(\bR\aawaited\x12\x10\n" +
 	"\x03odd\x18\x19 \x01(\bR\x03odd\x122\n" +
 	"\bwithheld\x18\x1e \x01(\v2\x16.waybill.wire.WithheldR\bwithheld\x12*\n" +
-	"\x04seal\x18\x1f \x01(\v2\x16.waybill.wire.SealNoteR\x04seal\"\x86\x01\n" +
+	"\x04seal\x18\x1f \x01(\v2\x16.waybill.wire.SealNoteR\x04seal\x12\x16\n" +
+	"\x06hedged\x18\x1a \x01(\bR\x06hedged\x12\x1c\n" +
+	"\tpremature\x18\x1b \x01(\bR\tpremature\x12/\n" +
+	"\atelling\x18  \x01(\v2\x15.waybill.wire.TellingR\atelling\"\x99\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -733,7 +861,18 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x04KEEP\x10\f\x12\b\n" +
 	"\x04SEAL\x10\r\x12\n" +
 	"\n" +
-	"\x06SEALED\x10\x0e\"Y\n" +
+	"\x06SEALED\x10\x0e\x12\a\n" +
+	"\x03ASK\x10\x0f\x12\b\n" +
+	"\x04TELL\x10\x10\"\xa4\x01\n" +
+	"\aTelling\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06needed\x18\x03 \x01(\x04R\x06needed\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x16\n" +
+	"\x06synced\x18\x06 \x01(\x04R\x06synced\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -775,29 +914,31 @@ func file_api_wire_message_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_wire_message_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_wire_message_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_wire_message_proto_goTypes = []any{
 	(RangeMessage_Kind)(0),   // 0: waybill.wire.RangeMessage.Kind
 	(SnapshotHeader_Body)(0), // 1: waybill.wire.SnapshotHeader.Body
 	(*RangeMessage)(nil),     // 2: waybill.wire.RangeMessage
-	(*Entry)(nil),            // 3: waybill.wire.Entry
-	(*Withheld)(nil),         // 4: waybill.wire.Withheld
-	(*SnapshotHeader)(nil),   // 5: waybill.wire.SnapshotHeader
-	(*SealNote)(nil),         // 6: waybill.wire.SealNote
-	(*Descriptor)(nil),       // 7: waybill.wire.Descriptor
+	(*Telling)(nil),          // 3: waybill.wire.Telling
+	(*Entry)(nil),            // 4: waybill.wire.Entry
+	(*Withheld)(nil),         // 5: waybill.wire.Withheld
+	(*SnapshotHeader)(nil),   // 6: waybill.wire.SnapshotHeader
+	(*SealNote)(nil),         // 7: waybill.wire.SealNote
+	(*Descriptor)(nil),       // 8: waybill.wire.Descriptor
 }
 var file_api_wire_message_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.RangeMessage.kind:type_name -> waybill.wire.RangeMessage.Kind
-	3, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
-	4, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
-	6, // 3: waybill.wire.RangeMessage.seal:type_name -> waybill.wire.SealNote
-	7, // 4: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
-	1, // 5: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 1: waybill.wire.RangeMessage.entries:type_name -> waybill.wire.Entry
+	5, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
+	7, // 3: waybill.wire.RangeMessage.seal:type_name -> waybill.wire.SealNote
+	3, // 4: waybill.wire.RangeMessage.telling:type_name -> waybill.wire.Telling
+	8, // 5: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
+	1, // 6: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_message_proto_init() }
@@ -813,7 +954,7 @@ func file_api_wire_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_message_proto_rawDesc), len(file_api_wire_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

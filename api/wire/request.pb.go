@@ -455,6 +455,10 @@ type Request struct {
 	InTxn bool `protobuf:"varint,46,opt,name=in_txn,json=inTxn,proto3" json:"in_txn,omitempty"`
 	// If not zero, the run of the cluster that gave the request's times. It fails in any other. A node before protocol 7 ignores it.
 	Run uint64 `protobuf:"fixed64,47,opt,name=run,proto3" json:"run,omitempty"`
+	// With a Get or Scan of the present: the sender does not go on from the read's timestamp, so that may be an old one.
+	AnyTime bool `protobuf:"varint,48,opt,name=any_time,json=anyTime,proto3" json:"any_time,omitempty"`
+	// With a Get or Scan: the holder is late, so a follower may answer. One that cannot does so with a redirect.
+	Hedge bool `protobuf:"varint,49,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -575,6 +579,20 @@ func (x *Request) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *Request) GetAnyTime() bool {
+	if x != nil {
+		return x.AnyTime
+	}
+	return false
+}
+
+func (x *Request) GetHedge() bool {
+	if x != nil {
+		return x.Hedge
+	}
+	return false
 }
 
 func (x *Request) GetGet() *Get {
@@ -877,7 +895,9 @@ type Response struct {
 	// Observe: the range is a standby's, so timestamp is the time that it shows.
 	Standby bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Observe: the range was promoted, and the cluster's own times begin here.
-	OwnFrom       uint64 `protobuf:"fixed64,96,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	OwnFrom uint64 `protobuf:"fixed64,96,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
+	// A follower has served the read. Its routes are what that knows of the holder.
+	Hedged        bool `protobuf:"varint,97,opt,name=hedged,proto3" json:"hedged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1231,13 @@ func (x *Response) GetOwnFrom() uint64 {
 		return x.OwnFrom
 	}
 	return 0
+}
+
+func (x *Response) GetHedged() bool {
+	if x != nil {
+		return x.Hedged
+	}
+	return false
 }
 
 // Row is one version of a key.
@@ -1602,7 +1629,9 @@ type Scan struct {
 	// If not zero, the rows are left out, and those committed at or before this are counted.
 	CountUpTo uint64 `protobuf:"fixed64,21,opt,name=count_up_to,json=countUpTo,proto3" json:"count_up_to,omitempty"`
 	// The scan's caller named no time: timestamp is only that of the present at which it began.
-	OfPresent     bool `protobuf:"varint,22,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
+	OfPresent bool `protobuf:"varint,22,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
+	// The scan has proved long, so the page is bulk work.
+	Long          bool `protobuf:"varint,23,opt,name=long,proto3" json:"long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1732,13 @@ func (x *Scan) GetCountUpTo() uint64 {
 func (x *Scan) GetOfPresent() bool {
 	if x != nil {
 		return x.OfPresent
+	}
+	return false
+}
+
+func (x *Scan) GetLong() bool {
+	if x != nil {
+		return x.Long
 	}
 	return false
 }
@@ -4154,8 +4190,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\xd3\n" +
-	"\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x84\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -4167,7 +4202,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"freshRange\x12\x14\n" +
 	"\x05begun\x18) \x01(\bR\x05begun\x12\x15\n" +
 	"\x06in_txn\x18. \x01(\bR\x05inTxn\x12\x10\n" +
-	"\x03run\x18/ \x01(\x06R\x03run\x12#\n" +
+	"\x03run\x18/ \x01(\x06R\x03run\x12\x19\n" +
+	"\bany_time\x180 \x01(\bR\aanyTime\x12\x14\n" +
+	"\x05hedge\x181 \x01(\bR\x05hedge\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +
@@ -4196,7 +4233,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vstop_writes\x18< \x01(\v2\x18.waybill.wire.StopWritesR\n" +
 	"stopWrites\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\x9d\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xb5\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
@@ -4247,7 +4284,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"wants_room\x182 \x01(\rR\twantsRoom\x12\x18\n" +
 	"\astandby\x18_ \x01(\bR\astandby\x12\x19\n" +
-	"\bown_from\x18` \x01(\x06R\aownFrom\"\x95\x01\n" +
+	"\bown_from\x18` \x01(\x06R\aownFrom\x12\x16\n" +
+	"\x06hedged\x18a \x01(\bR\x06hedged\"\x95\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -4279,7 +4317,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xbb\x02\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xcf\x02\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -4292,7 +4330,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnly\x12\x1e\n" +
 	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\x12\x1d\n" +
 	"\n" +
-	"of_present\x18\x16 \x01(\bR\tofPresent\"\t\n" +
+	"of_present\x18\x16 \x01(\bR\tofPresent\x12\x12\n" +
+	"\x04long\x18\x17 \x01(\bR\x04long\"\t\n" +
 	"\aObserve\"G\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +

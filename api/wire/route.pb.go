@@ -149,7 +149,9 @@ type ResponseBatch struct {
 	// How many microseconds the node would like between the router's batches, if its callers do not wait for each other.
 	GapUs uint32 `protobuf:"varint,15,opt,name=gap_us,json=gapUs,proto3" json:"gap_us,omitempty"`
 	// The node has so many busy routers that gaps alone leave it too many packets.
-	Crowded       bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The node takes requests with hedge set.
+	Hedges        bool `protobuf:"varint,13,opt,name=hedges,proto3" json:"hedges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *ResponseBatch) GetGapUs() uint32 {
 func (x *ResponseBatch) GetCrowded() bool {
 	if x != nil {
 		return x.Crowded
+	}
+	return false
+}
+
+func (x *ResponseBatch) GetHedges() bool {
+	if x != nil {
+		return x.Hedges
 	}
 	return false
 }
@@ -721,7 +730,7 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\xe2\x02\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\"\xfa\x02\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
@@ -735,7 +744,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
 	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
 	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +
-	"\acrowded\x18\x0e \x01(\bR\acrowded\"]\n" +
+	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x16\n" +
+	"\x06hedges\x18\r \x01(\bR\x06hedges\"]\n" +
 	"\rFollowRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +

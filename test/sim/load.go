@@ -22,9 +22,13 @@ const (
 )
 
 func (w *world) newLoad(d dice, kept time.Duration) *load.Load {
+	haste := time.Duration(1)
+	if w.blinks {
+		haste = 5 // so that calls meet the pauses
+	}
 	return load.New(load.Config{
 		DBs: w.clients, Open: w.open, Seed: d.Uint64(), Prefix: prefix, Nodes: len(w.machines), Clients: 6, History: kept,
-		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond),
+		Pause:        between(d, 50*time.Millisecond, 300*time.Millisecond) / haste,
 		JobPause:     between(d, 700*time.Millisecond, 8*time.Second),
 		ReshapePause: between(d, 300*time.Millisecond, 3*time.Second),
 		Timeout:      3 * time.Second,

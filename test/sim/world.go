@@ -36,6 +36,8 @@ const (
 	firstSpellSeed = 2_000_001
 	// Seeds from firstSealSeed on instead have three or six nodes, and only crashes beside an absent one.
 	firstSealSeed = 3_000_001
+	// Seeds from firstBlinkSeed on have hedged reads, and short pauses beside the faults of the first seeds or, if even, of the last.
+	firstBlinkSeed = 4_000_001
 )
 
 // Reporter takes a run's diary and its failures. It is called from many goroutines.
@@ -64,6 +66,7 @@ type world struct {
 	// wildClocks allows clocks beyond the bound that reads across ranges rely on.
 	wildClocks bool
 	harsh      bool
+	blinks     bool
 	// bare leaves the cluster without a workload, and so empty.
 	bare bool
 
@@ -81,8 +84,9 @@ type world struct {
 func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	d := newDice(seed)
 	w := newWorld(d.fork(), r, logLevel)
-	hasSeals := seed >= firstSealSeed
-	hasSpell := seed >= firstSpellSeed && !hasSeals
+	w.blinks = seed >= firstBlinkSeed
+	hasSeals := seed >= firstSealSeed && (!w.blinks || seed%2 == 0)
+	hasSpell := seed >= firstSpellSeed && seed < firstSealSeed
 	w.harsh = seed >= firstHarshSeed && seed < firstSpellSeed
 	if hasSpell || hasSeals && len(w.machines) > 3 {
 		for len(w.machines) < 6 {
@@ -100,6 +104,7 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
+	stopBlinking := w.blink(seed)
 	switch {
 	case w.harsh:
 		w.failDisks(d.fork())
@@ -112,6 +117,7 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	default:
 		w.injectFaults(d.fork())
 	}
+	stopBlinking()
 	switch last := d.fork(); {
 	case hasSeals:
 	case last.oneIn(3):
@@ -215,6 +221,9 @@ func (w *world) found(d dice) error {
 		w.clients = append(w.clients, db)
 	}
 	settings := tinySettings(d)
+	if w.blinks {
+		settings["hedged_reads"] = "on"
+	}
 	w.logf("settings %v", settings)
 	for name, value := range settings {
 		if _, err := w.clients[0].SetSetting(ctx, name, value); err != nil {

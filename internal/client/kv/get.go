@@ -29,7 +29,10 @@ func (db *DB) Get(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row,
 
 // Read is like Get, but returns an absent key as a deleted row, and also the read's timestamp.
 func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row, hlc.Timestamp, error) {
-	found, err := db.Find(ctx, key, at)
+	if err := checkKey(key); err != nil {
+		return nil, 0, err
+	}
+	found, err := db.router.Get(ctx, key, at)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -157,7 +160,7 @@ func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, be
 	reads := make([]*wire.Request, len(wanted))
 	for i, key := range wanted {
 		reads[i] = getRequest(key, at, 0)
-		reads[i].Begun = begun
+		reads[i].Begun, reads[i].AnyTime = begun, true
 	}
 	return db.readRows(ctx, reads)
 }

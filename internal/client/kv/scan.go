@@ -31,6 +31,8 @@ type ScanOptions struct {
 	OfPresent bool
 	// KeysOnly says that the rows need no values. Some may have them all the same.
 	KeysOnly bool
+	// AnyTime says that the caller does not go on from the timestamp of a scan of the present, so a follower may answer at an old one.
+	AnyTime bool
 	// countUpTo is that of wire.Scan.
 	countUpTo hlc.Timestamp
 }
@@ -46,6 +48,7 @@ type Page struct {
 // Scan yields a span's live rows from one snapshot. An error ends it.
 func (db *DB) Scan(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
+		o.AnyTime = true
 		for page, err := range db.Pages(ctx, s, o) {
 			if err != nil {
 				yield(nil, err)
@@ -151,13 +154,13 @@ type cursor struct {
 	left    int // rows still wanted
 	reverse bool
 	// These are those of ScanOptions.
-	freshRange, begun, keysOnly, ofPresent bool
-	countUpTo                              hlc.Timestamp
+	freshRange, begun, keysOnly, ofPresent, anyTime bool
+	countUpTo                                       hlc.Timestamp
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
-	c.ofPresent = o.OfPresent || o.At == 0
+	c.ofPresent, c.anyTime = o.OfPresent || o.At == 0, o.AnyTime
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}
@@ -174,7 +177,7 @@ func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}
-	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0, Begun: c.begun}
+	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0, Begun: c.begun, AnyTime: c.anyTime}
 }
 
 // upTo returns the part of the rest that the scan covers before it gets to bound.

@@ -75,6 +75,7 @@ type call struct {
 	unheld   bool  // the last replica to answer knew of no holder
 	refused  bool  // the last pass ended with OVERLOADED
 	waited   bool  // it has paused between passes, or waited for a node that lost the lease
+	hedged   bool  // it has asked followers while no holder was within reach
 	shed     bool  // it found no credit, and is not to wait for it
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
@@ -98,6 +99,9 @@ func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	}
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
 		return nil, err
+	}
+	if resp := c.hedgeAlone(ctx); resp != nil {
+		return resp, nil
 	}
 	// While others look for the holder, a pass is as good as a retry.
 	c.disowned = r.searches.covers(c.route) && !r.retries.unserved.Budget.TrySpend()
@@ -137,6 +141,9 @@ func (c *call) tryReplicas(ctx context.Context) *wire.Response {
 	r := c.router
 	c.first, c.refused = int(rand.Uint32()>>16), false
 	for r.ended(ctx) == nil {
+		if resp := c.hedgeAlone(ctx); resp != nil {
+			return resp
+		}
 		h, ok := c.nextHop()
 		if !ok {
 			break
@@ -260,6 +267,9 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 }
 
 func (c *call) served(h hop, resp *wire.Response) {
+	if resp.Hedged {
+		return // It says nothing of the hop's store.
+	}
 	if !h.forward && h.store != c.route.Holder && resp.Error == nil {
 		c.router.Learn(&wire.Route{Range: c.route.Range, Holder: h.store, Term: c.route.Term})
 	}
@@ -321,6 +331,7 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 }
 
 func (c *call) send(ctx context.Context, s *session, w *waiter) reply {
+	w.allowHedge(c.router, c.req)
 	// A call that has been sent on once has already waited for a pass.
 	if c.req.Urgent || c.sentOn {
 		c.sentOn = false

@@ -6,12 +6,14 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 )
 
 // Get is Do for a read of one key as of at, or of the present if that is zero. An absent key is found deleted.
 func (r *Router) Get(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	get := r.NewGet(key, at)
+	get.w.get.anyTime = false
 	get.Await(ctx)
 	return get.Finish(ctx)
 }
@@ -30,16 +32,18 @@ type getState struct {
 	// session is nil if the get must go the long way.
 	session *session
 	learns  bool
+	// anyTime is that of wire.Request.
+	anyTime bool
 	// left says that the caller's context ended before the reply came.
 	left bool
 	// lookedOut is set if other gets wait for this one.
 	lookedOut func()
 }
 
-// NewGet keeps key until Finish.
+// NewGet keeps key until Finish. A follower may answer it, and a read of the present then has an old timestamp.
 func (r *Router) NewGet(key []byte, at hlc.Timestamp) PendingGet {
 	w := r.waiters.Get().(*waiter)
-	w.get.router, w.get.key, w.get.at = r, key, at
+	w.get.router, w.get.key, w.get.at, w.get.anyTime = r, key, at, true
 	return PendingGet{w}
 }
 
@@ -54,9 +58,9 @@ func (p PendingGet) Await(ctx context.Context) {
 	for first := true; ; first = false {
 		if w.get.session != nil {
 			w.get.session.enqueue(w)
-			w.get.left = !w.wait(ctx.Done())
+			w.get.left = !w.get.router.wait(ctx, w)
 		}
-		if !first || w.get.left || w.reply.answer.Bytes != nil || !p.sitOut(ctx) {
+		if !first || w.get.left || w.reply.answer.Bytes != nil || p.hedgeAlone(ctx) || !p.sitOut(ctx) {
 			return
 		}
 		p.reroute(ctx)
@@ -79,6 +83,7 @@ func (p PendingGet) route(ctx context.Context) {
 	}
 	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
 	w.stage = stageOf(ctx)
+	w.mayHedge = g.router.hedger.on.Load() && (g.anyTime || g.at != 0) && keys.Users.Contains(g.key)
 	if w.stage == admission.Begun || g.at != 0 && pinOf(ctx).Run() != 0 {
 		g.session = nil
 	}
@@ -105,15 +110,19 @@ func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
 	if g.lookedOut != nil {
 		defer g.lookedOut()
 	}
+	if resp := p.w.standIn; resp != nil {
+		p.w.claimed.Store(true)
+		return foundIn(resp), nil
+	}
 	if g.session == nil {
 		g.router.recycle(p.w)
-		return g.router.getByMessage(ctx, g.key, g.at, hint, hop{}, nil)
+		return g.router.getByMessage(ctx, &g, hint, hop{}, nil)
 	}
 	got := g.router.replyOf(g.session, p.w, !g.left)
 	if got.shed || got.left {
 		return wire.Found{}, errShed
 	}
-	return g.router.getByMessage(ctx, g.key, g.at, hint, hopTo(g.session, hint), &got)
+	return g.router.getByMessage(ctx, &g, hint, hopTo(g.session, hint), &got)
 }
 
 func (w *waiter) setGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) {
@@ -123,10 +132,10 @@ func (w *waiter) setGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint tab
 }
 
 // getByMessage goes on from the reply to a first hop, or begins anew without one.
-func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp, hint table.Hint, h hop, first *reply) (_ wire.Found, err error) {
+func (r *Router) getByMessage(ctx context.Context, g *getState, hint table.Hint, h hop, first *reply) (_ wire.Found, err error) {
 	m := BorrowMessages()
 	defer m.Release()
-	m.Request.Key, m.Request.Get, m.Get.Timestamp = key, &m.Get, at
+	m.Request.Key, m.Request.Get, m.Get.Timestamp, m.Request.AnyTime = g.key, &m.Get, g.at, g.anyTime
 	c := call{router: r, req: &m.Request, result: &m.result}
 	var resp *wire.Response
 	if first == nil {
@@ -139,9 +148,14 @@ func (r *Router) getByMessage(ctx context.Context, key []byte, at hlc.Timestamp,
 		return wire.Found{}, err
 	case resp.Error != nil:
 		return wire.Found{}, resp.Error
-	case len(resp.Rows) == 0:
-		return wire.Found{ReadAt: resp.Timestamp, Deleted: true}, nil
+	}
+	return foundIn(resp), nil
+}
+
+func foundIn(resp *wire.Response) wire.Found {
+	if len(resp.Rows) == 0 {
+		return wire.Found{ReadAt: resp.Timestamp, Deleted: true}
 	}
 	row := resp.Rows[0]
-	return wire.Found{ReadAt: resp.Timestamp, Timestamp: row.Timestamp, Deleted: row.Deleted, Value: row.Value}, nil
+	return wire.Found{ReadAt: resp.Timestamp, Timestamp: row.Timestamp, Deleted: row.Deleted, Value: row.Value}
 }

@@ -224,6 +224,7 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	s := newSession(l, conn, stream, admission.Credit(first.Credit))
 	s.checksRuns = first.ChecksRuns
 	s.hearRun(first.Run)
+	s.hearOfHedges(first.Hedges)
 	l.session.Store(s)
 	l.router.lookups.newest.Store(l)
 	l.noteTried()

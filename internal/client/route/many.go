@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
@@ -20,6 +21,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		if s := r.link(hint.Holder()).up(); s != nil && s.mayTake(req) {
 			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, admission.Urgent)
 			waiters[i].to = destination{hint: hint, store: hint.Holder()}
+			waiters[i].allowHedge(r, req)
 			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
@@ -28,13 +30,22 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		s.hurryIfCredit(bundle)
 	}
 	responses, results := make([]*wire.Response, len(reads)), make([]result, len(reads))
-	for i, s := range sessions {
-		if s == nil {
-			continue
-		}
-		if resp := results[i].decode(r.await(ctx, s, waiters[i])).resp; resp != nil && resp.Error == nil && !resp.Redirect {
+	finish := func(i int, ended bool) {
+		if resp := results[i].decode(r.replyOf(sessions[i], waiters[i], ended)).resp; resp != nil && resp.Error == nil && !resp.Redirect {
 			responses[i] = resp
 		}
 	}
+	var hedges sync.WaitGroup
+	for i, w := range waiters {
+		if w == nil {
+			continue
+		}
+		if got := w.next(ctx.Done()); got == late {
+			hedges.Go(func() { finish(i, r.hedgeBeside(ctx, w)) })
+		} else {
+			finish(i, got == replied)
+		}
+	}
+	hedges.Wait()
 	return responses
 }

@@ -49,6 +49,7 @@ type Router struct {
 	retries  retries
 	backlog  backlog
 	strays   strays
+	hedger   hedger
 	starter  *admission.Starter
 	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
 	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
@@ -98,6 +99,8 @@ type NodeConfig struct {
 	GivenUp func() []wire.StoreID
 	// FencedAt, if set, returns the time as of which a standby has taken over, or zero.
 	FencedAt func() uint64
+	// Hedging, if set, reports whether the node's followers answer hedged reads.
+	Hedging func() bool
 	// Cells, if set, numbers the cell of each store, from 1.
 	Cells func() map[wire.StoreID]uint32
 }
@@ -133,9 +136,10 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		tasks:     NewTasks(),
 		starter:   admission.NewStarter(),
 	}
-	r.waiters.New = func() any { return &waiter{ended: make(chan struct{}, 1)} }
+	r.waiters.New = func() any { return &waiter{ended: make(chan word, 2)} }
 	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays
 	r.retries.init()
+	r.hedger.tokens = mostHedges
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
 	r.tasks.Go(r.batcher.run)

@@ -37,6 +37,8 @@ type session struct {
 	// run is the one that the node has told, if it checksRuns, or else the one that it has been vouched for in.
 	run        atomic.Uint64
 	checksRuns bool
+	// takesHedges is the node's word. stalled says that a read has been late, and the node has sent nothing since before that.
+	takesHedges, stalled atomic.Bool
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
@@ -57,7 +59,8 @@ type session struct {
 	// trickling counts the ticks in a row that have brought only a part of a batch. No request is overdue before the tick slowUntil.
 	trickling, slowUntil int
 	// lag is the round trip in whole ticks. A late ping raises it, and any quicker answer lowers it again.
-	lag int
+	lag      int
+	lateness lateness
 }
 
 func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admission.Credit) *session {
@@ -78,6 +81,7 @@ func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admis
 func (s *session) enqueue(w *waiter) {
 	r := s.link.router
 	now, reads := r.mono(), w.reads
+	s.warnIfStalled(w)
 	s.queueMu.Lock()
 	first, added := len(s.queue) == 0, s.accepts(w)
 	if added {
@@ -99,12 +103,17 @@ func (s *session) enqueue(w *waiter) {
 func (s *session) hurry(waiters ...*waiter) {
 	s.queueMu.Lock()
 	for _, w := range waiters {
+		s.warnIfStalled(w)
 		hasCredit := s.accepts(w)
 		if hasCredit {
 			s.urgent = append(s.urgent, w)
 		}
 	}
 	s.queueMu.Unlock()
+	s.sendUrgent()
+}
+
+func (s *session) sendUrgent() {
 	if s.link.router.node == nil {
 		s.send()
 	} else {
@@ -185,7 +194,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	for _, w := range taken {
 		prefetch.Slice(w.request.Bytes())
 	}
-	f, gets, unused := rpc.NewFrame(), 0, 0
+	f, gets, unused, now, watched := rpc.NewFrame(), 0, 0, s.link.router.mono(), false
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
 			unused += w.weight // its caller has left
@@ -195,11 +204,15 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 			gets++
 		}
 		w.sentAt, s.unused = s.ticks, 0
+		w.left, watched = now, watched || w.mayHedge
 		if f.Bytes = w.request.AppendTo(f.Bytes, s.sent.add(w)); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = wire.AppendPing(f.Bytes)
 			frames, f = append(frames, f), rpc.NewFrame()
 		}
+	}
+	if watched {
+		s.watchForLate(now)
 	}
 	// Calls that mostly read keep coming while a few commits wait, but writers may all be waiting.
 	if gets > 1 && 2*gets > len(taken) && s.link.router.batcher.steady.Load() {
@@ -229,14 +242,16 @@ func (s *session) receive() error {
 	news := &wire.ResponseBatch{}
 	s.stream.OnProgress(func(int) { s.heard.Store(true) })
 	return s.stream.Receive(func(frame []byte) (err error) {
-		news.Moves, news.Credit, news.GapUs, news.Crowded, news.Run = nil, 0, 0, false, 0
+		news.Moves, news.Credit, news.GapUs, news.Crowded, news.Run, news.Hedges = nil, 0, 0, false, 0, false
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
 		s.framed.Store(true)
 		s.heard.Store(true)
 		s.silent.Store(false)
-		s.polledAt.Store(int64(s.link.router.mono()))
+		now := s.link.router.mono()
+		s.polledAt.Store(int64(now))
+		s.hearOfHedges(news.Hedges)
 		s.link.hear(news)
 		s.hearRun(news.Run)
 		s.gap.Store(int64(time.Duration(news.GapUs) * time.Microsecond))
@@ -244,7 +259,7 @@ func (s *session) receive() error {
 			s.link.router.relays.crowded.Store(true)
 		}
 		var weight int
-		waiters, weight = s.claim(answers, waiters[:0])
+		waiters, weight = s.claim(answers, waiters[:0], now)
 		if freed := s.free(weight, admission.Credit(news.Credit)); freed {
 			s.flush()
 		}
@@ -261,7 +276,7 @@ func (s *session) receive() error {
 }
 
 // claim appends each answer's waiter, or nil if that was given up. It also returns the credit that they used.
-func (s *session) claim(answers []wire.Answer, waiters []*waiter) ([]*waiter, int) {
+func (s *session) claim(answers []wire.Answer, waiters []*waiter, now time.Duration) ([]*waiter, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	weight := 0
@@ -271,6 +286,7 @@ func (s *session) claim(answers []wire.Answer, waiters []*waiter) ([]*waiter, in
 			weight, s.lag = weight+w.weight, min(s.lag, s.ticks-w.sentAt)
 		}
 	}
+	s.noteAnswers(waiters, now)
 	return waiters, weight
 }
 

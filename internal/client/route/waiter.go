@@ -45,10 +45,11 @@ type waiter struct {
 	sentAt   int // the session's tick
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
-	// reply is the caller's once it has received from ended.
-	ended chan struct{}
+	// reply is the caller's once it has received replied from ended.
+	ended chan word
 	reply reply
 	get   getState
+	hedging
 	// passed takes the reply in place of a caller, if the copy is a get that a relay passes on.
 	passed passedGet
 	// then takes it if the copy is a Try.
@@ -77,7 +78,7 @@ func (w *waiter) end(got reply) {
 		w.then(got)
 	} else if p := w.passed; p.to == nil {
 		w.reply = got
-		w.ended <- struct{}{}
+		w.ended <- replied
 	} else {
 		p.to.Passed(p.id, got.answer)
 		if got.answer.Bytes != nil {
@@ -110,6 +111,7 @@ func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
 func (w *waiter) renew(weight, size int, stage admission.Stage) {
 	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
+	w.hedging = hedging{}
 	if w.short.Load() {
 		w.short.Store(false)
 	}
@@ -126,25 +128,45 @@ func (w *waiter) leave(unanswered error) reply {
 
 // await returns a copy's reply, whose answer is yet to be decoded.
 func (r *Router) await(ctx context.Context, s *session, w *waiter) reply {
-	return r.replyOf(s, w, w.wait(ctx.Done()))
+	return r.replyOf(s, w, r.wait(ctx, w))
 }
 
-// wait reports whether the reply came before done was closed.
-func (w *waiter) wait(done <-chan struct{}) (ended bool) {
+// word is what a copy's caller waits for. It hears at most once that the copy is late, and then that it has its reply.
+type word uint8
+
+const (
+	gaveUp word = iota
+	late
+	replied
+)
+
+// wait reports whether the reply came before ctx ended, and before a follower answered in its place.
+func (r *Router) wait(ctx context.Context, w *waiter) (ended bool) {
+	got := w.next(ctx.Done())
+	if got == late {
+		return r.hedgeBeside(ctx, w)
+	}
+	return got == replied
+}
+
+func (w *waiter) next(done <-chan struct{}) word {
 	if done == nil {
-		<-w.ended
-		return true
+		return <-w.ended
 	}
 	select {
-	case <-w.ended:
-		return true
+	case got := <-w.ended:
+		return got
 	case <-done:
-		return false
+		return gaveUp
 	}
 }
 
 // replyOf is the caller's last use of a waiter.
 func (r *Router) replyOf(s *session, w *waiter, ended bool) reply {
+	if w.standIn != nil {
+		w.claimed.Store(true)
+		return reply{resp: w.standIn}
+	}
 	if !ended {
 		return w.leave(s.link.errorf("has not finished the request, which may be waiting for the range's other replicas, or for an undecided transaction or import"))
 	}
@@ -159,7 +181,7 @@ func (r *Router) replyOf(s *session, w *waiter, ended bool) reply {
 func (r *Router) recycle(w *waiter) {
 	if w.request.Size() <= keptBytes {
 		w.reply = reply{}
-		w.get = getState{}
+		w.get, w.hedging = getState{}, hedging{}
 		r.waiters.Put(w)
 	}
 }

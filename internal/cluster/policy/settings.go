@@ -26,6 +26,9 @@ type Values struct {
 	CheckEvery             time.Duration
 	AgesConfirmed          hlc.Timestamp
 	AloneSince             hlc.Timestamp
+	// HedgedReads hides a slow or dead holder from most reads outside transactions. It is off until it has been timed on real
+	// machines, calm and starved. Turn it on where hosts stall: see journal/decisions/hedged-reads.md.
+	HedgedReads bool
 }
 
 // Defaults returns the settings of a new cluster.
@@ -58,6 +61,7 @@ func (v *Values) settings() []setting {
 		{"check_every", "How often each node reads all its blocks, and each range's replicas are compared", duration{&v.CheckEvery, 10 * time.Second}},
 		{hlc.AgesConfirmed, "When an operator last found the clocks, history and schedules right. No earlier jump or stop delays deletions", moment{&v.AgesConfirmed}},
 		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
+		{"hedged_reads", "Whether a follower may answer a read whose holder is late", toggle{&v.HedgedReads}},
 	}
 }
 

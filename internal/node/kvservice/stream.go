@@ -83,7 +83,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	_, st.moveSeq = s.store.MovesSince(0)
 	first := &wire.ResponseBatch{
 		Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp(),
-		Run: st.newRun(), ChecksRuns: s.node.Run != nil,
+		Run: st.newRun(), ChecksRuns: s.node.Run != nil, Hedges: s.node.Hedges(),
 	}
 	if conn.Send(first) != nil {
 		return nil
@@ -351,6 +351,7 @@ func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 		news.Clock, news.GapUs, news.Crowded = s.node.Clock.Trusted(), uint32(s.gaps.wanted().Microseconds()), s.gaps.crowded.Load()
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		news.Moves, news.Run = st.veiledMoves(news.Moves), st.newRun()
+		news.Hedges = s.node.Hedges()
 		if news.Credit = 0; st.granted != s.admission.Credit() {
 			st.granted = s.admission.Credit()
 			news.Credit = uint32(st.granted)

@@ -46,6 +46,7 @@ type incarnation struct {
 	log      *slog.Logger
 	server   *rpc.Server
 	drained  atomic.Bool
+	hedging  atomic.Bool
 	began    time.Time
 
 	admission *admission.Controller
@@ -180,6 +181,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 	inc.writes = fence.NewGate(inc.members.Policy)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
+		Hedging:        inc.hedging.Load,
 		OtherAddresses: inc.otherAddresses, GivenUp: inc.members.GivenUp, FencedAt: inc.writes.FencedAt,
 		Cells: func() map[wire.StoreID]uint32 { return inc.keeper.Cells() }, DirectPeers: inc.cfg.Limits.DirectPeers,
 	})
@@ -215,6 +217,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 			inc.server.Stop()
 		})
 	})
+	inc.background(inc.followHedging(settings))
 	return nil
 }
 

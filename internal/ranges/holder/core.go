@@ -99,6 +99,9 @@ func (h *core) propose(p *proposal) verdict { return h.proposeAs(p, p.command) }
 
 // proposeAs is propose for a proposal that need not keep its command.
 func (h *core) proposeAs(p *proposal, cmd *command.Command) verdict {
+	if in := p.intent; h.hedged && in != nil && in.Part == nil {
+		in.Came = h.env.Mono()
+	}
 	due := h.log.add(p, cmd, h.bounds, h.env.Mono)
 	h.highWater.Record(cmd.Timestamp)
 	h.written = max(h.written, cmd.Timestamp)

@@ -28,6 +28,8 @@ type Backers interface{ Cover() lease.Cover }
 // Every read passes it, and few ranges are in the processor's cache. So it has its own copy of what it needs of the state.
 type gate struct {
 	stopped bool
+	// hedged says that followers may show a write before this holder knows that it has committed (H4).
+	hedged bool
 	// frozen, promised and merged are as in the state.
 	frozen, promised bool
 	merged           uint64

@@ -31,7 +31,7 @@ func (p *Peeker) Begin(env *Env) {
 // version, whose value lasts until p is used again, and the read's timestamp.
 func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok bool) {
 	c := &h.core
-	p.request.Key, p.call = key, Call{Request: &p.request}
+	p.request.Key, p.call = key, Call{Request: &p.request, Began: p.mono}
 	c.mu.Lock()
 	r, stop := reading{}, waitFor(c.admit(&p.request, p.now, p.mono))
 	if !stop.stops() {

@@ -74,6 +74,12 @@ func (h *reader) get(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
+	return h.lookUp(c, r, until, written, hot)
+}
+
+// lookUp answers a get with the key's latest version up to until, which may be that of a written part.
+func (h *reader) lookUp(c *Call, r reading, until hlc.Timestamp, written *wire.Row, hot bool) Wait {
+	get := c.Request.Get
 	e, err := h.env.Engine.Reads(c.Brief).Get(c.Request.Key, until, r.state.Committed)
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return again
@@ -135,10 +141,16 @@ func (h *reader) scan(c *Call) Wait {
 	if v.stops() {
 		return c.conclude(v)
 	}
+	return h.page(c, r, lock, h.env.PageBytes, h.env.PageScanned)
+}
+
+// page answers a scan.
+func (h *reader) page(c *Call, r reading, lock *txn.SpanLock, maxBytes, maxScanned int) Wait {
+	req, scan := c.Request, c.Request.Scan
 	page, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{
 		At: r.at, UncertainUntil: uncertainUntil(scan.Timestamp, scan.UncertainUntil),
 		Brief: c.Brief, Reverse: scan.Reverse, Limit: int(scan.Limit), KeysOnly: scan.KeysOnly, CountUpTo: scan.CountUpTo,
-		MaxBytes: h.env.PageBytes, MaxScanned: h.env.PageScanned, Outcomes: r.state.Committed,
+		MaxBytes: maxBytes, MaxScanned: maxScanned, Outcomes: r.state.Committed,
 	})
 	if errors.Is(err, mvcc.ErrWouldWait) {
 		return again

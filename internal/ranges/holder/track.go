@@ -51,6 +51,11 @@ func (h *core) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	if in := h.pending(c).Writer(r.span.Start, r.span.End, r.at); in != nil {
 		return await(in.Gone())
 	}
+	if h.hedged && until > r.at {
+		if in := h.pending(c).Writer(r.span.Start, r.span.End, until); in != nil && !h.mayPass(c, in) {
+			return await(in.Gone())
+		}
+	}
 	return verdict{}
 }
 
@@ -119,7 +124,7 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	// X5: nobody has been told of a commit in flight, and all the range's stored versions lie below it. Of a part
 	// that is true only for its own keys, and only until it is known to have committed (X9).
 	if in := h.pending(c).Writer(r.span.Start, r.span.End, hlc.Max); in != nil && !c.Request.FreshRange &&
-		(c.Request.Get != nil && in.Commit == 0 || c.Request.Scan != nil && in.Part == nil) {
+		(c.Request.Get != nil && in.Commit == 0 || c.Request.Scan != nil && in.Part == nil) && h.mayPass(c, in) {
 		readBelowWrite.Hit()
 		r.at = in.Timestamp - 1
 	}

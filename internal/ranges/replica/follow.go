@@ -144,6 +144,9 @@ func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
 		r.group.Follow(leader.Serial, m.Term)
 		r.noteRole()
 	}
+	if m.Hedged {
+		r.hedges.term = max(r.hedges.term, m.Term)
+	}
 	r.back(leader, m.Term, lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm})
 }
 
@@ -169,6 +172,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	answer.RejectHint = r.group.LastIndex()
 	answer.Index = r.finished()
 	answer.Odd = r.Odd()
+	answer.Hedged = r.hedges.term == term
 	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return

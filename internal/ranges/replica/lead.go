@@ -62,6 +62,8 @@ type leadership struct {
 	repeated time.Duration
 	// ordered says that the last holder ordered the term, and served that it has had a holder.
 	ordered, served bool
+	// hedged says that it keeps the rules on which hedged reads rest. That lasts for the term, since followers go by it.
+	hedged bool
 	// hurried says that the followers have had an urgent message since the lease record.
 	hurried bool
 }
@@ -74,6 +76,9 @@ type follower struct {
 	inquiry inquiry
 	// doubtful says that it backs the term, but has yet to be vouched for.
 	doubtful bool
+	// hedged says that it knows the leadership to be so.
+	hedged bool
+	owed   owed
 	lag
 	// retained is when the log was last asked to keep the entries that it lacks.
 	retained time.Duration
@@ -109,6 +114,7 @@ func (r *Replica) elected(term uint64) {
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.trust.term = term
 	r.lead.hurried = r.Urgent()
+	r.allowHedges()
 	if r.ballot.sealedTerm == term {
 		electedUnderSeal.Hit()
 		r.lead.Sealed(r.ballot.partner)
@@ -172,7 +178,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if to.Store == r.env.Store || !r.inTouch(to.Store) {
 			continue
 		}
-		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful {
+		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful && f.hedged == lead.hedged {
 			continue
 		}
 		if r.awaitsSplit(to, now) {
@@ -199,6 +205,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 func (r *Replica) sendClaim(to *wire.Replica, now time.Duration) {
 	lead, prior := r.lead, r.lead.Question(to.Store)
 	claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
+	claim.Hedged = lead.hedged
 	if aside, _ := r.group.Aside(); to.Serial == aside {
 		claim.Context = r.desc().Start
 	}
@@ -213,6 +220,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	}
 	f := lead.follower(by.Serial)
 	f.generation, f.doubtful, f.applied = m.Generation, m.Doubtful, m.Index
+	f.hedged = m.Hedged
 	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
 	r.noteSplit(f)
@@ -249,6 +257,9 @@ func (r *Replica) leaseRecord(c *command.Command, accepted bool, m command.Machi
 	} else if err != nil {
 		r.env.Host.Fatal(err)
 		return
+	}
+	if r.lead.hedged {
+		h.AllowHedges()
 	}
 	if r.handover != nil {
 		h.Inherit(r.handover)
@@ -330,6 +341,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	lead := r.lead
 	h := r.Holder()
 	lead.calm.until = 0
+	r.allowHedges()
 	if h != nil && !lead.handingOff {
 		lead.calm.cover = r.quorum().Cover()
 		if r.covers(lead.calm.cover, now) {

@@ -56,6 +56,9 @@ func (r *Replica) Poll(outgoing *Outgoing, now time.Duration) {
 		}
 	}
 	r.tendBacklog()
+	if r.hedges.hurry {
+		outgoing.Urgent, r.hedges.hurry = true, false
+	}
 	outgoing.Mail = append(outgoing.Mail, r.mail...)
 	clear(r.room.mail[:])
 	r.mail = r.room.mail[:0]
@@ -73,6 +76,9 @@ func (r *Replica) pollGroup(outgoing *Outgoing, now time.Duration) {
 		}
 		for _, m := range out.Messages {
 			r.send(m)
+		}
+		if out.Held.Entries > 0 {
+			r.hedges.received = now
 		}
 		r.awaitSync(outgoing, &out.Held)
 		r.noteCommitted(out.Committed)
@@ -167,6 +173,10 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 		r.strangers[m.From] = store
 	} else if m.Kind != wire.RangeMessage_RAFT {
 		from = r.member(m.From)
+	}
+	if m.Telling != nil {
+		r.receiveTelling(from, m)
+		return
 	}
 	r.unusual = r.unusual || m.Kind != wire.RangeMessage_RAFT || m.Term != r.hint.Term || m.Handoff
 	switch m.Kind {

@@ -52,7 +52,8 @@ type Env struct {
 	Syncs          Syncs
 	Seats          Seats
 	// Stalls counts the leases that were given up because nothing committed.
-	Stalls atomic.Uint64
+	Stalls  atomic.Uint64
+	Hedging Hedging
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }
@@ -134,6 +135,7 @@ type Replica struct {
 	holderTerm uint64
 	// hint names the store that is thought to serve.
 	hint    lease.ID
+	hedges  hedges
 	trust   trust
 	sealing sealing
 	records txn.Records
@@ -273,6 +275,10 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		}
 	} else {
 		r.want(v.route.Holder)
+		if c.Request.Hedge {
+			r.env.Host.Post(r, func() { r.takeHedge(c) })
+			return holder.Wait{}
+		}
 		if v.route.Holder != 0 && v.route.Holder != r.env.Store {
 			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 			return holder.Wait{}
@@ -342,4 +348,5 @@ func (r *Replica) Tick(now time.Duration) (due time.Duration) {
 func (r *Replica) Close() {
 	r.resign()
 	r.dropHolder(false)
+	r.declineHedges()
 }

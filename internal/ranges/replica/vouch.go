@@ -17,6 +17,7 @@ import (
 
 var (
 	followedInDoubt = probe.New("leader_followed_in_doubt")
+	vouchPutOff     = probe.New("vouch_waited_for_entries_in_flight")
 	lostEntries     = probe.New("holder_showed_old_disk")
 )
 
@@ -104,10 +105,22 @@ func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.D
 	if r.Holder() != nil && r.quorum().Cover().Allows(max(now, announced), 0) {
 		claim.Epoch = epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
+		claim.Premature = r.lead.hedged && r.group.Status().Commit < r.lead.follower(to.Serial).owed.note(epoch, claim.Index)
 	} else if r.electedBy(to.Store) {
 		claim.Epoch, claim.Doubtful = epoch, true
 	}
 	return claim
+}
+
+// owed is where a holder's log ended when it could first have vouched for a follower's epoch. An earlier run of the follower may have
+// told another of entries up to there, which is an acknowledgement that the holder never saw. Those matter until it has committed them (H6).
+type owed struct{ epoch, index uint64 }
+
+func (o *owed) note(epoch, last uint64) (index uint64) {
+	if o.epoch != epoch {
+		*o = owed{epoch, last}
+	}
+	return o.index
 }
 
 // yetToHear reports whether a store that has elected this leader, or is in touch with it, may not know of a start that was announced.
@@ -129,6 +142,11 @@ func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 		followedInDoubt.Hit()
 		r.trust.term = max(r.trust.term, claim.Term)
 	case claim.Commit <= r.env.Log.Group(r.id).LastIndex():
+		if term, last := r.logEnd(); claim.Premature && (term != claim.Term || last < claim.Index) {
+			vouchPutOff.Hit()
+			r.trust.term = max(r.trust.term, claim.Term)
+			return
+		}
 		r.vouch(claim.Index)
 	case r.group.Status().Term <= claim.Term:
 		// Only the leader of a later term could have taken back what this replica acknowledged.

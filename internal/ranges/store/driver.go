@@ -164,7 +164,7 @@ func (d *driver) apply(now time.Duration) error {
 	for _, r := range d.polled {
 		l := d.store.loopOf(r)
 		more := r.Applied()
-		if more || r.HasMail() {
+		if r.TendHedges() || more || r.HasMail() {
 			l.setDirty(r)
 		} else if r.Schedule.Stirred {
 			r.Schedule.Stirred = false

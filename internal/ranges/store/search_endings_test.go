@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
@@ -34,6 +36,9 @@ const (
 	gradual plot = "gradual"
 	// Nobody is cut off. All crash right after a write, and so lose what they had only in memory.
 	powerCut plot = "power cut"
+	// No holder hears the old disk acknowledge a write, which a hedged read may show all the same. That store is put
+	// back beside the holder, which then fails.
+	unheard plot = "unheard"
 )
 
 func (e ending) String() string { return fmt.Sprintf("%s, old %d meets %d", e.plot, e.old, e.witness) }
@@ -42,7 +47,7 @@ func endings(w whereabouts) (all []ending) {
 	voters := w.with(unused, 4).stores()
 	for _, old := range voters {
 		for _, witness := range without(voters, old) {
-			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness})
+			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness}, ending{unheard, old, witness})
 			away := without(w.at(cutOff, down), witness)
 			if len(without(away, 4)) > 0 {
 				all = append(all, ending{gradual, old, witness})
@@ -71,13 +76,25 @@ func (e ending) play(s *stage, w whereabouts) {
 	case powerCut:
 		putBack = s.CopyDisk(e.old)
 		s.moving.Wait()
+	case unheard:
+		e.forgetUnheard(s)
+		putBack = func() {}
 	}
-	s.write(sealTime)
-	s.crash(without(s.stores, witnesses...)...)
+	if e.plot != unheard {
+		s.write(sealTime)
+	}
+	if e.plot == unheard {
+		s.crash(without(s.stores, e.witness, e.old)...)
+	} else {
+		s.crash(without(s.stores, witnesses...)...)
+	}
 	if e.plot == powerCut {
 		s.crash(witnesses...)
 	}
 	putBack()
+	if e.plot == unheard {
+		s.SetFilter(nil)
+	}
 	eachPair(s.stores, s.stores, s.Sever, false)
 	s.bringBack(append(witnesses, e.old)...)
 	s.read(shortSealTime) // They may wait.
@@ -92,6 +109,25 @@ func (e ending) play(s *stage, w whereabouts) {
 		}
 	}
 	s.T.Error("a range is not served, though all stores are back")
+}
+
+// forgetUnheard leaves heartbeats alone but those of the old disk, so that leases last and nobody learns how far it had come.
+func (e ending) forgetUnheard(s *stage) {
+	s.moving.Wait()
+	putBack := s.CopyDisk(e.old)
+	s.SetHeartbeatFilter(func(from, _ wire.StoreID, _ *wire.Heartbeat) bool { return from != e.old })
+	s.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+		return from != e.old && to != e.witness || m.Kind == wire.RangeMessage_ASK && to != e.witness
+	})
+	s.Lag(e.old, 3*time.Millisecond) // Its questions leave before it has the write, and so show nothing of that.
+	s.write(20 * time.Millisecond)
+	s.Lag(e.old, 0)
+	s.crash(e.old)
+	putBack()
+	s.SetHeartbeatFilter(nil)
+	s.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgApp) })
+	s.bringBack(e.old)
+	time.Sleep(failoverTime)
 }
 
 func (e ending) cutOffAtOnce(s *stage, w whereabouts) (putBack func()) {
@@ -133,14 +169,41 @@ func (s *stage) shared(key string, limit time.Duration) bool {
 	return d != nil && !lease.Majority(d, func(id wire.StoreID) bool { return id == 1 })
 }
 
-// write tries a new key in each range. What an only voter takes is on no other disk, and so does not count.
+// hedgeDelay is when the followers have just got a write.
+const hedgeDelay = 1500 * time.Microsecond
+
+// hedge gives a hedged read to every store, and passes on the values that come back.
+func (s *stage) hedge(key string, shown func(value string)) {
+	var readers sync.WaitGroup
+	for _, id := range s.stores {
+		readers.Go(func() {
+			select {
+			case r := <-s.Start(id, hedged(Get(key, 0))):
+				if r.Hedged {
+					shown(Value(r))
+				}
+			case <-time.After(200 * time.Millisecond):
+			}
+		})
+	}
+	readers.Wait()
+}
+
+// write tries a new key in each range. One that a follower has shown counts as acknowledged. What an only voter takes is on no other disk, and so does not count.
 func (s *stage) write(limit time.Duration) {
 	s.writes++
 	var writers sync.WaitGroup
 	for i, prefix := range searchKeys {
 		writers.Go(func() {
 			key, shared := prefix+strconv.Itoa(s.writes), s.shared(prefix, limit)
-			if _, err := s.DoWithin(limit, Put(key, "acknowledged")); err == nil && shared {
+			var shown atomic.Bool
+			var hedges sync.WaitGroup
+			hedges.Go(func() {
+				time.Sleep(hedgeDelay)
+				s.hedge(key, func(value string) { shown.CompareAndSwap(false, value != "") })
+			})
+			_, err := s.DoWithin(limit, Put(key, "acknowledged"))
+			if hedges.Wait(); (err == nil || shown.Load()) && shared {
 				s.acknowledged[i] = append(s.acknowledged[i], key)
 			}
 		})
@@ -154,6 +217,13 @@ func (s *stage) read(limit time.Duration) bool {
 	var readers sync.WaitGroup
 	for i, prefix := range searchKeys {
 		for _, key := range append([]string{prefix}, s.acknowledged[i]...) {
+			readers.Go(func() {
+				s.hedge(key, func(value string) {
+					if key != prefix && value == "" {
+						s.T.Errorf("a follower lacks the write of %q", key)
+					}
+				})
+			})
 			readers.Go(func() {
 				if r, err := s.DoWithin(limit, Get(key, 0)); err != nil {
 					unserved.Store(true)

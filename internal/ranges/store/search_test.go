@@ -80,6 +80,7 @@ func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
 				c.T.Log("interrupted at moment", moment)
 			}
 		})
+		c.AllowHedges()
 		h.opening.make(c)
 		s := newStage(c, h.whereabouts.stores())
 		defer s.moving.Wait()

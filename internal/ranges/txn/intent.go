@@ -29,8 +29,8 @@ type Intent struct {
 	Asking, Writing bool
 	// PiecesAsked says that a committed part's pieces are being resolved or have been, and PiecesWritten that they have.
 	PiecesAsked, PiecesWritten bool
-	// Came is the monotonic time at which the part was prepared, and Due when to ask its anchor about it, if it is
-	// in anybody's way.
+	// Came is the monotonic time at which the part was prepared or, beside hedged reads, the commit proposed. Due is when to ask
+	// a part's anchor about it, if it is in anybody's way.
 	Came, Due time.Duration
 	// Commit is the timestamp at which the part is known to have committed, or zero.
 	Commit hlc.Timestamp

@@ -36,6 +36,7 @@ type Cluster struct {
 	T               *testing.T
 	nodes, copies   []*node
 	rangeID         atomic.Uint64
+	hedging         atomic.Bool
 	filter          atomic.Pointer[Filter]
 	sealFilter      atomic.Pointer[SealFilter]
 	heartbeatFilter atomic.Pointer[HeartbeatFilter]
@@ -152,6 +153,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 		return errors.Join(err, p.log.Close(), p.engine.Close())
 	}
 	p.live.Excuse(net.Fate, nil)
+	p.store.SetHedging(c.hedging.Load())
 	n.running.Store(p)
 	c.tasks.Go(func() {
 		for {
@@ -176,6 +178,16 @@ func (c *Cluster) lookUp(key []byte, _ bool) *wire.Route {
 		return route
 	}
 	return nil
+}
+
+// AllowHedges turns hedged reads on in all stores, also for their later runs.
+func (c *Cluster) AllowHedges() {
+	c.hedging.Store(true)
+	for _, n := range c.nodes {
+		if p := n.running.Load(); p != nil {
+			p.store.SetHedging(true)
+		}
+	}
 }
 
 // Running reports whether a store has been started since its last stop or crash.

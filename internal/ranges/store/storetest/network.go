@@ -83,7 +83,7 @@ func (n network) deliver(to wire.StoreID, receive func(p *process, admitted bool
 
 func (n network) heartbeat(to wire.StoreID, h *wire.Heartbeat) {
 	h = h.CloneVT()
-	if f := n.cluster.heartbeatFilter.Load(); f != nil && !(*f)(n.node.id, to, h) {
+	if f := n.cluster.heartbeatFilter.Load(); f != nil && *f != nil && !(*f)(n.node.id, to, h) {
 		return
 	}
 	n.deliver(to, func(p *process, _ bool) { p.live.Receive(n.node.id, h) })
