@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -201,7 +202,11 @@ func (c *cluster) awaitHealth(ctx context.Context) error {
 				}
 			}
 		}
-		return nil
+		// Until an operator says so, nothing is collected after a stop of all nodes, and a short history would test nothing.
+		if slices.ContainsFunc(status.Notes, func(note string) bool { return strings.Contains(note, "All nodes have been stopped") }) {
+			_, err = c.operator.SetSetting(ctx, "ages_confirmed", "now")
+		}
+		return err
 	})
 }
 
