@@ -22,7 +22,7 @@ These were measured piece by piece, on two to four cores of a machine with a loa
 | Option | Verdict |
 |---|---|
 | Fixed sets of cores for real and simulated tests | By the sums above, neither set ends in 20 minutes, and each idles while the other works |
-| Simulated work at idle priority, and off an eighth of the cores | Chosen. Tests on real time take any core at once, and none is wasted |
+| Simulated work at low priority, and off an eighth of the cores | Chosen. Tests on real time come first on every core, and none is wasted |
 | Tests that compare rates beside the rest, on cores of their own | Not built. A neighbour on the same physical core changes a rate between its two measurements |
 | Those last, one process for each test, on four cores each | Chosen. All three packages pass on two cores |
 

@@ -39,7 +39,8 @@ Under the race detector, `node/rescue` takes about eight times the CPU. Each pro
   reads all got the same time, so that a known bug no longer showed. Each node's wall clock now moves by 100 ns at each reading.
 - **Time that stops.** A bubble's time stands still beside a real socket, a loop that never waits, or a wait for a mutex. That was a hang with no message.
   A watchdog outside the bubble now prints the goroutines at fault. It counts CPU time and its own turns, so load does not set it off. At first it
-  excused any system call, and a test that opens a pipe hung for ever. It now excuses only a wait for another process.
+  excused any system call, and a test that opens a pipe hung for ever. It now excuses only a wait for another process, and gives other calls two minutes.
+- **A search that never ended.** `rapid` shrinks a failure until a time limit, which never came in a test that does not wait. That test is on real time.
 - **A latency of 0.25 ms.** Callers that never pause did as much work as on real sockets. It is 0.5 ms.
 
 ## What it costs

@@ -24,6 +24,7 @@ func watch(beats *atomic.Int64) {
 		busyCPU *= 5
 	}
 	var beat int64
+	allowed := *patience
 	var idle, cpuAtBeat, cpuAtWork time.Duration
 	for parent := os.Getppid(); os.Getppid() == parent; time.Sleep(turn) {
 		used := usedCPU()
@@ -32,14 +33,18 @@ func watch(beats *atomic.Int64) {
 			idle, cpuAtWork = 0, used
 		}
 		if now := beats.Load(); now != beat {
-			beat, cpuAtBeat, idle = now, used, 0
+			beat, cpuAtBeat, idle, allowed = now, used, 0, *patience
 		}
-		if idle < *patience && used-cpuAtBeat < busyCPU {
+		if idle < allowed && used-cpuAtBeat < busyCPU {
 			continue
 		}
 		blockers := findBlockers()
 		if bytes.Contains(blockers, []byte("os.(*Process).Wait")) {
 			idle, cpuAtBeat = 0, used // Another process is at work.
+			continue
+		}
+		if bytes.Contains(blockers, []byte("[syscall")) && allowed == *patience {
+			allowed *= 8 // A busy disk may yet answer.
 			continue
 		}
 		fmt.Printf("%s\n%s", blockers, standstill)
