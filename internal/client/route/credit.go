@@ -65,7 +65,7 @@ func stageOf(ctx context.Context) admission.Stage {
 // stage says how a copy of the call's request waits for credit.
 func (c *call) stage(ctx context.Context) admission.Stage {
 	switch {
-	case c.req.Urgent || !c.req.UsesCredit():
+	case c.req.Urgent || !usesCredit(c.req):
 		return admission.Urgent
 	// One that is sent on to a new holder has had its turn.
 	case !c.req.Begins() || c.doubt || c.searcher != nil || c.sentOn:
@@ -78,9 +78,12 @@ func (c *call) stage(ctx context.Context) admission.Stage {
 	return stage
 }
 
+// usesCredit is false for the pages of long reads. They wait at their node, and leave all of a window to other calls.
+func usesCredit(req *wire.Request) bool { return req.UsesCredit() && !req.LongRead() }
+
 // weightOf returns how much credit a request of some size uses.
 func weightOf(req *wire.Request, size int) int {
-	if !req.UsesCredit() {
+	if !usesCredit(req) {
 		return 0
 	}
 	return admission.Weight(size)

@@ -1,6 +1,7 @@
 package kvservice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -41,15 +42,17 @@ var (
 // share is what some requests hold of the node's budget. Bytes are admitted before they are read, when their
 // class is not known, so they all count as finishing work. So do rows, which are admitted before they are decoded.
 type share struct {
-	new, finishing int32
-	bytes, rows    int64
+	new, finishing, long int32
+	bytes, rows          int64
 }
 
 func (s share) plus(t share) share {
-	return share{s.new + t.new, s.finishing + t.finishing, s.bytes + t.bytes, s.rows + t.rows}
+	return share{s.new + t.new, s.finishing + t.finishing, s.long + t.long, s.bytes + t.bytes, s.rows + t.rows}
 }
 
 func (s share) newCost() admission.Cost { return admission.Cost{Calls: int64(s.new)} }
+
+func (s share) longCost() admission.Cost { return admission.Cost{Calls: int64(s.long)} }
 
 func (s share) finishingCost() admission.Cost {
 	return admission.Cost{Calls: int64(s.finishing), Bytes: s.bytes, Rows: s.rows}
@@ -58,6 +61,9 @@ func (s share) finishingCost() admission.Cost {
 func (s share) release(c *admission.Controller) {
 	if s.new > 0 {
 		c.Release(admission.New, s.newCost())
+	}
+	if s.long > 0 {
+		c.Release(admission.Bulk, s.longCost())
 	}
 	if s.finishingCost() != (admission.Cost{}) {
 		c.Release(admission.Finishing, s.finishingCost())
@@ -69,9 +75,12 @@ func (s share) release(c *admission.Controller) {
 func (st *stream) isNew(req *wire.Request) bool { return st.fromClient && req.Begins() }
 
 func (st *stream) shareOf(req *wire.Request) (s share) {
-	if st.isNew(req) {
+	switch {
+	case req.LongRead():
+		s.long = 1
+	case st.isNew(req):
 		s.new = 1
-	} else {
+	default:
 		s.finishing = 1
 	}
 	if req.Commit != nil || req.Prepare != nil {
@@ -172,9 +181,9 @@ func (st *stream) noteProgress(bytes int) {
 	}
 }
 
-// admit charges a batch, and returns as a job what may start now, or nil. New work that finds no room starts later.
+// admit charges a batch, and returns as a job what may start now, or nil. Long reads, and new work that finds no room, start later.
 func (st *stream) admit(requests []*wire.Request) *job {
-	if len(requests) == 0 {
+	if requests = slices.DeleteFunc(requests, st.startedAsLong); len(requests) == 0 {
 		return nil
 	}
 	var total share

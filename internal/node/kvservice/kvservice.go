@@ -98,6 +98,8 @@ type Meter interface {
 	Watch(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response)
 	// CountGets is told of gets that were answered together, without Watch.
 	CountGets(n int, took time.Duration)
+	// Idle returns how long ago a request was last counted, other than a long read.
+	Idle() time.Duration
 	// Pick chooses at most one of a client's n requests for CountCall, and says how many it stands for.
 	Pick(n int) (index, weight int)
 	CountCall(caller string, weight int, reads, writes [][]byte)
@@ -123,6 +125,7 @@ type Server struct {
 	gaps          gapMeter
 	admission     *admission.Controller
 	workers, bulk workers
+	long          longReads
 	offers        offers
 	turns         turns
 	commits       atomic.Int64 // those that have not been answered
@@ -152,7 +155,8 @@ func Start(config Config) *Server {
 	available := cores.Available()
 	s.peekers.New = newPeeker
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
-	s.bulk.allowed = s.bulkWorkersAllowed
+	s.bulk.allowed, s.long.allowed = s.bulkWorkersAllowed, s.longWorkersAllowed
+	s.long.start(s, max(minBulkWorkers, available))
 	s.bulk.start(s, max(minBulkWorkers, available))
 	config.Router.Attach(s)
 	return s
@@ -175,6 +179,8 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 		return
 	}
 	switch arrived := s.mono(); {
+	case req.LongRead():
+		s.submitLong(req, done)
 	case req.Bulk():
 		s.startBulk(req, done)
 	case s.workers.stuck():

@@ -94,7 +94,9 @@ func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.R
 			t.add(waited+held, resp.Error, uint64(skip)+1)
 			m.busiest.countWait(req, resp, float64(skip)+1)
 			m.slowest.note(k, req, resp, waited, held, uint64(skip)+1)
-			m.heard.Store(time.Now().UnixNano())
+			if !req.LongRead() {
+				m.heard.Store(time.Now().UnixNano())
+			}
 		}
 		done(resp)
 	}
@@ -116,7 +118,7 @@ func (t *tally) add(took time.Duration, failure *api.Error, weight uint64) {
 	t.failures[int(failure.Code)%len(t.failures)].Add(weight)
 }
 
-// Idle returns how long ago a client's request was last counted.
+// Idle returns how long ago a client's request was last counted, other than a long read.
 func (m *Meter) Idle() time.Duration { return time.Since(time.Unix(0, m.heard.Load())).Abs() }
 
 // histogram has all requests of a kind, whatever their answer.

@@ -29,7 +29,7 @@ type ScanOptions struct {
 	// A version above At and at or below UncertainUntil makes the page uncertain.
 	UncertainUntil hlc.Timestamp
 	Reverse        bool
-	// A page ends with the key at which it reaches Limit rows, MaxBytes of rows or MaxScanned stored
+	// A page ends with the key at which it reaches Limit rows, read or counted, MaxBytes of rows or MaxScanned stored
 	// entries visited. Zero means no limit, 1 MiB and 100,000.
 	Limit, MaxBytes, MaxScanned int
 	Outcomes                    Outcomes
@@ -66,7 +66,7 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	}
 	sc := scanner{ScanOptions: o, c: e.cursorAbove(s, 0, o.Brief)}
 	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, sight: sight{o.At, o.Outcomes}, maxMoves: o.MaxScanned})
-	if o.Brief && sc.page.Resume != nil && len(sc.page.Rows) < sc.Limit {
+	if o.Brief && sc.page.Resume != nil && sc.found() < sc.Limit {
 		sc.c.fail(ErrWouldWait)
 	}
 	scanned := sc.c.moves
@@ -91,8 +91,10 @@ type scanner struct {
 	spareBytes []byte
 }
 
+func (s *scanner) found() int { return len(s.page.Rows) + int(s.page.Counted) }
+
 func (s *scanner) full() bool {
-	return len(s.page.Rows) >= s.Limit || s.bytes >= s.MaxBytes || s.c.moves >= s.MaxScanned
+	return s.found() >= s.Limit || s.bytes >= s.MaxBytes || s.c.moves >= s.MaxScanned
 }
 
 // add takes the key's visible version, where a timestamp of zero stands for none.

@@ -1,0 +1,78 @@
+package kvservice
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/cores"
+)
+
+// Long reads have workers of their own, which take their pages in turn. So however many there are, they never stand in the
+// queue of other requests or of jobs, and those cannot shut them out.
+
+const (
+	// The node serves other clients if it has answered one within servingTime.
+	servingTime = 100 * time.Millisecond
+	// A page then has at most briefRows, which take about half a millisecond.
+	briefRows = 4096
+	// And a worker pauses after each stint. Go looks at the network only when no goroutine is ready, or every 10 ms.
+	stint, pause = 400 * time.Microsecond, 50 * time.Microsecond
+)
+
+type longReads struct {
+	workers
+	// worked is the time that they have taken since the last pause.
+	worked atomic.Int64
+}
+
+func (s *Server) servesOthers() bool { return s.meter != nil && s.meter.Idle() < servingTime }
+
+func (s *Server) longWorkersAllowed() int {
+	allowed := s.bulkWorkersAllowed()
+	if allowed == math.MaxInt && s.servesOthers() {
+		return max(cores.Available()/2, 1)
+	}
+	return allowed
+}
+
+// startLong queues a long read. serve is told how long it has waited.
+func (s *Server) startLong(req *wire.Request, serve func(waited time.Duration)) {
+	arrived := s.mono()
+	s.long.add(func() {
+		began, polite := s.mono(), s.servesOthers()
+		if polite && req.Scan != nil {
+			req.Scan.Limit = min(cmp.Or(req.Scan.Limit, briefRows), briefRows)
+		}
+		serve(began - arrived)
+		if polite && s.long.worked.Add(int64(s.mono()-began)) > int64(stint) {
+			s.long.worked.Store(0)
+			time.Sleep(pause)
+		}
+	}, false)
+}
+
+// submitLong serves a long read from the node's own router.
+func (s *Server) submitLong(req *wire.Request, done func(*wire.Response)) {
+	cost := share{long: 1}
+	s.admission.Charge(admission.Bulk, cost.longCost())
+	s.startLong(req, func(waited time.Duration) {
+		s.submit(req, waited, s.store.Submit, func(resp *wire.Response) {
+			cost.release(s.admission)
+			done(resp)
+		})
+	})
+}
+
+func (st *stream) startedAsLong(req *wire.Request) bool {
+	if !req.LongRead() {
+		return false
+	}
+	s := st.server
+	s.admission.Charge(admission.Bulk, st.shareOf(req).longCost())
+	s.startLong(req, func(waited time.Duration) { st.serve(req, waited, s.store.Submit) })
+	return true
+}
