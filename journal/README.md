@@ -11,7 +11,7 @@ The trials, reviews and readings that it records were made by models. An *indepe
 
 | Subject | Files |
 |---|---|
-| Leases | [Read tracking](decisions/read-tracking.md), [liveness, ceilings and old disks](decisions/liveness.md), [vouching for a restarted disk](decisions/vouching.md), [fresh reads across ranges](decisions/fresh-reads.md), [failover](decisions/failover.md), [a node that returns](decisions/catching-up.md), [a crash beside an absent node](decisions/second-crash.md), [searching all short histories](decisions/search.md) |
+| Leases | [Read tracking](decisions/read-tracking.md), [liveness, ceilings and old disks](decisions/liveness.md), [vouching for a restarted disk](decisions/vouching.md), [fresh reads across ranges](decisions/fresh-reads.md), [failover](decisions/failover.md), [a node that returns](decisions/catching-up.md), [a crash beside an absent node](decisions/second-crash.md), [searching all short histories](decisions/search.md), [rules for slow machines and five voters](decisions/slow-machines.md) |
 | Transactions | [Committing across ranges](decisions/commit-across-ranges.md), [stored outcomes](decisions/outcomes.md), [hot keys](decisions/hot-keys.md), [splitting the holder](decisions/holder.md), [a thin client's first read](decisions/first-reads.md), [cursors](decisions/cursors.md), [eras](decisions/eras.md), [stamps](decisions/stamps.md), [stamps in the thin clients](decisions/stamps-in-thin-clients.md), [periods with no state](decisions/blanks.md), [indexes](decisions/indexes.md), [shared followers](decisions/shared-followers.md), [replays](decisions/replays.md), [counters](decisions/counters.md), [written parts](decisions/written-parts.md), [the second-hottest keys](decisions/second-hottest-keys.md), [bookings](decisions/bookings.md), [commits in one round](decisions/one-round.md), [hurrying for callers that wait](decisions/hurry.md), [long queues and wide replays](decisions/long-queues.md) |
 | Storage | [A store of our own](decisions/own-store.md), [versions in Pebble](decisions/version-layout.md), [the shared log](decisions/shared-log.md), [what one entry costs](decisions/raft-cost.md), [steady replication](decisions/steady-replication.md), [where a store's CPU goes](decisions/store-cost.md), [cache misses](decisions/cache-misses.md), [what the engine costs](decisions/engine-cost.md), [collection and indexes at 1 TB](decisions/full-nodes.md), [tiers](decisions/tiers.md), [absences](decisions/absences.md), [bad blocks](decisions/bad-blocks.md), [comparing replicas](decisions/replica-checks.md), [gets and timelines](decisions/read-path.md) |
 | Network | [Routing](decisions/routing.md), [the directory](decisions/directory.md), [frames instead of gRPC](decisions/frames.md), [batching](decisions/batching.md), [the request path](decisions/request-path.md), [direct calls or relays](decisions/relays.md), [the client's tail](decisions/client-tail.md), [one beat](decisions/beat.md), [making CPU follow the load](decisions/pacing.md), [overload](decisions/overload.md), [bulk transfers](decisions/bulk-flow.md), [an account for each connection](decisions/accounts.md), [the reactor](decisions/reactor.md), [a client's backlog](decisions/client-backlog.md), [stalled calls](decisions/stalled-calls.md), [what the Go library costs](decisions/client-cost.md), [the batched stream](decisions/batched-stream.md), [where a request's microseconds go](decisions/datapath-cost.md), [the write path](decisions/write-path.md) |
@@ -19,6 +19,6 @@ The trials, reviews and readings that it records were made by models. An *indepe
 | Imports | [Sorting](decisions/imports.md), [stray quotes and joined files](decisions/import-files.md), [undecided rows](decisions/undecided-rows.md), [what an ingest costs](decisions/ingest-cost.md), [lost history](decisions/imports-and-lost-history.md), [bulk changes](decisions/bulk-changes.md), [imports in one run](decisions/imports-in-one-run.md) |
 | Backups | [Restoring past an aborted import](decisions/chain-restore.md), [chain length](decisions/chain-length.md), [looking after chains](decisions/chain-upkeep.md), [what a backup costs](decisions/backup-cost.md), [proving that a link may extend its parent](decisions/chain-proof.md), [continuous backup](decisions/continuous-backup.md), [the change feed](decisions/change-feed.md), [heavy chains](decisions/heavy-chains.md), [the standby](decisions/standby.md), [the fence](decisions/fence.md) |
 | Who did what | [Authors](decisions/authors.md), [scopes and revocation](decisions/scopes.md), [events and top](decisions/events.md) |
-| Tools | [Repeatable seeds](decisions/repeatable-seeds.md), [the console](decisions/console.md), [the TypeScript client](decisions/typescript-client.md), [the blob server](decisions/blob-server.md), [trying the command line](decisions/command-line.md), [the vocabulary](vocabulary.md) |
+| Tools | [Tests on simulated time](decisions/simulated-tests.md), [CI](decisions/ci.md), [repeatable seeds](decisions/repeatable-seeds.md), [the console](decisions/console.md), [the TypeScript client](decisions/typescript-client.md), [the blob server](decisions/blob-server.md), [trying the command line](decisions/command-line.md), [the vocabulary](vocabulary.md) |
 | Measuring | [The baseline](measurements/baseline.md), [figures of the first release](measurements/first-release.md), [checking every answer](measurements/workload-checking.md), [every run behind the headline](measurements/headline.md), [targets that are still missed](measurements/missed-targets.md), [from 6 machines to 120](measurements/fleet.md), [the target's rate on real machines](measurements/fleet-traffic.md), [two terabytes](measurements/two-terabytes.md), [a terabyte on one node](measurements/terabyte-node.md), [long runs](measurements/test-runs.md), [the manual, tried](measurements/manual-tried.md), [upgrades, tried](measurements/upgrades-tried.md), [what correctness cost](measurements/cost-of-correctness.md), [the main job's microseconds](decisions/headline-cost.md), [taking plain work out of the nodes](decisions/plain-work.md), [the main job on real machines](measurements/fleet-main-job.md) |
 | Bugs | [In the store](bugs/found-in-the-store.md), [by simulation](bugs/found-by-simulation.md), [by faults](bugs/found-by-faults.md), [by reading](bugs/assumptions.md), [changes to the checks](bugs/test-changes.md), [the promises, checked afresh](measurements/promises-checked.md), [their earlier checks](measurements/promises-checked-earlier.md), [new features, tried together](measurements/new-features-tested.md), [features under faults](measurements/features-under-faults.md), [the manual's caveats](measurements/caveats.md) |
