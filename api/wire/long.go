@@ -1,12 +1,19 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
 
 // catchingUp is how far a feed must be behind for its pages to be long reads.
 const catchingUp = 10 * time.Second
 
-// LongRead reports whether the request is a page of a feed that catches up. That is bulk work: it waits at its node for workers of its own.
+// LongRead reports whether the request is a page of a long scan or count, or of a feed that catches up. That is bulk work:
+// it uses no credit, and waits at its node for workers of its own. A scan that others may be queued behind is none.
 func (r *Request) LongRead() bool {
-	e := r.Export
-	return e != nil && e.ChangesOnly && e.End > e.Start+uint64(catchingUp)
+	if e := r.Export; e != nil {
+		return e.ChangesOnly && e.End > e.Start+uint64(catchingUp)
+	}
+	return r.Scan.GetLong() && r.Scan.LockOwner == 0 && !r.Urgent && keys.IsUser(r.Key)
 }

@@ -17,8 +17,8 @@ func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (u
 	var total atomic.Uint64
 	present := at == 0
 	width := max(countsPerStore*len(db.router.Stores()), fingerprintWidth)
-	count := func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
-		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, OfPresent: present, countUpTo: upTo}) {
+	count := func(ctx context.Context, piece span.Span, at hlc.Timestamp, long bool) error {
+		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, OfPresent: present, Long: long, countUpTo: upTo}) {
 			if err != nil {
 				return err
 			}
@@ -37,8 +37,8 @@ func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (u
 }
 
 // eachRange cuts a span where its ranges end, and has up to width pieces read at once, all from one snapshot. read gets
-// its timestamp, which is zero if there is only one piece and that is read at present.
-func (db *DB) eachRange(ctx context.Context, s span.Span, at hlc.Timestamp, width int, read func(context.Context, span.Span, hlc.Timestamp) error) (err error) {
+// its timestamp, which is zero if there is only one piece and that is read at present, and whether the pieces are many.
+func (db *DB) eachRange(ctx context.Context, s span.Span, at hlc.Timestamp, width int, read func(context.Context, span.Span, hlc.Timestamp, bool) error) (err error) {
 	if err := checkSpan(s); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (db *DB) eachRange(ctx context.Context, s span.Span, at hlc.Timestamp, widt
 			return err
 		}
 	}
-	err = inParallel(ctx, len(pieces), width, func(ctx context.Context, i int) error { return read(ctx, pieces[i], at) })
+	err = inParallel(ctx, len(pieces), width, func(ctx context.Context, i int) error { return read(ctx, pieces[i], at, len(pieces) > shortPages) })
 	if present {
 		return ifAhead(err, at)
 	}

@@ -18,9 +18,9 @@ const fingerprintWidth = 16
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
 	present := at == 0
-	add := func(ctx context.Context, piece span.Span, at hlc.Timestamp) error {
+	add := func(ctx context.Context, piece span.Span, at hlc.Timestamp, long bool) error {
 		var sum fingerprint.Sum
-		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at, OfPresent: present}) {
+		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at, OfPresent: present, Long: long}) {
 			if err != nil {
 				return err
 			}

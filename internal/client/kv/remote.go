@@ -113,6 +113,11 @@ func (db *DB) OnePage(ctx context.Context, s span.Span, o ScanOptions) (_ Page, 
 		return Page{At: at}, rest, err
 	}
 	resp, err := db.snapshotPage(ctx, &c, o.At)
+	// Each of the caller's pages may look like a scan's first, and they must not all be short.
+	if err == nil && !c.long && len(resp.Rows) == shortRows && c.left > shortRows && len(resp.Resume) > 0 {
+		c.long = true
+		resp, err = db.snapshotPage(ctx, &c, o.At)
+	}
 	if err != nil {
 		if o.At == 0 {
 			err = ifAhead(err, 0)

@@ -16,6 +16,9 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
+// A scan is an ordinary call for its first shortPages, of up to shortRows each. After those, or after a page that was full, it is long.
+const shortPages, shortRows = 4, 1000
+
 // ScanOptions shape a scan. The zero value reads all of the span at present, in key order.
 type ScanOptions struct {
 	// At is the snapshot's timestamp. A transaction's scans ignore it.
@@ -27,6 +30,8 @@ type ScanOptions struct {
 	FreshRange bool
 	// Begun says that the scan goes on with an earlier one, and so is not new work.
 	Begun bool
+	// Long makes the scan bulk work from its first page on.
+	Long bool
 	// OfPresent says that At is only the present at which the scan, or the one that it goes on with, began.
 	OfPresent bool
 	// KeysOnly says that the rows need no values. Some may have them all the same.
@@ -41,6 +46,8 @@ type ScanOptions struct {
 type Page struct {
 	Rows []*wire.Row
 	At   hlc.Timestamp
+	// LongToCome says that the scan's next page is bulk work.
+	LongToCome bool
 	// counted is for countUpTo.
 	counted uint64
 }
@@ -103,7 +110,7 @@ func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield 
 		at = cmp.Or(at, resp.Timestamp)
 		c.pass(resp)
 		c.left -= len(resp.Rows)
-		page := Page{Rows: resp.Rows, At: at, counted: resp.Counted}
+		page := Page{Rows: resp.Rows, At: at, LongToCome: c.long && !c.done(), counted: resp.Counted}
 		if c.done() {
 			yield(page, nil)
 			return
@@ -152,15 +159,16 @@ func (db *DB) page(ctx context.Context, req *wire.Request) (*wire.Response, erro
 type cursor struct {
 	rest    span.Span
 	left    int // rows still wanted
+	pages   int // those passed
 	reverse bool
 	// These are those of ScanOptions.
-	freshRange, begun, keysOnly, ofPresent, anyTime bool
-	countUpTo                                       hlc.Timestamp
+	freshRange, begun, long, keysOnly, ofPresent, anyTime bool
+	countUpTo                                             hlc.Timestamp
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
-	c.ofPresent, c.anyTime = o.OfPresent || o.At == 0, o.AnyTime
+	c.ofPresent, c.anyTime, c.long = o.OfPresent || o.At == 0, o.AnyTime, o.Long
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
 	}
@@ -174,7 +182,9 @@ func (c *cursor) done() bool { return c.left <= 0 || c.rest.Empty() }
 
 func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse, KeysOnly: c.keysOnly, CountUpTo: c.countUpTo, OfPresent: c.ofPresent && at != 0}
-	if c.left < math.MaxInt32 {
+	if scan.Long = c.long; !c.long {
+		scan.Limit = uint32(min(c.left, shortRows))
+	} else if c.left < math.MaxInt32 {
 		scan.Limit = uint32(c.left)
 	}
 	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0, Begun: c.begun, AnyTime: c.anyTime}
@@ -190,17 +200,31 @@ func (c *cursor) upTo(bound []byte) span.Span {
 
 // pass moves past a page, and returns the keys that it covered.
 func (c *cursor) pass(resp *wire.Response) span.Span {
-	covered := c.rest
-	c.begun = true
+	covered, resume := c.rest, c.resumeAfter(resp)
+	c.pages++
+	c.begun, c.long = true, c.long || c.pages >= shortPages || !bytes.Equal(resume, resp.Bound)
 	switch {
-	case len(resp.Resume) == 0:
+	case len(resume) == 0:
 		c.rest.Start = c.rest.End
 	case c.reverse:
-		covered.Start, c.rest.End = resp.Resume, resp.Resume
+		covered.Start, c.rest.End = resume, resume
 	default:
-		covered.End, c.rest.Start = resp.Resume, resp.Resume
+		covered.End, c.rest.Start = resume, resume
 	}
 	return covered
+}
+
+// resumeAfter returns where the scan goes on. A short page that has reached its limit says nothing beyond its last row,
+// where a restore may be bringing rows (I10).
+func (c *cursor) resumeAfter(resp *wire.Response) []byte {
+	if c.long || len(resp.Rows) != shortRows {
+		return resp.Resume
+	}
+	last := resp.Rows[shortRows-1].Key
+	if c.reverse {
+		return bytes.Clone(last) // The caller may change the row.
+	}
+	return span.Next(last)
 }
 
 // compare orders keys as the scan meets them.

@@ -83,14 +83,36 @@ func (h *holding) takeBytes(ctx context.Context, bytes int64) error {
 	return h.take(ctx, admission.New, admission.Cost{Bytes: bytes}, rpc.UnreadBytes)
 }
 
+// classOfScan keeps long scans from using up the room for new calls.
+func classOfScan(long bool) admission.Class {
+	if long {
+		return admission.Bulk
+	}
+	return admission.New
+}
+
 // takePages waits until the node has room for a scan's pages.
-func (h *holding) takePages(ctx context.Context) error {
-	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes}, 0)
+func (h *holding) takePages(ctx context.Context, long bool) error {
+	return h.take(ctx, classOfScan(long), admission.Cost{Bytes: pagesBytes}, 0)
+}
+
+// turnLong moves a scan's pages to the class of long scans, and reports false if it would have to wait for that.
+func (h *holding) turnLong() bool {
+	pages := h.held[admission.New]
+	if pages == (admission.Cost{}) {
+		return true
+	}
+	if !h.budget.TryAcquire(admission.Bulk, pages) {
+		return false
+	}
+	h.release()
+	h.held[admission.Bulk] = pages
+	return true
 }
 
 // takePage is takePages for a scan that reads none ahead.
-func (h *holding) takePage(ctx context.Context) error {
-	return h.take(ctx, admission.New, admission.Cost{Bytes: pagesBytes / 2}, 0)
+func (h *holding) takePage(ctx context.Context, long bool) error {
+	return h.take(ctx, classOfScan(long), admission.Cost{Bytes: pagesBytes / 2}, 0)
 }
 
 func (s *service) checkRows(rows int) error {

@@ -38,6 +38,8 @@ type Local struct {
 	Peek      func(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	CountGets func(n int, took time.Duration)
 	Sampler   Sampler
+	// Idle, if set, returns how long ago the node last served a request that was no long read.
+	Idle func() time.Duration
 	// Facts, if set, returns what the node knows of its right to serve.
 	Facts func() serving.Facts
 }

@@ -68,10 +68,10 @@ func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, 
 		return nil, errPageOptions
 	}
 	for {
-		if err := h.takePage(ctx); err != nil {
+		if err := h.takePage(ctx, goesOnAtLength(req)); err != nil {
 			return nil, err
 		}
-		options := kv.ScanOptions{At: req.AsOf, OfPresent: req.OfPresent, Begun: goesOn(req), Limit: int(req.Limit), Reverse: req.Reverse}
+		options := kv.ScanOptions{At: req.AsOf, OfPresent: req.OfPresent, Begun: goesOn(req), Long: goesOnAtLength(req), Limit: int(req.Limit), Reverse: req.Reverse}
 		page, rest, err := h.db.OnePage(ctx, taggedSpan(req.Span), options)
 		if err != nil {
 			return nil, err

@@ -17,18 +17,18 @@ import (
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
 
 const (
-	// maxFeeds bounds the feeds that a node reads for its callers, and feedAhead the pages that each holds.
-	maxFeeds, feedAhead = 64, 16
+	// feedAhead bounds the pages that a feed holds.
+	feedAhead = 16
 	// A feed's pages fill up while it waits for its caller. The one in hand is also there as versions, and encoded.
 	feedBytes = (feedAhead + 8) * feed.PageBytes
 )
 
 var (
-	errManyFeeds = api.Errorf(api.Code_OVERLOADED, "the node is giving changes to %d callers, which is the limit; ask another node, or use the Go client", maxFeeds)
 	errNeedsFeed = api.Errorf(api.Code_INVALID, "Changes takes no cursor and no part, since a node of an earlier release would ignore them; call Feed")
 	errNoStart   = api.Errorf(api.Code_INVALID, "Feed needs a cursor or since; Now gives the present")
 )
@@ -48,11 +48,9 @@ func (s *service) Feed(req *api.ChangesRequest, stream grpc.ServerStreamingServe
 }
 
 func (s *service) changes(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {
-	defer s.feeds.Add(-1)
-	if s.feeds.Add(1) > maxFeeds {
-		return errManyFeeds
-	}
-	return s.admit(func() error { return s.sendChanges(ctx, req, send) })
+	return s.feeds.run(ctx, auth.CallerOf(ctx).Name, func(ctx context.Context) error {
+		return s.admit(func() error { return s.sendChanges(ctx, req, send) })
+	})
 }
 
 func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send func(*api.ChangesResponse) error) error {

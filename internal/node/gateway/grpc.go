@@ -31,7 +31,8 @@ type service struct {
 	api.UnimplementedKVServer
 	db     *kv.DB
 	budget *admission.Controller
-	feeds  atomic.Int64
+	feeds  feedPlaces
+	scans  scanTurns
 	// sampler may be nil.
 	sampler Sampler
 
@@ -45,7 +46,7 @@ type service struct {
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote = defaultTimeout, true
-	return &service{db: own, budget: budget, sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	return &service{db: own, budget: budget, scans: newScanTurns(local.Idle), sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
 // Register adds the KV and Batch services to a server.
@@ -175,7 +176,7 @@ func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 			if err := h.answerRoom(ctx).Wait(ctx, pagesBytes); err != nil {
 				return nil, err
 			}
-			if err := pages.takePages(ctx); err != nil {
+			if err := pages.takePages(ctx, false); err != nil {
 				return nil, err
 			}
 		}

@@ -67,7 +67,7 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
-	sc.options.Begun = goesOn(req)
+	sc.options.Begun, sc.options.Long = goesOn(req), goesOnAtLength(req)
 	defer sc.room.Release()
 	ctx = route.WithPin(ctx, sc.pin)
 	return s.admit(func() error {
@@ -86,6 +86,12 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 // goesOn reports whether a request is for the rest of a scan of the present.
 func goesOn(req *api.ScanRequest) bool { return req.OfPresent && req.AsOf != 0 }
 
+// goesOnAtLength is goesOn for a request of more rows than a person would page through.
+func goesOnAtLength(req *api.ScanRequest) bool {
+	const screenful = 100
+	return goesOn(req) && (req.Limit == 0 || req.Limit > screenful)
+}
+
 // await waits, with no page in hand, for whatever holds the scan up.
 func (sc *scan) await(ctx context.Context) (err error) {
 	switch {
@@ -100,7 +106,10 @@ func (sc *scan) await(ctx context.Context) (err error) {
 }
 
 // offer sends a message, and reports whether it had room and the caller took it at once.
-func (sc *scan) offer(resp *api.ScanResponse, bytes int) (taken bool, _ error) {
+func (sc *scan) offer(ctx context.Context, resp *api.ScanResponse, bytes int) (taken bool, _ error) {
+	if sc.options.Long {
+		defer sc.scans.take(ctx)()
+	}
 	if fits := sc.room.Try(bytes); !fits {
 		sc.lacking = bytes
 		return false, nil
@@ -125,7 +134,7 @@ func (sc *scan) sendPages(ctx context.Context) error {
 	h := holding{service: sc.service}
 	defer h.release()
 	giveBack := time.AfterFunc(keepRoom, sc.room.Release)
-	err := h.takePages(ctx)
+	err := h.takePages(ctx, sc.options.Long)
 	giveBack.Stop()
 	if err != nil {
 		return err
@@ -139,16 +148,20 @@ func (sc *scan) sendPages(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		sc.options.Long = page.LongToCome || sc.options.Long
 		for rows, more := page.Rows, sc.pulse.sends(sc.answered && len(page.Rows) == 0); more; more = len(rows) > 0 {
 			resp, size := oneMessage(rows)
 			rows, resp.ReadTimestamp, resp.Stamp = rows[len(resp.Rows):], page.At, sc.db.Router().Stamp(sc.pin.Run())
-			if taken, err := sc.offer(resp, heldCopies*size); !taken {
+			if taken, err := sc.offer(ctx, resp, heldCopies*size); !taken {
 				sc.stride = 4 * max(len(resp.Rows), 1)
 				return err
 			}
 		}
 		read += len(page.Rows)
-		if len(page.Rows) > 0 && !sc.budget.HasRoom(admission.New, admission.Cost{Bytes: 1}) {
+		if len(page.Rows) == 0 {
+			continue
+		}
+		if sc.options.Long && !h.turnLong() || !sc.budget.HasRoom(classOfScan(sc.options.Long), admission.Cost{Bytes: 1}) {
 			return nil
 		}
 	}

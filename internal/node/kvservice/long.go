@@ -9,18 +9,17 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/cores"
+	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
 // Long reads have workers of their own, which take their pages in turn. So however many there are, they never stand in the
 // queue of other requests or of jobs, and those cannot shut them out.
 
 const (
-	// The node serves other clients if it has answered one within servingTime.
-	servingTime = 100 * time.Millisecond
-	// A page then has at most briefRows, which take about half a millisecond.
+	// While the node serves other clients, a page has at most briefRows, which take about half a millisecond.
 	briefRows = 4096
-	// And a worker pauses after each stint. Go looks at the network only when no goroutine is ready, or every 10 ms.
-	stint, pause = 400 * time.Microsecond, 50 * time.Microsecond
+	// And a worker pauses after each stint.
+	stint = 400 * time.Microsecond
 )
 
 type longReads struct {
@@ -29,7 +28,7 @@ type longReads struct {
 	worked atomic.Int64
 }
 
-func (s *Server) servesOthers() bool { return s.meter != nil && s.meter.Idle() < servingTime }
+func (s *Server) servesOthers() bool { return s.meter != nil && s.meter.Idle() < pace.ServingTime }
 
 func (s *Server) longWorkersAllowed() int {
 	allowed := s.bulkWorkersAllowed()
@@ -50,7 +49,7 @@ func (s *Server) startLong(req *wire.Request, serve func(waited time.Duration)) 
 		serve(began - arrived)
 		if polite && s.long.worked.Add(int64(s.mono()-began)) > int64(stint) {
 			s.long.worked.Store(0)
-			time.Sleep(pause)
+			pace.Pause()
 		}
 	}, false)
 }

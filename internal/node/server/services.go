@@ -23,7 +23,7 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter}
+	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter, Idle: inc.meter.Idle}
 	gateway.Register(inc.server, inc.db, inc.admission, local)
 	inc.serveFeeds(n.dir.Store().Root)
 	inc.api = inc.onceServing(gateway.Handler(inc.db, inc.admission, local))

@@ -38,8 +38,9 @@ func seesUpTo(ts, uncertainUntil hlc.Timestamp) hlc.Timestamp {
 }
 
 // toldOf returns the keys of a page of which it tells its reader: one that has reached its limit says nothing beyond its last row.
+// But the limit of a long scan's page may be the node's own, and its reader then goes on.
 func toldOf(page span.Span, scan *wire.Scan, found []*wire.Row) span.Span {
-	if scan.Limit == 0 || len(found) < int(scan.Limit) {
+	if scan.Limit == 0 || scan.Long || len(found) < int(scan.Limit) {
 		return page
 	}
 	return pageSpan(page, scan.Reverse, found[len(found)-1].Key)
