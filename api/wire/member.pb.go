@@ -436,6 +436,9 @@ type Member struct {
 	DiskFault string `protobuf:"bytes,40,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	// The newest protocol version that the node's program speaks.
 	Protocol uint32 `protobuf:"varint,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// How many members count for the node's lease, and the highest node number that it knows. If it is cut off, it goes on by these.
+	CountsMembers uint32 `protobuf:"varint,31,opt,name=counts_members,json=countsMembers,proto3" json:"counts_members,omitempty"`
+	HighestNode   uint32 `protobuf:"varint,32,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	// Where the store's log ended in each incarnation of its lineage and, last, how far it had come at runs_at in the latest
 	// that a range admitted. A receiver that was sent the lineage gets only the last. Any node may put in runs that go further.
 	Runs   []*LogPosition `protobuf:"bytes,50,rep,name=runs,proto3" json:"runs,omitempty"`
@@ -639,6 +642,20 @@ func (x *Member) GetDiskFault() string {
 func (x *Member) GetProtocol() uint32 {
 	if x != nil {
 		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Member) GetCountsMembers() uint32 {
+	if x != nil {
+		return x.CountsMembers
+	}
+	return 0
+}
+
+func (x *Member) GetHighestNode() uint32 {
+	if x != nil {
+		return x.HighestNode
 	}
 	return 0
 }
@@ -1557,7 +1574,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\x10\n" +
 	"\fDECOMMISSION\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xb2\a\n" +
+	"\aREMOVED\x10\x03\"\xfc\a\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
@@ -1585,7 +1602,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\fon_probation\x18\x15 \x01(\bR\vonProbation\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x18( \x01(\tR\tdiskFault\x12\x1a\n" +
-	"\bprotocol\x18\x1e \x01(\rR\bprotocol\x12-\n" +
+	"\bprotocol\x18\x1e \x01(\rR\bprotocol\x12%\n" +
+	"\x0ecounts_members\x18\x1f \x01(\rR\rcountsMembers\x12!\n" +
+	"\fhighest_node\x18  \x01(\rR\vhighestNode\x12-\n" +
 	"\x04runs\x182 \x03(\v2\x19.waybill.wire.LogPositionR\x04runs\x12\x17\n" +
 	"\aruns_at\x183 \x01(\x06R\x06runsAt\x12\x1b\n" +
 	"\twent_back\x184 \x01(\x06R\bwentBack\x12!\n" +

@@ -151,6 +151,8 @@ func (m *Member) CloneVT() *Member {
 	r.OnProbation = m.OnProbation
 	r.DiskFault = m.DiskFault
 	r.Protocol = m.Protocol
+	r.CountsMembers = m.CountsMembers
+	r.HighestNode = m.HighestNode
 	r.RunsAt = m.RunsAt
 	r.WentBack = m.WentBack
 	r.LostKnowing = m.LostKnowing
@@ -808,6 +810,20 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.HighestNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestNode))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.CountsMembers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountsMembers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Protocol != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Protocol))
@@ -1907,6 +1923,12 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Protocol != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Protocol))
+	}
+	if m.CountsMembers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountsMembers))
+	}
+	if m.HighestNode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestNode))
 	}
 	l = len(m.DiskFault)
 	if l > 0 {
@@ -3386,6 +3408,44 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Protocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsMembers", wireType)
+			}
+			m.CountsMembers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountsMembers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
+			}
+			m.HighestNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestNode |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6537,6 +6597,44 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Protocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsMembers", wireType)
+			}
+			m.CountsMembers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountsMembers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
+			}
+			m.HighestNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestNode |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,6 +20,8 @@ const (
 	// recountEvery spaces the counts of a lease that is held.
 	recountEvery = time.Second
 	forever      = math.MaxInt64
+	// Among more members than this, one more or less seldom matters, so a new count waits for the next sign of life.
+	toldAtOnceAmong = 16
 )
 
 type lease struct {
@@ -64,6 +66,30 @@ func (t *Table) Attendance() (heard, members int) {
 	return heard, len(silences)
 }
 
+// tellView puts what the lease goes by in this node's record, for the others to judge it by once it is silent (R21, W4).
+func (t *Table) tellView(members int) {
+	own, highest := t.nodes[wire.NodeOf(t.self)], wire.NodeOf(t.ordered[len(t.ordered)-1].record.Store)
+	if own.record.CountsMembers == uint32(members) && own.record.HighestNode == highest {
+		return
+	}
+	own.record = own.record.CloneVT()
+	own.record.CountsMembers, own.record.HighestNode = uint32(members), highest
+	if members <= toldAtOnceAmong {
+		t.outbid(own.record.Version)
+	}
+}
+
+// KeepsLeaseWithout reports whether a node could keep its lease without some others, if it has had no news since a record of its own.
+func KeepsLeaseWithout(countsMembers, highestNode uint32, others []wire.StoreID) bool {
+	var known uint32
+	for _, store := range others {
+		if wire.NodeOf(store) <= highestNode {
+			known++
+		}
+	}
+	return countsMembers > 0 && 2*known <= countsMembers
+}
+
 // renewIfDue works out when the lease ends. The caller holds t.mu.
 //
 // Heartbeats keep a lease that is held, so that a starved cluster does not stop while its ranges work. They do not bring one back:
@@ -83,6 +109,7 @@ func (t *Table) renewIfDue() {
 		until = now + int64(leaseAmong(len(t.nodes))-silences[half-1])
 	}
 	t.lease.until.Store(until)
+	t.tellView(len(silences))
 	t.lease.counted = time.Now()
 }
 

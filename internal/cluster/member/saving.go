@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -84,10 +85,27 @@ func (g *Gossip) SpreadRevocations(ctx context.Context) error {
 	if told := len(live) + 1; err == nil && 2*told <= members {
 		err = fmt.Errorf("only %d of %d members answer: start the others or decommission them, and repeat the command", told, members)
 	}
+	if err == nil && g.cfg.Table.silentKeepTheirLease() {
+		err = errors.New("the members that do not answer may take themselves for half of the cluster, which has changed since: start or decommission them, and repeat the command")
+	}
 	if err == nil && time.Now().Before(lapse) && !pace.Sleep(ctx, time.Until(lapse)) {
 		err = fmt.Errorf("members that may be cut off can serve for another %v: repeat the command", time.Until(lapse).Round(time.Second))
 	}
 	return err
+}
+
+// silentKeepTheirLease reports whether several members are silent, and have missed the joins or removals that make them a minority.
+func (t *Table) silentKeepTheirLease() bool {
+	var live []wire.StoreID
+	var silent []*wire.Member
+	for _, m := range t.Members() {
+		if t.Live(m.Store) {
+			live = append(live, m.Store)
+		} else if !Unborn(m) {
+			silent = append(silent, m)
+		}
+	}
+	return len(silent) > 1 && slices.ContainsFunc(silent, func(m *wire.Member) bool { return KeepsLeaseWithout(m.CountsMembers, m.HighestNode, live) })
 }
 
 // leaseOfTheSilent returns how long the silent members may go on serving. One that is alone stops sooner, for want of any news.

@@ -17,19 +17,37 @@ import (
 // tablesRange holds the cluster's own tables.
 const tablesRange = 2
 
-// leaving returns how many of the lost nodes are members. One that an earlier recovery gave up is none until it joins again.
+// leaving returns how many of the lost nodes are members.
 func (p *Plan) leaving() (nodes int) {
 	for _, store := range p.lostStores() {
-		removed, awaited := false, false
-		for _, s := range p.surveys {
-			removed = removed || slices.Contains(s.Removed, store)
-			awaited = awaited || !slices.Contains(s.Unborn, store) || !member.Among(s.GivenUp, wire.NewStoreID(wire.NodeOf(store), wire.LifeOf(store)-1))
-		}
-		if awaited && !removed {
+		if p.isMember(store) {
 			nodes++
 		}
 	}
 	return nodes
+}
+
+// isMember is for a lost store. A node that an earlier recovery gave up is none until it joins again.
+func (p *Plan) isMember(store wire.StoreID) bool {
+	removed, awaited := false, false
+	for _, s := range p.surveys {
+		removed = removed || slices.Contains(s.Removed, store)
+		awaited = awaited || !slices.Contains(s.Unborn, store) || !member.Among(s.GivenUp, wire.NewStoreID(wire.NodeOf(store), wire.LifeOf(store)-1))
+	}
+	return awaited && !removed
+}
+
+// behind reports whether some lost node may not know that the survivors are most members, since nodes have joined or left without it.
+func (p *Plan) behind() bool {
+	return slices.ContainsFunc(p.lostStores(), func(store wire.StoreID) bool {
+		var last View
+		for _, s := range p.surveys {
+			if view := s.Views[store]; view.Version > last.Version {
+				last = view
+			}
+		}
+		return p.isMember(store) && member.KeepsLeaseWithout(last.CountsMembers, last.HighestNode, p.stores())
+	})
 }
 
 // CheckLostNodesStop refuses unless the lost nodes are sure to stop serving by themselves, or the operator has said that they are off.
@@ -41,6 +59,9 @@ func (p *Plan) CheckLostNodesStop() error {
 	case lost >= len(p.surveys):
 		return refuse("%d of the %d members are lost. If they are only cut off, they go on serving, and nothing here can tell. %s",
 			lost, lost+len(p.surveys), wayOn)
+	case p.behind():
+		return refuse("nodes have joined or left since the lost ones were last heard, so those may take themselves for half of the members. "+
+			"If they are only cut off, they go on serving. %s", wayOn)
 	case !slices.ContainsFunc(p.stores(), func(store wire.StoreID) bool { return p.surveys[store].ClusterVersion >= protocol.V7 }):
 		return refuse("the lost nodes may run a release before protocol %d, which goes on serving if it is only cut off. %s", protocol.V7, wayOn)
 	}

@@ -46,6 +46,8 @@ type Survey struct {
 	Members, Removed, GivenUp []wire.StoreID
 	// Unborn are the Members whose nodes have not run in that life, as after a recovery.
 	Unborn []wire.StoreID `json:",omitempty"`
+	// Views are the last that it has heard from the members.
+	Views map[wire.StoreID]View `json:",omitempty"`
 	// LeftTables, unless zero, is the serial of the last replica of the cluster's own tables that was removed from it.
 	LeftTables uint32 `json:",omitempty"`
 	// Addresses are where it last knew the members to be, by number.
@@ -64,6 +66,12 @@ type Survey struct {
 
 	parts map[string]Part
 	odd   span.Set
+}
+
+// View is what a member's lease went by, as of a version of its record.
+type View struct {
+	Version                    uint64 `json:",string"`
+	CountsMembers, HighestNode uint32
 }
 
 // sameStore reports whether two surveys differ only in their time.
@@ -158,7 +166,9 @@ func take(store share.Store) (*Survey, error) {
 	if s.LeftTables, _, err = replica.LastRemoved(store.Engine, tablesRange); err != nil {
 		return nil, err
 	}
+	s.Views = map[wire.StoreID]View{}
 	for _, m := range known.Members {
+		s.Views[m.Store] = View{m.Version, m.CountsMembers, m.HighestNode}
 		if member.Unborn(m) {
 			s.Unborn = append(s.Unborn, m.Store)
 		}
