@@ -68,4 +68,9 @@ var fenceBugs = []bug{
 		[]edit{{"internal/ranges/command/reshape.go", "max(s.Stopped, right.Stopped)", "s.Stopped"}},
 		"./internal/ranges/command", "TestStopOutlastsSplitsAndMerges",
 	},
+	{
+		"R21", "a node that joined after a cut counts against the lost nodes' lease",
+		[]edit{{"internal/node/rescue/parting.go", "case p.behind():", "case p.behind() && false:"}},
+		"./internal/node/rescue", "TestNodeThatJoinsAfterACutMakesNoMajorityOfSurvivors",
+	},
 }
