@@ -152,4 +152,14 @@ var importBugs = []bug{
 		[]edit{{"internal/ranges/holder/export.go", "!r.state.LearntSince(export.Start)", "true"}},
 		storeTests, "TestLinkHoldsAnImportsRowsOnlyIfItHoldsTheCommit",
 	},
+	{
+		"I10", "a scan goes on from the next stored key after a page that its client has cut",
+		[]edit{{"internal/client/kv/scan.go", "if c.long || len(resp.Rows) != shortRows {", "if true {"}},
+		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",
+	},
+	{
+		"I10", "a page that its node has cut says nothing beyond its last row",
+		[]edit{{"internal/ranges/holder/reserved.go", " || scan.Long", ""}},
+		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",
+	},
 }

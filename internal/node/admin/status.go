@@ -123,6 +123,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeSharedZones(r)
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
+	f.judgeRoom(r)
 	r.Problems = append(r.Problems, f.purges...)
 	f.judgeStandby(r)
 	f.judgeStop(r)

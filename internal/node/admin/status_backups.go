@@ -18,7 +18,6 @@ func (f findings) judgeBackups(r report) {
 		f.judgeChain(r, b, age)
 		judgeSchedule(r, b, age)
 	}
-	f.judgeRoom(r)
 }
 
 func (f findings) ageOf(b *backup.Health) time.Duration {
