@@ -203,7 +203,7 @@ type Node struct {
 	NeededNodes []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	// The node's disk is much slower than most of its peers', so it gives its leases away.
 	DiskSlow bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	// The node gives its leases away, for that or another cause: "cpu", "writes", "reads", "link" or "relapses".
+	// The node gives its leases away, for that or another cause: "cpu", "writes", "reads", "link", "relapses", "stalls" or "warming".
 	Slow      bool   `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	SlowCause string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// It is not slow at this moment, but has yet to show that this lasts.
@@ -235,7 +235,9 @@ type Node struct {
 	// Its join list names no other node.
 	Unlisted bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// Why it serves no keys, if it does not.
-	NotServing    string `protobuf:"bytes,72,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	NotServing string `protobuf:"bytes,72,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	// Reads queue for its disk, or have within the last seconds.
+	DiskSaturated bool `protobuf:"varint,80,opt,name=disk_saturated,json=diskSaturated,proto3" json:"disk_saturated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Node) GetNotServing() string {
 		return x.NotServing
 	}
 	return ""
+}
+
+func (x *Node) GetDiskSaturated() bool {
+	if x != nil {
+		return x.DiskSaturated
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -1808,7 +1817,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xb1\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xd8\n" +
 	"\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1852,7 +1861,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0easides_to_keep\x18> \x03(\tR\fasidesToKeep\x12\x1a\n" +
 	"\bunlisted\x18F \x01(\bR\bunlisted\x12\x1f\n" +
 	"\vnot_serving\x18H \x01(\tR\n" +
-	"notServing\x1ao\n" +
+	"notServing\x12%\n" +
+	"\x0edisk_saturated\x18P \x01(\bR\rdiskSaturated\x1ao\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x06R\aexpires\x12\x16\n" +

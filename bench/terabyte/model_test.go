@@ -24,5 +24,8 @@ func TestWorkFollowsWhatChanged(t *testing.T) {
 	require.Less(t, (d.CollectionGB+d.SamplesGB)/d.StoredGB, 0.15)
 	require.Less(t, get, 1.2)
 	require.Less(t, timeline, 2.0)
+	start, err := m.Restart(t.Context())
+	require.NoError(t, err)
+	require.Less(t, start.Get, 1.2)
 	require.NoError(t, m.Close())
 }

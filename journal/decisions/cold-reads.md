@@ -18,3 +18,33 @@ Only advising, for all blocks over 16 KiB, would overlap them too, but would sen
 
 A writer that declined to copy a block let its open block grow by half, so that later bounds could line up again. It did so even where the block was too small ever to be copied.
 Joining small blocks thus made blocks of 46 KB in place of 31, and they were 30% of a store. It now stretches only for a block that it could have copied.
+
+## The cache follows the store
+
+The cache was divided only at a start, so a node that had been filled by a restore kept half of it for rows. The scaled model hid this by restarting after its load.
+It is now divided again whenever the rows' part is off by a quarter.
+
+The rows' cache lies in one mapping, which prefetches read with no lock. So it cannot be replaced by another. Trimming each shard in place would split huge pages, which the kernel may fill again.
+Instead each shard moves to a kilobyte of its own while the mapping is laid out afresh. Nothing waits, but the cached rows are lost, about five times in a store's growth to 1 TB.
+
+| `bench terabyte --tb 0.1 --scale 32 --cache-mib 819 --days 1`, file reads | Before | After |
+|---|---|---|
+| A get, with no restart since the load | 1.65 | 1.10 |
+| A timeline | 2.04 | 1.36 |
+| Each of the first 500 gets after a restart | 5.4 | 1.07 |
+
+## Indexes before leases
+
+A node that starts opens its tables, and reads the upper runs' filters and then the indexes, 16 at a time, until the cache is full. That was 0.48 GB in the model of 0.1 TB.
+If it takes more than one look of the judge of slowness, the node is on probation with the cause `warming`, for at most a minute. Probation already meant what was wanted, also to older nodes: it votes, campaigns last, and takes what no other can.
+
+In that model the indexes do not quite fit, since the first tables of a load get small blocks. The order then matters.
+
+| Order of the indexes | Reads for each of the first gets |
+|---|---|
+| Upper runs first | 2.0 |
+| The lowest first, all pages marked as used | 2.1. The first eviction clears every mark and starts on the filters, whose misses evict more |
+| The lowest first, only filters marked | 1.5 |
+| Those first that locate most data for their size | 1.07 |
+
+The test on simulated time also found that a second reader to open a table waited for the first one's disk read. It now closes its own file instead.

@@ -18,6 +18,8 @@ func (f findings) judgeSlow(r report, n *api.Node) {
 	switch {
 	case slowness.Cause(n.SlowCause) == slowness.Relapses:
 		r.note("Node %d keeps failing, so it counts as slow, and gets no leases until it has stayed up for a while. See its log and its machine's.", n.Id)
+	case slowness.Cause(n.SlowCause) == slowness.Warming:
+		r.note("Node %d has started, and takes its share of the leases once it has read its indexes. That takes a minute at most.", n.Id)
 	case n.OnProbation:
 		r.note("Node %d's %s was slow a moment ago. It takes leases again once it has stayed well for a while.", n.Id, slowPart(n.SlowCause))
 	case slowness.Cause(n.SlowCause) == slowness.Stalls:

@@ -21,6 +21,8 @@ var probeSlow = probe.New("server_node_found_slow")
 func (inc *incarnation) watchSpeed(ctx context.Context) {
 	judge, disk := slowness.NewJudge(inc.identity.Store), diskhealth.NewHealth()
 	theft := slowness.Theft{Sum: inc.cfg.Stolen}
+	warming, stopWarming := inc.warmUp(ctx)
+	defer stopWarming()
 	for {
 		began, cpu, wait := time.Now(), admin.CPUSeconds(), pace.Coarse(slowness.Look)
 		if !pace.Sleep(ctx, wait) {
@@ -29,10 +31,17 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		took := time.Since(began)
 		read := disk.Look(inc.faults.reads)
 		inc.heedHangs(disk)
+		cold := warming()
+		if cold {
+			read = 0 // Such a burst says nothing of the disk.
+		}
 		write, pulses := inc.liveness.Pulses()
 		now := slowness.Reading{Write: write, Read: read, Late: took - wait, Cores: (admin.CPUSeconds() - cpu) / took.Seconds()}
 		now.Stolen, now.Stalls = theft.Look(took, now.Cores), inc.store.Stalls()
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
+		if cold && !verdict.Slow() {
+			verdict, vitals.Slow = warmingVerdict, true
+		}
 		inc.liveness.SetSlow(verdict.Slow())
 		inc.liveness.Tell(vitals)
 		if verdict != inc.speed() {
@@ -63,7 +72,9 @@ func (inc *incarnation) peersOf(pulses []liveness.Pulse) []slowness.Peer {
 func (inc *incarnation) logVerdict(v slowness.Verdict, write time.Duration, own *wire.Vitals) {
 	switch {
 	case !v.Slow():
-		inc.log.Info("this node is no longer slow, and takes leases again")
+		inc.log.Info("this node is as quick as its peers, and takes leases")
+	case v == warmingVerdict:
+		inc.log.Info("this node reads its indexes before it takes leases")
 	case !v.OnProbation || v.Cause == slowness.Relapses:
 		probeSlow.Hit()
 		inc.log.Warn("this node is much slower than its peers, or keeps failing, so it gives its leases away", "cause", v.Cause,

@@ -28,6 +28,8 @@ const (
 	Link     Cause = "link"
 	Relapses Cause = "relapses"
 	Stalls   Cause = "stalls"
+	// Warming is no finding of a Judge: the node has started, and is still reading its indexes.
+	Warming Cause = "warming"
 )
 
 // Reading is what a node measures of itself at one look.

@@ -108,6 +108,8 @@ type DB struct {
 	erasing    atomic.Uint64
 	spare      *diskspace.Spare
 	sieves     atomic.Pointer[Sieves]
+	// sizeWatcher is nil until WatchSize.
+	sizeWatcher atomic.Pointer[func(int64)]
 	// rewritable is the most that a new table should hold on this disk.
 	rewritable atomic.Int64
 
@@ -178,8 +180,11 @@ func (db *DB) Close() error {
 	return err
 }
 
-// ShrinkCache takes so many bytes off CacheBytes.
+// ShrinkCache takes so many bytes off CacheBytes, or gives them back if they are negative.
 func (db *DB) ShrinkCache(bytes int64) { db.cache.Shrink(bytes) }
+
+// WatchSize has one goroutine tell of the tables' bytes soon after each change, until the tree is closed.
+func (db *DB) WatchSize(tell func(tableBytes int64)) { db.sizeWatcher.Store(&tell) }
 
 // smallBlockBytes is the size of blocks in a small tree, and in the upper runs of any.
 func (db *DB) smallBlockBytes() int { return int(min(db.opts.BufferBytes*db.opts.Scale/256, 4<<10)) }

@@ -69,6 +69,9 @@ func (db *DB) keepSweeping() {
 		select {
 		case <-db.wakeSweep:
 			db.sweep()
+			if tell := db.sizeWatcher.Load(); tell != nil {
+				(*tell)(db.state.Load().fileBytes)
+			}
 		case <-db.closing.Done():
 			return
 		}

@@ -101,9 +101,10 @@ func Open(o Options) (*Engine, error) {
 	}
 	newest := e.opts.newestBytes(e.db.Metrics().TableBytes)
 	e.db.ShrinkCache(newest)
-	if e.newest, err = newNewestCache(newest); err != nil {
+	if e.newest, err = newNewestCache(newest, e.opts.CacheBytes/2); err != nil {
 		return nil, diskError("making the cache", errors.Join(err, e.db.Close()))
 	}
+	e.db.WatchSize(e.redivider(newest))
 	e.recallDeadSpans()
 	return e, nil
 }
@@ -134,6 +135,11 @@ func (e *Engine) Stuck() bool { return e.db.Stuck() }
 
 // Persevere is the tree's.
 func (e *Engine) Persevere(ctx context.Context) { e.db.Persevere(ctx) }
+
+// Warm is the tree's.
+func (e *Engine) Warm(ctx context.Context) error {
+	return diskError("reading the indexes", e.db.Warm(ctx))
+}
 
 // Metrics measures the tree.
 func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }

@@ -12,3 +12,6 @@ func mapMemory(size int) ([]byte, error) {
 }
 
 func unmapMemory(memory []byte) error { return unix.Munmap(memory) }
+
+// giveUp lets the system take back the pages of memory, which stays mapped.
+func giveUp(memory []byte) { _ = unix.Madvise(memory, unix.MADV_DONTNEED) }

@@ -22,9 +22,11 @@ import (
 type newestCache struct {
 	seed   maphash.Seed
 	shards []newestShard
-	memory []byte
-	// buckets is how many each shard has.
-	buckets uint64
+	// memory is as large as the cache may become. The shards lie at its start, with so many buckets each.
+	memory  []byte
+	buckets atomic.Uint64
+	// sizing is held while pages of memory are fetched or given up.
+	sizing sync.Mutex
 
 	// The first touch of a huge page can take milliseconds, and a few hundred keys touch them all. So a large cache
 	// is not used until it has been missed often, and its memory has then been fetched off the requests' path.
@@ -70,27 +72,69 @@ const (
 	entryHeader = 24
 	// indexShare is the part of a shard, as a divisor, that goes to its index.
 	indexShare = 16
-	maxVoids   = 64
+	// bytesPerBucket includes its part of the ring.
+	bytesPerBucket = bucketBytes * indexShare
+	maxVoids       = 64
 	// A cache above readyBytes gets its memory after missesUntilWanted reads.
 	readyBytes, missesUntilWanted = 8 << 20, 1024
 )
 
-func newNewestCache(size int64) (*newestCache, error) {
-	shards := int(min(max(size>>16, 1), 1024))
-	buckets := max(int(size)/shards/indexShare/bucketBytes, 1)
-	shardBytes := buckets * bucketBytes * indexShare
-	memory, err := mapMemory(shards * shardBytes)
-	if err != nil {
+// newNewestCache returns a cache of some size, which can be resized up to most.
+func newNewestCache(size, most int64) (*newestCache, error) {
+	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, min(max(size>>16, 1), 1024))}
+	var err error
+	if n.memory, err = mapMemory(len(n.shards) * int(n.bucketsFor(most)) * bytesPerBucket); err != nil {
 		return nil, err
 	}
-	n := &newestCache{seed: maphash.MakeSeed(), shards: make([]newestShard, shards), memory: memory, buckets: uint64(buckets)}
+	n.buckets.Store(n.bucketsFor(size))
 	for i := range n.shards {
-		s, own := &n.shards[i], memory[i*shardBytes:][:shardBytes]
-		s.index, s.ring = own[:buckets*bucketBytes], own[buckets*bucketBytes:]
-		s.head = uint64(len(s.ring)) + 1 // so that an empty slot is too old
+		n.shards[i].moveTo(n.placeOf(i))
 	}
 	n.ready.Store(size <= readyBytes)
 	return n, nil
+}
+
+func (n *newestCache) bucketsFor(size int64) uint64 {
+	return uint64(max(int(size)/len(n.shards)/bytesPerBucket, 1))
+}
+
+// used returns the memory that the shards lie in.
+func (n *newestCache) used() []byte {
+	return n.memory[:len(n.shards)*int(n.buckets.Load())*bytesPerBucket]
+}
+
+func (n *newestCache) placeOf(shard int) []byte {
+	size := int(n.buckets.Load()) * bytesPerBucket
+	return n.memory[shard*size:][:size]
+}
+
+// moveTo empties the shard, and gives it memory whose index is clear.
+func (s *newestShard) moveTo(memory []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index, s.ring = memory[:len(memory)/indexShare], memory[len(memory)/indexShare:]
+	s.head += uint64(len(s.ring)) + 1 // so that an empty slot is too old
+}
+
+// resize empties the cache. Each shard spends the meantime in a little memory of its own, so no read or write waits for this.
+func (n *newestCache) resize(size int64) {
+	n.sizing.Lock()
+	defer n.sizing.Unlock()
+	for i := range n.shards {
+		n.shards[i].moveTo(make([]byte, bytesPerBucket))
+	}
+	giveUp(n.used())
+	n.buckets.Store(n.bucketsFor(size))
+	if n.ready.Load() {
+		populate(n.used())
+	}
+	for i := range n.shards {
+		place := n.placeOf(i)
+		if n.ready.Load() { // Memory that was used and given up may still have its content.
+			clear(place[:len(place)/indexShare])
+		}
+		n.shards[i].moveTo(place)
+	}
 }
 
 func (n *newestCache) close() error {
@@ -101,7 +145,9 @@ func (n *newestCache) close() error {
 func (n *newestCache) missedUnready() {
 	if n.misses.Add(1) == missesUntilWanted {
 		n.populating.Go(func() {
-			populate(n.memory)
+			n.sizing.Lock()
+			defer n.sizing.Unlock()
+			populate(n.used())
 			n.ready.Store(true)
 		})
 	}
@@ -113,8 +159,8 @@ func (n *newestCache) shard(hash uint64) *newestShard { return &n.shards[n.shard
 func bucketOf(hash, buckets uint64) uint64 { return uint64(uint32(hash>>tagBits)) * buckets >> 32 }
 
 // bucketAt returns where in memory a key's bucket is.
-func (n *newestCache) bucketAt(hash uint64) uint64 {
-	return (n.shardOf(hash)*n.buckets*indexShare + bucketOf(hash, n.buckets)) * bucketBytes
+func (n *newestCache) bucketAt(hash, buckets uint64) uint64 {
+	return (n.shardOf(hash)*buckets*indexShare + bucketOf(hash, buckets)) * bucketBytes
 }
 
 func (n *newestCache) hash(key []byte) uint64 { return maphash.Bytes(n.seed, key) }
@@ -127,16 +173,16 @@ const fetchedAtOnce = 16
 func (n *newestCache) fetch(hashes ...uint64) {
 	for _, hash := range hashes {
 		prefetch.Struct(n.shard(hash))
-		prefetch.Shared(&n.memory[n.bucketAt(hash)])
+		prefetch.Shared(&n.memory[n.bucketAt(hash, n.buckets.Load())])
 	}
 }
 
 // fetchEntries follows fetch. It looks at the buckets with no lock, which at worst fetches the wrong memory.
 func (n *newestCache) fetchEntries(hashes []uint64) {
 	const entryBytes = 320
-	starts := make([]uint64, 0, fetchedAtOnce)
+	starts, buckets := make([]uint64, 0, fetchedAtOnce), n.buckets.Load()
 	for _, hash := range hashes {
-		bucket, indexBytes := n.bucketAt(hash), n.buckets*bucketBytes
+		bucket, indexBytes := n.bucketAt(hash, buckets), buckets*bucketBytes
 		for at := bucket; at < bucket+bucketBytes; at += slotBytes {
 			if packed := binary.LittleEndian.Uint64(n.memory[at:]); (packed^hash)<<(64-tagBits) == 0 {
 				ring := n.shardOf(hash)*indexBytes*indexShare + indexBytes

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,10 +12,10 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
-// A cache far too small for its keys goes round its ring and overfills its buckets. It may miss, but a hit
+// A cache far too small for its keys goes round its ring and overfills its buckets, and is resized. It may miss, but a hit
 // is always the newest version.
 func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
-	cache, err := newNewestCache(8 << 10)
+	cache, err := newNewestCache(8<<10, 16<<10)
 	require.NoError(t, err)
 	defer cache.close()
 	random := rand.New(rand.NewPCG(1, 2))
@@ -22,6 +23,9 @@ func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
 	for ts := uint64(1); ts < 200_000; ts++ {
 		key := fmt.Append(nil, random.IntN(1+random.IntN(300)))
 		want, written := newest[string(key)]
+		if ts%5000 == 0 {
+			cache.resize(2<<10 + random.Int64N(14<<10))
+		}
 		switch draw := random.IntN(1000); {
 		case draw < 2 || draw < 100 && ts/10_000%2 == 0:
 			// The key's row is replaced behind the cache's back, at times too often for it to keep track.
@@ -45,7 +49,7 @@ func TestCacheOfNewestVersionsIsNeverStale(t *testing.T) {
 }
 
 func TestReplacingASpanSparesTheRestOfTheCache(t *testing.T) {
-	cache, err := newNewestCache(64 << 10)
+	cache, err := newNewestCache(64<<10, 64<<10)
 	require.NoError(t, err)
 	defer cache.close()
 	cached := func(key string) bool {
@@ -65,7 +69,7 @@ func TestReplacingASpanSparesTheRestOfTheCache(t *testing.T) {
 }
 
 func TestLargeCacheIsUsedOnceItsMemoryIsThere(t *testing.T) {
-	cache, err := newNewestCache(2 * readyBytes)
+	cache, err := newNewestCache(2*readyBytes, 2*readyBytes)
 	require.NoError(t, err)
 	defer cache.close()
 	v := rows.Entry{Key: []byte("k"), Timestamp: 1}
@@ -80,4 +84,33 @@ func TestLargeCacheIsUsedOnceItsMemoryIsThere(t *testing.T) {
 	cache.fill(v, late)
 	_, _, hit = cache.get(v.Key, nil)
 	require.True(t, hit)
+}
+
+func TestCacheIsNeverStaleWhileItIsResized(t *testing.T) {
+	cache, err := newNewestCache(256<<10, 1<<20)
+	require.NoError(t, err)
+	defer cache.close()
+	var resizing sync.WaitGroup
+	defer resizing.Wait()
+	done := make(chan struct{})
+	resizing.Go(func() {
+		defer close(done)
+		for range 300 {
+			cache.resize(rand.Int64N(1 << 20))
+		}
+	})
+	for ts := uint64(1); ; ts++ {
+		v := rows.Entry{Key: fmt.Append(nil, ts%50), Timestamp: ts, Value: fmt.Append(nil, ts)}
+		cache.wrote(v)
+		if got, ticket, hit := cache.get(v.Key, nil); hit {
+			require.Equal(t, v, got)
+		} else {
+			cache.fill(v, ticket)
+		}
+		select {
+		case <-done:
+			return
+		default:
+		}
+	}
 }

@@ -16,3 +16,15 @@ func (o Options) newestBytes(storeBytes int64) int64 {
 	}
 	return bytes
 }
+
+// redivider returns what divides the cache again as the store's size changes. That empties the newest versions, so it waits
+// until their part is off by a quarter.
+func (e *Engine) redivider(newest int64) func(storeBytes int64) {
+	return func(storeBytes int64) {
+		if due := e.opts.newestBytes(storeBytes); max(due-newest, newest-due) > newest/4 {
+			e.newest.resize(due)
+			e.db.ShrinkCache(due - newest)
+			newest = due
+		}
+	}
+}

@@ -35,11 +35,18 @@ func NewCache(bytes int64, openFiles int) *Cache {
 	return &Cache{pages: clock{room: bytes}, files: clock{room: int64(openFiles)}}
 }
 
-// Shrink lowers the bound on pages.
+// Shrink lowers the bound on pages, or raises it if bytes is negative.
 func (c *Cache) Shrink(bytes int64) {
 	c.pages.mu.Lock()
 	defer c.pages.mu.Unlock()
 	c.pages.room -= bytes
+}
+
+// hasRoom reports whether so many bytes of pages would evict none.
+func (c *Cache) hasRoom(bytes int64) bool {
+	c.pages.mu.Lock()
+	defer c.pages.mu.Unlock()
+	return c.pages.room >= bytes
 }
 
 // resident is something that a clock keeps. Its users find it without the clock, and only note that they did.

@@ -30,7 +30,8 @@ func coldBlock(t *testing.T, valueBytes int) (table *Table, key []byte, cached f
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(page), uintptr(unsafe.Pointer(&resident)))
 		return errno == 0 && resident&1 != 0
 	}
-	if table.file.uncache(0, 0); cached() {
+	table.file.uncache(0, 0)
+	if cached() {
 		t.Skip("this file system keeps its files in memory")
 	}
 	return table, key, cached

@@ -24,6 +24,9 @@ func (r *reader) forget() {
 	r.window, r.last, r.sequence = release(r.window), 0, 0
 }
 
+// expectSequence has the reads from offset on read ahead as far as any do.
+func (r *reader) expectSequence(offset int64) { r.last, r.sequence = offset, 16 }
+
 func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 	offset := at.offset
 	if brief && at.length > briefBytes {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -90,7 +91,7 @@ func (t *Table) loadRoot(brief bool) (*root, error) {
 		return nil, err
 	}
 	t.root.CompareAndSwap(nil, r)
-	return r, nil
+	return cmp.Or(t.root.Load(), r), nil
 }
 
 func (t *Table) readTop(top *index, at Location) error {
