@@ -896,7 +896,7 @@ type Response struct {
 	Standby bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Observe: the range was promoted, and the cluster's own times begin here.
 	OwnFrom uint64 `protobuf:"fixed64,96,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
-	// A follower has served the read. Its routes are what that knows of the holder.
+	// A follower has served the read or, with redirect, has found that only the holder can.
 	Hedged        bool `protobuf:"varint,97,opt,name=hedged,proto3" json:"hedged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

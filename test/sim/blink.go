@@ -2,10 +2,13 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
@@ -24,9 +27,40 @@ func (w *world) blink(seed uint64) (stop func()) {
 			open()
 		}
 	})
+	w.watchCounter(ctx, &running)
 	return func() {
 		cancel()
 		running.Wait()
+	}
+}
+
+// watchCounter has both clients read a counter that keeps rising. No read may show less than one that ended before it began (P5).
+func (w *world) watchCounter(ctx context.Context, running *sync.WaitGroup) {
+	key := []byte("blinks")
+	var mu sync.Mutex
+	shown := 0
+	for _, db := range w.clients {
+		running.Go(func() {
+			pace.Every(ctx, 40*time.Millisecond, func() { _, _ = db.Exec(ctx, waybill.NewTxn().Add(key, 1)) })
+		})
+		running.Go(func() {
+			pace.Every(ctx, 10*time.Millisecond, func() {
+				mu.Lock()
+				least := shown
+				mu.Unlock()
+				value, err := db.Get(ctx, key)
+				if err != nil && !errors.Is(err, waybill.ErrNotFound) {
+					return
+				}
+				count, _ := strconv.Atoi(string(value)) // zero if absent
+				if count < least {
+					w.fail("a read of the counter went back from %d to %d", least, count)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				shown = max(shown, count)
+			})
+		})
 	}
 }
 

@@ -156,6 +156,8 @@ func (r *Router) hedge(ctx context.Context, req *wire.Request, but wire.StoreID,
 		case a := <-answers:
 			if awaited--; r.take(a) {
 				return a.resp, false
+			} else if a.resp.GetHedged() {
+				return nil, false // Any other follower would decline too.
 			}
 		case <-timer.C:
 		case <-ctx.Done():

@@ -9,13 +9,14 @@ const (
 	soonestLate = 2 * time.Millisecond
 	lateFactor  = 2
 	// What most take rises by a part in usualRise with each answer that is slower, and falls by one in usualFall otherwise. So
-	// one answer in seventeen is slower, and a freeze counts no more than any of those.
+	// about one answer in seventeen is slower, by however much.
 	usualRise, usualFall = 16, 256
 )
 
 // lateness is guarded by its session's mu.
 type lateness struct {
-	usual time.Duration
+	// usual last rose at rose.
+	usual, rose time.Duration
 	// heard is when the node's last batch came.
 	heard time.Duration
 	timer *time.Timer
@@ -25,14 +26,14 @@ type lateness struct {
 
 func (l *lateness) limit() time.Duration { return max(soonestLate, lateFactor*l.usual) }
 
-func (l *lateness) note(took time.Duration) {
-	switch {
+func (l *lateness) note(left, now time.Duration) {
+	switch took := now - left; {
 	case l.usual == 0:
 		l.usual = max(took, soonestLate/lateFactor)
-	case took > l.usual:
-		l.usual += l.usual / usualRise
-	default:
+	case took <= l.usual:
 		l.usual = max(l.usual-l.usual/usualFall, soonestLate/lateFactor)
+	case left >= l.rose: // All the answers that one freeze has held up count as one.
+		l.usual, l.rose = l.usual+l.usual/usualRise, now
 	}
 }
 
@@ -59,7 +60,7 @@ func (s *session) noteAnswers(waiters []*waiter, now time.Duration) {
 		s.stalled.Store(false)
 	}
 	if len(waiters) > 0 && waiters[0] != nil && waiters[0].mayHedge {
-		l.note(now - waiters[0].left)
+		l.note(waiters[0].left, now)
 	}
 	if l.due != 0 && s.sent.count() == 0 {
 		l.due = 0

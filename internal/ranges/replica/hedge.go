@@ -121,8 +121,10 @@ func (r *Replica) canvassStands() bool {
 // endHedge answers a read, or declines it if resp is nil. Its router may have no other way to hear of a new holder.
 func (r *Replica) endHedge(c *holder.Call, resp *wire.Response) {
 	if resp == nil {
-		r.env.Hedging.Declined.Add(1)
 		resp = &wire.Response{Redirect: true}
+	}
+	if resp.Redirect {
+		r.env.Hedging.Declined.Add(1)
 	} else {
 		r.env.Hedging.Answered.Add(1)
 		hedgeAnswered.Hit()
@@ -247,15 +249,17 @@ func (r *Replica) lookAgain(h *canvass, now time.Duration) {
 func (r *Replica) carryOn(read *hedgedRead, now time.Duration) (over bool) {
 	p := r.machine.Progress
 	switch {
-	case read.due != 0:
+	case read.answer != nil:
 		return true
 	case !read.targeted || p.Index < read.target || r.busy || read.reading:
 		return false
 	case p.LeaseTerm > r.hedges.term && !p.Released:
-		return true // That holder may pass its writes for any length of time.
+		read.keep(nil, 0) // That holder may pass its writes for any length of time.
+		return true
 	}
 	hedge := holder.NewHedge(&r.env.Env, r.machine, &r.records, read.call.Request)
 	if hedge == nil {
+		read.keep(nil, 0)
 		return true
 	}
 	due := max(r.hedges.received, r.opened) + showAfter
@@ -271,10 +275,10 @@ func (r *Replica) carryOn(read *hedgedRead, now time.Duration) (over bool) {
 	return true
 }
 
-// keep holds an answer back until it is due. A refusal shows nothing, and goes at once.
+// keep holds an answer back until it is due. Without one the read is for the holder, which its router is told at once.
 func (read *hedgedRead) keep(answer *wire.Response, due time.Duration) {
 	if read.answer, read.due = answer, due; answer == nil {
-		read.due = 1
+		read.answer, read.due = &wire.Response{Redirect: true, Hedged: true}, 0
 	}
 }
 

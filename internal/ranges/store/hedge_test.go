@@ -22,7 +22,7 @@ func hedged(req *wire.Request) *wire.Request {
 func followerAnswers(c *Cluster, store wire.StoreID, req *wire.Request) *wire.Response {
 	c.T.Helper()
 	r := <-c.Start(store, hedged(req))
-	require.True(c.T, r.Hedged, "store %d answered %v", store, r)
+	require.True(c.T, r.Hedged && !r.Redirect, "store %d answered %v", store, r)
 	return r
 }
 

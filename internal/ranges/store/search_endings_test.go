@@ -114,10 +114,10 @@ func (e ending) play(s *stage, w whereabouts) {
 // forgetUnheard leaves heartbeats alone but those of the old disk, so that leases last and nobody learns how far it had come.
 func (e ending) forgetUnheard(s *stage) {
 	s.moving.Wait()
-	putBack := s.CopyDisk(e.old)
+	putBack, began := s.CopyDisk(e.old), time.Now()
 	s.SetHeartbeatFilter(func(from, _ wire.StoreID, _ *wire.Heartbeat) bool { return from != e.old })
 	s.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
-		return from != e.old && to != e.witness || m.Kind == wire.RangeMessage_ASK && to != e.witness
+		return to != e.witness && (from != e.old || m.Kind == wire.RangeMessage_ASK && time.Since(began) <= hedgeDelay)
 	})
 	s.Lag(e.old, 3*time.Millisecond) // Its questions leave before it has the write, and so show nothing of that.
 	s.write(20 * time.Millisecond)
@@ -179,7 +179,7 @@ func (s *stage) hedge(key string, shown func(value string)) {
 		readers.Go(func() {
 			select {
 			case r := <-s.Start(id, hedged(Get(key, 0))):
-				if r.Hedged {
+				if r.Hedged && !r.Redirect {
 					shown(Value(r))
 				}
 			case <-time.After(200 * time.Millisecond):
