@@ -109,10 +109,22 @@ func (m *Manager) learnUpSince(ctx context.Context, voters []wire.StoreID, began
 		}
 	}
 	if m.upSince.Load() == 0 {
-		ago := time.Since(began) // Taken first, so that a slow answer never makes the start seem earlier.
-		if now, err := systable.Now(ctx, m.table.db); err == nil {
-			m.upSince.Store(max(hlc.Add(now, -ago), 1))
-		}
+		m.upSince.Store(latestTimeOf(began, func() (hlc.Timestamp, error) { return systable.Now(ctx, m.table.db) }))
 	}
 	return m.upSince.Load() != 0
+}
+
+// latestTimeOf returns a time that is no earlier than the tables' at a past moment, or zero if they do not answer. It is late
+// by as long as the answer took. So it asks twice, since the first call may have waited out a failover.
+func latestTimeOf(moment time.Time, tablesNow func() (hlc.Timestamp, error)) hlc.Timestamp {
+	at := hlc.Max
+	for range 2 {
+		ago := time.Since(moment) // Taken first, so that a slow answer never makes the moment seem earlier.
+		now, err := tablesNow()
+		if err != nil {
+			return 0
+		}
+		at = min(at, max(hlc.Add(now, -ago), 1))
+	}
+	return at
 }
