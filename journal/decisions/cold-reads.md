@@ -36,7 +36,8 @@ Instead each shard moves to a kilobyte of its own while the mapping is laid out 
 ## Indexes before leases
 
 A node that starts opens its tables, and reads the upper runs' filters and then the indexes, 16 at a time, until the cache is full. That was 0.48 GB in the model of 0.1 TB.
-If it takes more than one look of the judge of slowness, the node is on probation with the cause `warming`, for at most a minute. Probation already meant what was wanted, also to older nodes: it votes, campaigns last, and takes what no other can.
+If it takes over 0.1 s, the node is on probation with the cause `warming`, for at most a minute. Probation already meant what was wanted, also to older nodes: it votes, campaigns last, and takes what no other can.
+That must be in its first gossip. When it came only with the first look for slowness, a quarter of a second later, half of the restarts had been sent their leases by then.
 
 In that model the indexes do not quite fit, since the first tables of a load get small blocks. The order then matters.
 

@@ -83,6 +83,8 @@ type incarnation struct {
 	fullStores atomic.Pointer[fullStores]
 	// verdict is the latest on whether this node is slow, if there has been one.
 	verdict atomic.Pointer[slowness.Verdict]
+	// warming ends once the node has read its indexes.
+	warming context.Context
 	// unavailable counts the replicas whose ranges have been unserved for some seconds.
 	unavailable atomic.Int64
 	// informedAt is when the node last had the newest revocations of a peer, or of the cluster's table.
@@ -127,6 +129,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		return nil, errors.Join(err, inc.close())
 	}
 	inc.heedRevocations()
+	inc.warmUp()
 	inc.server = n.newServer()
 	if err := inc.startRanges(n); err != nil {
 		inc.server.Stop()
@@ -171,6 +174,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		return err
 	}
 	inc.onClose(inc.liveness.Close)
+	inc.liveness.SetSlow(inc.speed().Slow())
 	inc.members.Supporters = inc.liveness.Supporters
 	inc.chooseReferees() // before any heartbeat, or a few peers would pass for a majority at either end
 	if !n.diskCurrent {

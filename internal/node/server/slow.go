@@ -21,8 +21,6 @@ var probeSlow = probe.New("server_node_found_slow")
 func (inc *incarnation) watchSpeed(ctx context.Context) {
 	judge, disk := slowness.NewJudge(inc.identity.Store), diskhealth.NewHealth()
 	theft := slowness.Theft{Sum: inc.cfg.Stolen}
-	warming, stopWarming := inc.warmUp(ctx)
-	defer stopWarming()
 	for {
 		began, cpu, wait := time.Now(), admin.CPUSeconds(), pace.Coarse(slowness.Look)
 		if !pace.Sleep(ctx, wait) {
@@ -31,7 +29,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		took := time.Since(began)
 		read := disk.Look(inc.faults.reads)
 		inc.heedHangs(disk)
-		cold := warming()
+		cold := inc.warming.Err() == nil
 		if cold {
 			read = 0 // Such a burst says nothing of the disk.
 		}
@@ -73,8 +71,6 @@ func (inc *incarnation) logVerdict(v slowness.Verdict, write time.Duration, own 
 	switch {
 	case !v.Slow():
 		inc.log.Info("this node is as quick as its peers, and takes leases")
-	case v == warmingVerdict:
-		inc.log.Info("this node reads its indexes before it takes leases")
 	case !v.OnProbation || v.Cause == slowness.Relapses:
 		probeSlow.Hit()
 		inc.log.Warn("this node is much slower than its peers, or keeps failing, so it gives its leases away", "cause", v.Cause,
