@@ -49,3 +49,25 @@ In that model the indexes do not quite fit, since the first tables of a load get
 | Those first that locate most data for their size | 1.07 |
 
 The test on simulated time also found that a second reader to open a table waited for the first one's disk read. It now closes its own file instead.
+
+## A disk at its cap
+
+A rented volume gives a fixed number of reads a second. Beyond that, batches were late, so the node cut its credit, and a client's calls for cached rows queued behind its cold ones.
+
+Reads that need a busy disk now have their own workers, and are no part of the load. Credit already grows to four times what a sender uses, and a call gives its credit back after 0.4 s.
+So nothing changed in the protocol, and older clients gain too. With under four reads at the disk the old path stays, in which one worker takes a whole batch.
+
+| One node, 500 reads a second, and one handle that offers 750 cold gets and 750 cached ones, on simulated time | Before | After |
+|---|---|---|
+| Cached rows, p50 and p99 | 4.2 s, 7.5 s | 1.1 ms, 2.7 ms |
+| Cold gets served within their 2 s, of 6,000 | 4,334 | 4,915 |
+
+A refused `RWF_NOWAIT` read starts a transfer, so a bound on the queue alone would not bound the device's. From 48 waiting reads on, a brief read first asks `cachestat`, and starts nothing.
+
+| Option | Why not |
+|---|---|
+| Telling the client that a call waits for the disk | A new field, and old clients would gain nothing |
+| Failing the excess at once | A fixed number of callers, or `DB.Go`, is promised to wait and not fail |
+| Counting the wait as load until the disk is plainly saturated | The cut in credit keeps the disk's queue short, so it never looks saturated |
+
+**Left open.** A split reads its ranges' records on the store's loop, behind the 64 others: 0.3 s at that cap. Reads that waited for that split then went to the disk all at once, outside the queue.

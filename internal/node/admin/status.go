@@ -186,6 +186,9 @@ func (f findings) judgeNodes(r report) {
 		case n.Slow || n.DiskSlow:
 			f.judgeSlow(r, n)
 		}
+		if n.DiskSaturated {
+			r.note("Node %d's disk is saturated, so reads of rows that are not cached wait for it. Give it more reads a second or more memory, or add nodes.", n.Id)
+		}
 		if len(n.AsidesInTheWay) > 0 {
 			r.note("Node %d has less room left than its earlier stores take, and may be unable to fill up again: %s. Move them to another disk.",
 				n.Id, strings.Join(n.AsidesInTheWay, ", "))

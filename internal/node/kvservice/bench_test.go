@@ -120,3 +120,5 @@ func (n idealNode) TryBrief(req *wire.Request, done func(*wire.Response)) func()
 	n.Submit(req, done)
 	return nil
 }
+
+func (idealNode) DiskWaits() int { return 0 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// While the node is loaded, bulk has one worker for every loadedShare cores, and at least one.
+// While the node is loaded or its disk saturated, bulk has one worker for every loadedShare cores, and at least one.
 const loadedShare = 4
 
 var probeBulkYielded = probe.New("bulk_request_gave_way")
@@ -32,7 +32,7 @@ func (s *Server) startBulk(req *wire.Request, done func(*wire.Response)) {
 }
 
 func (s *Server) bulkWorkersAllowed() int {
-	if !s.admission.Loaded() {
+	if !s.admission.Loaded() && !s.cold.full() {
 		return math.MaxInt
 	}
 	probeBulkYielded.Hit()

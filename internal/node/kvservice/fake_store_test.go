@@ -270,3 +270,5 @@ func (s *fakeStore) TryBrief(req *wire.Request, done func(*wire.Response)) (rest
 	s.Submit(req, done)
 	return nil
 }
+
+func (*fakeStore) DiskWaits() int { return 0 }

@@ -77,14 +77,17 @@ func (j *job) startInline() {
 }
 
 // tryBrief keeps a plain read that needs a worker in the job, to start afresh there once the stream has room for its rows.
+// While the disk is busy, it goes to the queue for that instead.
 func (j *job) tryBrief(req *wire.Request, done func(*wire.Response)) {
 	s := j.stream.server
 	switch rest := s.store.TryBrief(req, done); {
 	case rest == nil:
-	case isRead(req) && req.Get.GetLockOwner() == 0 && req.Scan.GetLockOwner() == 0:
-		j.requests = append(j.requests, req)
-	default:
+	case !isPlainRead(req):
 		s.workers.add(rest, true)
+	case s.diskBusy() && req.UsesCredit():
+		s.startCold(req, j.arrived, j.stream.serve, done)
+	default:
+		j.requests = append(j.requests, req)
 	}
 }
 
@@ -108,7 +111,7 @@ func (j *job) offer() { j.stream.server.workers.add(j.run, !j.stream.fromClient)
 
 func (j *job) run() {
 	st, served := j.stream, int64(0)
-	waited := st.server.mono() - j.arrived
+	waited, to := st.server.mono()-j.arrived, st.server.sparingWorker(j.arrived, st.serve)
 	for {
 		i := int(j.taken.Add(1)) - 1
 		if i >= len(j.requests) {
@@ -117,7 +120,7 @@ func (j *job) run() {
 		if i == 0 {
 			j.begin()
 		}
-		st.serve(j.requests[i], waited, st.server.store.Submit)
+		st.serve(j.requests[i], waited, to)
 		served++
 	}
 	if served > 0 && j.left.Add(-served) == 0 {

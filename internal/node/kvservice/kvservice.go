@@ -64,6 +64,8 @@ type Store interface {
 	Peek(keys [][]byte, answer func(i int, v rows.Entry, at hlc.Timestamp))
 	// Prefetch makes requests for the keys cheaper, if they follow at once.
 	Prefetch(keys [][]byte)
+	// DiskWaits returns how many reads wait for the disk now.
+	DiskWaits() int
 	MovesSince(seq uint64) (moves []*wire.Move, next uint64)
 }
 
@@ -126,6 +128,7 @@ type Server struct {
 	admission     *admission.Controller
 	workers, bulk workers
 	long          longReads
+	cold          coldReads
 	offers        offers
 	turns         turns
 	commits       atomic.Int64 // those that have not been answered
@@ -190,7 +193,8 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 	default:
 		entry := s.admission.Enter(admission.Batches)
 		s.workers.add(func() {
-			s.submit(req, s.mono()-arrived, s.store.Submit, done)
+			afresh := func(req *wire.Request, waited time.Duration, to submitter) { s.submit(req, waited, to, done) }
+			afresh(req, s.mono()-arrived, s.sparingWorker(arrived, afresh))
 			s.admission.Leave(entry, s.mono()-arrived, true)
 		}, !req.Begins())
 	}

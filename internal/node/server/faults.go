@@ -36,6 +36,8 @@ type faults struct {
 	// readsHung and readsStuck are what heedHangs has made of reads.
 	reads                 *diskhealth.Reads
 	readsHung, readsStuck atomic.Bool
+	// saturated says that reads queue for the disk.
+	saturated atomic.Bool
 }
 
 // diskFault is what the status says of the disk, if anything.

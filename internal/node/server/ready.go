@@ -47,6 +47,7 @@ func (inc *incarnation) describe(node *api.Node) {
 		node.NotServing = api.AsError(err).Message
 	}
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
+	node.DiskSaturated = inc.faults.saturated.Load()
 	awaited := inc.inquiry.awaited()
 	node.AsidesInTheWay, node.AsidesToKeep = pathsIn(&inc.asides.inTheWay), pathsIn(&inc.asides.toKeep)
 	node.AwaitedAddresses = awaited.listed

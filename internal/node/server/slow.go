@@ -21,6 +21,7 @@ var probeSlow = probe.New("server_node_found_slow")
 func (inc *incarnation) watchSpeed(ctx context.Context) {
 	judge, disk := slowness.NewJudge(inc.identity.Store), diskhealth.NewHealth()
 	theft := slowness.Theft{Sum: inc.cfg.Stolen}
+	var saturation diskhealth.Saturation
 	for {
 		began, cpu, wait := time.Now(), admin.CPUSeconds(), pace.Coarse(slowness.Look)
 		if !pace.Sleep(ctx, wait) {
@@ -29,6 +30,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		took := time.Since(began)
 		read := disk.Look(inc.faults.reads)
 		inc.heedHangs(disk)
+		inc.faults.saturated.Store(saturation.Look(inc.storage.engine.DiskWaits()))
 		cold := inc.warming.Err() == nil
 		if cold {
 			read = 0 // Such a burst says nothing of the disk.

@@ -209,6 +209,7 @@ type Metrics struct {
 	Runs int
 	// Flushes, Ingests and CompactedBytes count from Open on. A Replace with tables is an ingest too.
 	Flushes, Ingests, CompactedBytes int64
+	Reads                            table.Reads
 }
 
 // Metrics measures the tree.
@@ -216,6 +217,9 @@ func (db *DB) Metrics() Metrics {
 	s := db.state.Load()
 	return Metrics{
 		BufferBytes: s.active.Bytes() + s.frozenBytes(), TableBytes: s.fileBytes, Runs: len(s.used),
-		Flushes: db.flushes.Load(), Ingests: db.ingests.Load(), CompactedBytes: db.compacted.Load(),
+		Flushes: db.flushes.Load(), Ingests: db.ingests.Load(), CompactedBytes: db.compacted.Load(), Reads: db.cache.Reads(),
 	}
 }
+
+// DiskWaits returns how many reads wait for the disk now.
+func (db *DB) DiskWaits() int { return db.cache.Waiting() }

@@ -34,6 +34,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +91,7 @@ type Engine struct {
 	newest    *newestCache
 	dead      deadSpans
 	deletions deletions
+	treeGets  atomic.Uint64
 }
 
 // Open opens or creates the engine in o.Dir.
@@ -140,6 +142,12 @@ func (e *Engine) Persevere(ctx context.Context) { e.db.Persevere(ctx) }
 func (e *Engine) Warm(ctx context.Context) error {
 	return diskError("reading the indexes", e.db.Warm(ctx))
 }
+
+// DiskWaits is the tree's.
+func (e *Engine) DiskWaits() int { return e.db.DiskWaits() }
+
+// RowCacheCounts returns how many gets have found their key among the newest versions, and how many the tree has answered.
+func (e *Engine) RowCacheCounts() (hits, misses uint64) { return e.newest.hits(), e.treeGets.Load() }
 
 // Metrics measures the tree.
 func (e *Engine) Metrics() lsm.Metrics { return e.db.Metrics() }

@@ -49,7 +49,8 @@ type newestShard struct {
 	floor uint64
 	// voided is the head of the last void.
 	voided uint64
-	_      [16]byte // keeps shards on cache lines of their own
+	hits   uint64
+	_      [8]byte // keeps shards on cache lines of their own
 }
 
 // void spoils the entries of a span that were written before head.
@@ -288,12 +289,22 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 	if slot == nil {
 		return rows.Entry{}, ticket(s.writes.Load()), false
 	}
-	v.Value = append(buffer, v.Value...)
+	v.Value, s.hits = append(buffer, v.Value...), s.hits+1
 	// Written again, an entry is neither about to be overwritten nor older than any void.
 	if age := s.age(slot); age > uint64(len(s.ring))*3/4 || age > s.head-s.voided {
 		s.put(slot, hash, v)
 	}
 	return v, 0, true
+}
+
+func (n *newestCache) hits() (sum uint64) {
+	for i := range n.shards {
+		s := &n.shards[i]
+		s.mu.Lock()
+		sum += s.hits
+		s.mu.Unlock()
+	}
+	return sum
 }
 
 // fill offers a key's newest version, which was read after t was taken.

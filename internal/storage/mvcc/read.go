@@ -82,6 +82,7 @@ func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, br
 	if err := c.close(); err != nil {
 		return rows.Entry{}, err
 	}
+	e.treeGets.Add(1)
 	return v, nil
 }
 

@@ -10,6 +10,7 @@ import (
 // It also hears of their damage.
 type Cache struct {
 	pages, files clock
+	reads        readCounts
 	// latest is the first damage of the table that was last found to have any.
 	damage, latest atomic.Pointer[Damage]
 }
@@ -155,6 +156,7 @@ func (s *slot[T]) get() *T {
 
 func (s *slot[T]) fill(t *Table, page *T, bytes int64) {
 	if s.page.CompareAndSwap(nil, page) {
+		t.cache.reads.pages.Add(1)
 		t.cache.pages.add(&t.pages, s, bytes)
 	}
 }

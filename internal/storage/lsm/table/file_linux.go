@@ -17,6 +17,14 @@ func readCached(fd uintptr, into []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(into)
 }
 
+// isCached starts no transfer. It reports false before Linux 6.5, which cannot tell.
+func isCached(fd uintptr, offset, length int64) bool {
+	var found unix.Cachestat_t
+	page := int64(unix.Getpagesize())
+	err := unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &found, 0)
+	return err == nil && int64(found.Cache) > (offset+length-1)/page-offset/page
+}
+
 func startRead(fd uintptr, offset, length int64) bool {
 	return unix.Fadvise(int(fd), offset, length, unix.FADV_WILLNEED) == nil
 }

@@ -53,3 +53,18 @@ func TestABriefReadStartsTheDiskWhateverTheBlocksSize(t *testing.T) {
 		})
 	}
 }
+
+func TestABriefReadLeavesACrowdedDiskAlone(t *testing.T) {
+	for _, valueBytes := range []int{256, 100 << 10} {
+		table, key, cached := coldBlock(t, valueBytes)
+		table.cache.reads.waiting.Add(crowdedWaits)
+		require.False(t, findsBriefly(table, key))
+		require.Never(t, cached, 100*time.Millisecond, 10*time.Millisecond)
+
+		var it Iterator
+		it.Reset(table, allKeys)
+		require.True(t, it.Find(key))
+		tells := unix.Cachestat(uint(table.file.fd), &unix.CachestatRange{}, &unix.Cachestat_t{}, 0) == nil
+		require.Equal(t, tells && valueBytes < briefBytes, findsBriefly(table, key), "but still reads what the system has cached")
+	}
+}

@@ -44,10 +44,10 @@ func (r *reader) read(t *Table, at extent, brief bool) ([]byte, error) {
 			size = max(size, int(min(firstAhead<<min(r.sequence/2, 8), mostAhead, t.FileBytes-offset)))
 		}
 		r.window, r.windowAt = roomFor(r.window, size)[:size], offset
-		err := t.readAt(r.window, offset, brief)
+		err := t.readAt(r.window, offset, brief, size > at.length)
 		if errors.Is(err, ErrDamaged) && size > at.length { // The bad sector may be another block's.
 			r.window = r.window[:at.length]
-			err = t.readAt(r.window, offset, brief)
+			err = t.readAt(r.window, offset, brief, false)
 		}
 		if errors.Is(err, ErrDamaged) {
 			err = t.damaged(offset)

@@ -1,0 +1,53 @@
+package table
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// While crowdedWaits reads wait for the disk, it has enough to do. A brief read then starts no transfer, which would
+// lengthen the device's queue for a request that may never be served, and at last block the thread.
+const crowdedWaits = 48
+
+// Reads counts what a cache's tables have read.
+type Reads struct {
+	// Count and Bytes are of all reads of the files, whether the system had them cached or not.
+	Count, Bytes int64
+	// Waits is how many had to wait for the disk, and Waited for how long in all. Reading ahead is left out.
+	Waits  int64
+	Waited time.Duration
+	// Pages is how many pages of indexes and filters were not cached.
+	Pages int64
+}
+
+type readCounts struct {
+	count, bytes, waits, waited, pages atomic.Int64
+	waiting                            atomic.Int32
+}
+
+// Reads returns the counts so far.
+func (c *Cache) Reads() Reads {
+	r := &c.reads
+	return Reads{r.count.Load(), r.bytes.Load(), r.waits.Load(), time.Duration(r.waited.Load()), r.pages.Load()}
+}
+
+// Waiting returns how many reads wait for the disk now.
+func (c *Cache) Waiting() int { return int(c.reads.waiting.Load()) }
+
+func (c *Cache) crowded() bool { return c.Waiting() >= crowdedWaits }
+
+func (r *readCounts) add(bytes int) {
+	r.count.Add(1)
+	r.bytes.Add(int64(bytes))
+}
+
+func (r *readCounts) beginWait() time.Time {
+	r.waiting.Add(1)
+	return time.Now()
+}
+
+func (r *readCounts) endWait(began time.Time) {
+	r.waiting.Add(-1)
+	r.waits.Add(1)
+	r.waited.Add(int64(time.Since(began)))
+}
