@@ -52,9 +52,8 @@ The run lives in memory, and old nodes keep the fields of a record that they do 
 | A rolling upgrade | The run is dated back to when the old nodes' own began, so held imports outlast it |
 | An old node adopts the job | It goes by its own rule. It confirms nothing, so a decision that was written in this run always counts: that node may be carrying it out |
 | A rollback | An old node writes markers for all aborts in the status table when it starts, and so has what it had |
-| Disks are put back, and started with the old program | It has its old bug, and lacks the markers of aborts that new nodes made since the last link. No change to this program can reach it. Start them with this one |
+| Disks are put back, and started with the old program | It has its old bug. Until version 7, aborts still leave it its markers ([2304](../bugs/2304-abort-lost-on-the-way-back.md)) |
 
-Keeping the markers until version 7 would have covered the last row where there is a backup, at the price of both mechanisms for one more release.
 Giving the job a kind that old nodes do not run would have kept them from adopting it, and left it stuck after a rollback.
 
 **A standby** is not affected. Its loads are mirrored versions, which no abort can overtake, and its job goes on in any run.

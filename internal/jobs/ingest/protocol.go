@@ -63,6 +63,8 @@ type Protocol struct {
 	Scatter func(ctx context.Context, starts [][]byte, bytes uint64)
 	// Throttle, if it is set before use, paces whatever no request waits for.
 	Throttle *pace.Throttle
+	// Aborted, if it is set before use, hears of each abort before that ends.
+	Aborted func(ctx context.Context, id uint64)
 	// Exhausted, if it is set before use, reports whether any node's disk is past the limit for deletions.
 	Exhausted func() bool
 	// Room, if it is set before use, fails if a job's rows of some size on disk plainly cannot fit in the cluster.
@@ -239,6 +241,9 @@ func (p *Protocol) abort(ctx context.Context, id uint64) (*wire.ImportEntry, err
 	entry, err := p.statuses.decide(ctx, id, wire.ImportEntry_ABORTED, 0)
 	if err != nil {
 		return nil, err
+	}
+	if p.Aborted != nil && entry.Outcome == wire.ImportEntry_ABORTED {
+		p.Aborted(ctx, id)
 	}
 	return p.finish(ctx, entry)
 }

@@ -16,7 +16,7 @@ func (f findings) judgeStop(r report) {
 	case stop.LastCommit == 0:
 		r.problem("This cluster is stopping its writes, but not all ranges have confirmed that: %s.", fence.Describe(stop))
 	case word.Whole:
-		r.note("This cluster is fenced, and takes no writes. Its standby, cluster %.16q, was promoted as of %s, with all of them. Reads here show the state of that time.",
+		r.note("This cluster is fenced, and takes no writes. Its standby, cluster %.16q, was promoted as of %s, with all of them. Reads here show none of its later writes.",
 			word.Standby, hlc.Format(word.End))
 	default:
 		r.problem("This cluster is fenced, and takes no writes. Its standby, cluster %.16q, was promoted as of %s. Reads here show writes "+

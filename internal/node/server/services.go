@@ -58,6 +58,7 @@ func (inc *incarnation) startServices(n *Node) {
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 		Has:  inc.has, Runs: inc.members.Runs, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
 	})
+	protocol.Aborted = backups.MarkAborted
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
 	restores := restore.New(restore.Config{
