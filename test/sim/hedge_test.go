@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
@@ -133,5 +134,27 @@ func TestHedgesStopWhenAllNodesAreSlow(t *testing.T) {
 			}
 		})
 		require.Less(t, int(probe.Count("read_hedged")), len(took)/10)
+	})
+}
+
+// A node asks for Python's and Java's gets as a client would, be it a follower itself or not.
+func TestNodeHedgesForItsCallers(t *testing.T) {
+	onHedgedStage(t, func(s stage, ranges []string) {
+		key, frozen := keys.User([]byte(ranges[0]+"/0")), s.node(s.rangeOf(ranges[0]).Leaseholder)
+		readAtOthers := func() {
+			for _, m := range s.machines {
+				if m != frozen {
+					row, _, err := m.process.node.KV().ReadAlone(s.within(20*time.Millisecond), key, 0, 0)
+					require.NoError(t, err, m.address)
+					require.Equal(t, "v", string(row.Value))
+				}
+			}
+		}
+		readAtOthers()
+		defer s.network.block(s.pathsOf(frozen))()
+		for range 10 {
+			readAtOthers()
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }

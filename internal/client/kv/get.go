@@ -43,11 +43,20 @@ func (db *DB) Read(ctx context.Context, key []byte, at hlc.Timestamp) (*wire.Row
 // every commit acknowledged in the key's range, so it waits for the range's prepared parts. It fails with
 // [wire.WantsRoom] if the value is longer than room.
 func (db *DB) ReadFor(ctx context.Context, key []byte, at hlc.Timestamp, room uint32) (*wire.Row, hlc.Timestamp, error) {
+	return db.readFor(ctx, key, at, room, false)
+}
+
+// ReadAlone is ReadFor for a caller that does not go on from the timestamp, which may be an old one.
+func (db *DB) ReadAlone(ctx context.Context, key []byte, at hlc.Timestamp, room uint32) (*wire.Row, hlc.Timestamp, error) {
+	return db.readFor(ctx, key, at, room, true)
+}
+
+func (db *DB) readFor(ctx context.Context, key []byte, at hlc.Timestamp, room uint32, alone bool) (*wire.Row, hlc.Timestamp, error) {
 	if err := checkKey(key); err != nil {
 		return nil, 0, err
 	}
 	req := getRequest(key, at, 0)
-	req.FreshRange, req.Get.Room = at == 0, room
+	req.FreshRange, req.AnyTime, req.Get.Room = at == 0 && !alone, alone, room
 	req.Begun = at != 0 && db.crowded.has(key) // Its caller may have the lock for which the others wait.
 	resp, err := db.router.Do(ctx, req)
 	if err != nil {

@@ -23,7 +23,7 @@ func TestCallsPastTheLimitAreRefusedAtOnce(t *testing.T) {
 			calls.Go(func() { assert.NoError(t, s.admit(func() error { <-release; return nil })) })
 		}
 		synctest.Wait()
-		_, err := (&holding{service: s}).get(t.Context(), &api.GetRequest{Key: []byte("k")})
+		_, err := (&holding{service: s}).get(t.Context(), &api.GetRequest{Key: []byte("k")}, nil)
 		require.ErrorIs(t, err, errOverloaded)
 		require.ErrorIs(t, s.scan(t.Context(), &api.ScanRequest{}, nil), errOverloaded)
 		close(release)

@@ -18,7 +18,7 @@ var errPageOptions = api.Errorf(api.Code_INVALID, "a scan on the stream takes no
 func (h *holding) call(ctx context.Context, call *api.Call) (*api.Answer, error) {
 	switch {
 	case call.Get != nil:
-		resp, err := h.get(ctx, call.Get)
+		resp, err := h.get(ctx, call.Get, h.db.ReadAlone)
 		answer := &api.Answer{Rows: resp.GetRows(), Timestamp: resp.GetReadTimestamp()}
 		if call.Get.AsOf != 0 {
 			answer.Stamp = resp.GetStamp()
@@ -72,6 +72,7 @@ func (h *holding) page(ctx context.Context, req *api.ScanRequest) (*api.Answer, 
 			return nil, err
 		}
 		options := kv.ScanOptions{At: req.AsOf, OfPresent: req.OfPresent, Begun: goesOn(req), Long: goesOnAtLength(req), Limit: int(req.Limit), Reverse: req.Reverse}
+		options.AnyTime = true // Its client uses the time only for a further page, and a follower answers only if there is none.
 		page, rest, err := h.db.OnePage(ctx, taggedSpan(req.Span), options)
 		if err != nil {
 			return nil, err

@@ -83,17 +83,19 @@ func inRoom[T any](ctx context.Context, h *holding, call func(ctx context.Contex
 }
 
 func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
-	return holdingOf(ctx).get(ctx, req)
+	return holdingOf(ctx).get(ctx, req, s.db.ReadFor)
 }
 
-// get takes any read of the present for the first of a transaction, since the caller does not say.
-func (h *holding) get(ctx context.Context, req *api.GetRequest) (resp *api.GetResponse, _ error) {
-	read := h.getOne
-	if len(req.Keys) > 0 {
-		read = h.getMany
-	}
+// keyReader is kv.DB.ReadFor, which takes a read of the present for the first of a transaction, or else ReadAlone.
+type keyReader func(ctx context.Context, key []byte, at hlc.Timestamp, room uint32) (*wire.Row, hlc.Timestamp, error)
+
+func (h *holding) get(ctx context.Context, req *api.GetRequest, readKey keyReader) (resp *api.GetResponse, _ error) {
 	stamp, err := h.stamping(ctx, req.Stamp, req.AsOf, func(ctx context.Context) (err error) {
-		resp, err = read(ctx, req)
+		if len(req.Keys) > 0 {
+			resp, err = h.getMany(ctx, req)
+		} else {
+			resp, err = h.getOne(ctx, req, readKey)
+		}
 		return err
 	})
 	if err != nil {
@@ -103,9 +105,9 @@ func (h *holding) get(ctx context.Context, req *api.GetRequest) (resp *api.GetRe
 	return resp, nil
 }
 
-func (h *holding) getOne(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
+func (h *holding) getOne(ctx context.Context, req *api.GetRequest, readKey keyReader) (*api.GetResponse, error) {
 	return inRoom(ctx, h, func(ctx context.Context, room uint32) (*api.GetResponse, error) {
-		row, at, err := h.db.ReadFor(ctx, keys.User(req.Key), req.AsOf, room)
+		row, at, err := readKey(ctx, keys.User(req.Key), req.AsOf, room)
 		if err != nil {
 			return nil, err
 		}

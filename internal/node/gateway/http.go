@@ -133,7 +133,7 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.get(r.Context(), req)
+	resp, err := h.get(r.Context(), req, h.db.ReadFor)
 	if err != nil {
 		return err
 	}
