@@ -69,7 +69,8 @@ The model has one range, no leases and no changes of replicas.
 |---|---|---|
 | Leases | The holder drops B's backing, and a party relies only once it has granted the holder as high a ceiling as B had. The reports of a pair that was elected under a seal are then decisive (L9) | Waiting for B's support to lapse, which leaves 1.8 s after a stop uncovered |
 | Changes of voters | They end reliance. A replica also endorses nobody while its log has one to apply, and the next seal needs an entry after the second step. The first rule [lost a write](../bugs/960-new-voter-led-around-a-seal.md), so these have a model of their own | Ending it at any new descriptor. A learner that takes minutes to fill would open a gap |
-| Splits | The new range [inherits its parent's seal](../bugs/K33-crash-in-a-split.md), if that is older than the split | Only a seal of its own, which a crash could forestall |
+| Splits | The new range [inherits its parent's seal](../bugs/K33-crash-in-a-split.md), if that is older than the split, or else [the one before](../bugs/2120-seal-lost-in-a-split.md) | Only a seal of its own, which a crash could forestall |
+| Later seals | An old seal ends once no range relies on it | Ending it after 2 s, which [stranded ranges that elected late](../bugs/2121-seal-ended-by-the-clock.md) |
 | Many ranges | One seal for each holder's store, follower's store and absent store. A duty shuts B out of all the store's ranges | A duty for the ranges with both parties. After a crash a replica's applied descriptor may not list the other party |
 | The promise, for many ranges | It names the peers that answered, and leave is kept for each set that gave it together. Heartbeats carry it, and both ends of a range heed it, since B's own descriptor may be stale and a leader's is at most one step behind | Leave from all peers before any range. One death during a maintenance would keep the node out of everything |
 | More than two promised stores | A farewell that is passed on counts only between those two stores, as in the model | Believing it for all, which [lost a write](../bugs/590-farewell-from-a-third-store.md) |

@@ -52,7 +52,7 @@ var sealBugs = []bug{
 	},
 	{
 		"R14", "a range inherits a seal that was made after it split off",
-		[]edit{{"internal/ranges/replica/seal.go", "r.machine.Progress.Index > r.sealing.since", "true"}},
+		[]edit{{"internal/ranges/replica/seal.go", "case index > s.since:", "case true:"}},
 		storeTests, "TestRangeThatSplitOffBeforeASealDoesNotInheritIt",
 	},
 	{

@@ -153,6 +153,7 @@ func (r *Replica) Applied() bool {
 		for _, staged := range r.staged {
 			r.announce(staged)
 		}
+		r.sealing.noteApplied(r.machine.Progress.Index)
 		r.staged = slab.DropFirst(r.staged, n, r.room.staged[:])
 	}
 	switch {

@@ -132,6 +132,7 @@ func (r *Replica) sendCopy(to *wire.Replica, lack Lack) (started bool) {
 			f.applied = max(f.applied, index)
 			if index != 0 {
 				f.damagedUntil, f.oddUntil = 0, 0
+				r.lead.offer.accepted = false // A copy ends the follower's reliance on a seal.
 			}
 			r.group.Copied(to.Serial, term, index)
 			if r.lead.claims = (repeat{}); err != nil {
@@ -201,7 +202,7 @@ func (r *Replica) reopen(m command.Machine) (err error) {
 	r.machine, r.strangers = m, nil
 	r.workload.slowSince = 0
 	r.noteHeavy()
-	r.sealing.relied.Store(nil)
+	r.sealing.drop()
 	r.saved = m.Progress.Index
 	r.env.OddKeys.Clear(r.desc().Span())
 	r.trust.differs.Store(false)

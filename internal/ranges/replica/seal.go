@@ -31,10 +31,54 @@ type sealing struct {
 	relied atomic.Pointer[wire.Seal]
 	// since is where the log ended when the replica came to rely on that.
 	since uint64
+	// earlier is what it relied on before, until it has applied up to since. The splits on the way there are older than relied.
+	// It may be read on any goroutine.
+	earlier      atomic.Pointer[wire.Seal]
+	earlierSince uint64
 	// endorsedBy has said that it endorses this run, so a campaign may succeed.
 	endorsedBy wire.StoreID
 	// changed is where the log ended when a voter became a learner. Until the log is longer, that one may not know, and can be elected.
 	changed uint64
+}
+
+// takeUp changes the seal that is relied on, in a log that has been applied up to one index and ends at another.
+func (s *sealing) takeUp(seal *wire.Seal, applied, end uint64) {
+	if s.relied.Load() == seal {
+		return
+	}
+	if s.earlier.Load() == nil && applied < end {
+		s.earlier.Store(s.relied.Load())
+		s.earlierSince = s.since
+	}
+	s.relied.Store(seal)
+	s.since = end
+}
+
+func (s *sealing) noteApplied(index uint64) {
+	if s.earlier.Load() != nil && index >= s.since {
+		s.earlier.Store(nil)
+	}
+}
+
+// olderThan returns a seal that was relied on before the log had an entry, or nil.
+func (s *sealing) olderThan(index uint64) *wire.Seal {
+	switch {
+	case index > s.since:
+		return s.relied.Load()
+	case index > s.earlierSince:
+		return s.earlier.Load()
+	}
+	return nil
+}
+
+func (s *sealing) drop() {
+	s.relied.Store(nil)
+	s.earlier.Store(nil)
+}
+
+// ReliedSeals returns the seals that the replica has need of, or nil in their place. It may be called on any goroutine.
+func (r *Replica) ReliedSeals() [2]*wire.Seal {
+	return [...]*wire.Seal{r.sealing.relied.Load(), r.sealing.earlier.Load()}
 }
 
 // offer is the seal that a leader wants its follower to rely on.
@@ -64,7 +108,7 @@ func trio(d *wire.Descriptor) (voters []wire.StoreID) {
 // reconsiderSeal acts on a new descriptor.
 func (r *Replica) reconsiderSeal(old, d *wire.Descriptor) {
 	if !slices.Equal(trio(old), trio(d)) {
-		r.sealing.relied.Store(nil)
+		r.sealing.drop()
 	}
 	if slices.ContainsFunc(old.Replicas, func(was *wire.Replica) bool { return was.Role == wire.Replica_OUTGOING }) {
 		r.sealing.changed = r.group.LastIndex()
@@ -190,18 +234,14 @@ func (r *Replica) rely(s *wire.Seal) bool {
 	s = r.env.Seals.Rely(s)
 	if s != nil {
 		sealTaken.Hit()
-		if r.sealing.relied.Swap(s) != s {
-			r.sealing.since = r.group.LastIndex()
-		}
+		r.sealing.takeUp(s, r.machine.Progress.Index, r.group.LastIndex())
 	}
 	return s != nil
 }
 
-// bequeathSeal lets a range that has just split off rely on its parent's seal, if that is the older. The absent store has then had no part in it.
+// bequeathSeal lets a range that has just split off rely on a seal of its parent that is older than the split. The absent store has then had no part in it.
 func (r *Replica) bequeathSeal(right *Replica) {
-	if r.machine.Progress.Index > r.sealing.since {
-		right.sealing.relied.Store(r.sealing.relied.Load())
-	}
+	right.sealing.relied.Store(r.sealing.olderThan(r.machine.Progress.Index))
 }
 
 // standingSeal returns the seal that the replica relies on with a store, if any, and the incarnation of that store which it endorses.

@@ -29,15 +29,22 @@ type Neighbours interface {
 	AskSeals(context.Context, *wire.SealRequest) (*wire.SealAnswer, error)
 }
 
+// Replicas is the store's own replicas. Its methods may be called on any goroutine, and must not block.
+type Replicas interface {
+	// WakeAll has them look at the book again.
+	WakeAll()
+	// ReliedSeals returns the seals that any of them relies on.
+	ReliedSeals() []*wire.Seal
+}
+
 // Book is all that one run of a store knows of seals. It is safe for concurrent use.
 type Book struct {
 	self       *wire.StoreRun
 	live       *liveness.Table
 	neighbours Neighbours
-	// wake has the store's replicas look at the book again. It must not block.
-	wake  func()
-	stir  chan struct{}
-	calls sync.WaitGroup
+	replicas   Replicas
+	stir       chan struct{}
+	calls      sync.WaitGroup
 	// shunned lists the absent stores of the duties that have not been lifted, or is nil.
 	shunned atomic.Pointer[[]wire.StoreID]
 	// parted says that farewells is not empty.
@@ -78,10 +85,10 @@ func idOf(s *wire.Seal) id {
 	return id{series{s.Maker.GetStore(), s.Maker.GetIncarnation(), pair{s.Taker.GetStore(), s.Absent}}, s.Number}
 }
 
-// NewBook returns the book of a run that has yet to take part in any range. wake must not block.
-func NewBook(self wire.StoreID, live *liveness.Table, neighbours Neighbours, wake func()) *Book {
+// NewBook returns the book of a run that has yet to take part in any range.
+func NewBook(self wire.StoreID, live *liveness.Table, neighbours Neighbours, replicas Replicas) *Book {
 	b := &Book{
-		self: &wire.StoreRun{Store: self, Incarnation: live.Incarnation()}, live: live, neighbours: neighbours, wake: wake, stir: make(chan struct{}, 1),
+		self: &wire.StoreRun{Store: self, Incarnation: live.Incarnation()}, live: live, neighbours: neighbours, replicas: replicas, stir: make(chan struct{}, 1),
 		offers: map[pair]*offer{}, duties: map[id]*duty{}, reliances: map[id]*reliance{}, ended: map[series]uint64{},
 		farewells: map[wire.StoreID]*wire.Farewell{}, returned: map[wire.StoreID]uint64{}, failed: map[wire.StoreID]time.Duration{},
 	}
@@ -156,9 +163,14 @@ func (b *Book) Undertake(s *wire.Seal) bool {
 	return b.undertake(s)
 }
 
-func (b *Book) namesPresentRuns(s *wire.Seal) bool {
+func (b *Book) namesPresentRuns(s *wire.Seal) bool { return b.names(s) && b.namesPartner(s) }
+
+// names reports whether a seal was made with this run, and namesPartner whether with the other party's present one.
+func (b *Book) names(s *wire.Seal) bool { return s.Maker.Is(b.self) || s.Taker.Is(b.self) }
+
+func (b *Book) namesPartner(s *wire.Seal) bool {
 	partner := b.Partner(s)
-	return (s.Maker.Is(b.self) || s.Taker.Is(b.self)) && partner.Incarnation == b.live.Peer(partner.Store).Incarnation()
+	return partner.Incarnation == b.live.Peer(partner.Store).Incarnation()
 }
 
 func (b *Book) undertake(s *wire.Seal) bool {

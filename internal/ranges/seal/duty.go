@@ -2,6 +2,7 @@ package seal
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -53,7 +54,7 @@ func (b *Book) publishShunned() {
 		b.shunned.Store(nil)
 	}
 	if old != nil && len(shunned) < len(*old) {
-		b.wake()
+		b.replicas.WakeAll()
 	}
 }
 
@@ -72,6 +73,7 @@ func (b *Book) Duties() (seals []*wire.Seal) {
 // lift ends the duties toward stores that are back. That takes the other party's word that it no longer relies on the seal, or
 // that of so many keepers that it would be told not to. A store that is gone for good neither relies on a seal nor breaks one.
 func (b *Book) lift(r round, now time.Duration) {
+	relied := sync.OnceValue(b.replicas.ReliedSeals)
 	for key, d := range b.duties {
 		switch s := d.seal; {
 		case now < d.due:
@@ -87,12 +89,26 @@ func (b *Book) lift(r round, now time.Duration) {
 		case !b.stands(s) || b.replaced(s, now):
 			// Its keepers may have restarted, and then only the other party can lift it.
 			d.due = now + retryTime
-			b.askPartnerToLift(r, d)
+			if !b.stands(s) || !b.needed(s, relied()) {
+				b.askPartnerToLift(r, d)
+			}
 		}
 	}
 }
 
-// replaced reports whether the ranges have had time to go over to a later seal of the same stores, whose parties both still run.
+// needed reports whether some range may have no other seal than this one, or an earlier one that would end with it. A range goes
+// over to a later seal only once it has a holder, and after a crash it needs the old one to elect that. Only the party that
+// stayed up knows of such ranges.
+func (b *Book) needed(s *wire.Seal, relied []*wire.Seal) bool {
+	if !b.names(s) {
+		return b.namesPartner(s)
+	}
+	return slices.ContainsFunc(relied, func(r *wire.Seal) bool {
+		return idOf(r).series == idOf(s).series && r.Number <= s.Number && b.stands(r)
+	})
+}
+
+// replaced reports whether there has for a while been a later seal of the same stores, whose parties both still run.
 func (b *Book) replaced(s *wire.Seal, now time.Duration) bool {
 	for _, d := range b.duties {
 		later := d.seal

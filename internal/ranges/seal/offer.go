@@ -126,7 +126,7 @@ func (b *Book) renew(ctx context.Context, offers map[pair]*offer, has map[pair]i
 				sealRenewed.Hit()
 				b.undertake(o.seal) // It must replace the old one, even if no lease is left here to offer it.
 			}
-			b.wake()
+			b.replicas.WakeAll()
 		}
 		o.due = b.live.Mono() + upkeepTime
 	}

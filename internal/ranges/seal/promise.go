@@ -74,7 +74,7 @@ func (b *Book) hearFarewell(from wire.StoreID, f *wire.Farewell) {
 		promised := slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, f.Promised))))
 		b.farewells[from] = &wire.Farewell{Incarnation: f.Incarnation, Promised: promised}
 		b.parted.Store(true)
-		b.wake()
+		b.replicas.WakeAll()
 	}
 }
 

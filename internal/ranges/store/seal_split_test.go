@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,12 +33,8 @@ func TestBothHalvesServeAfterACrashInASplitBesideAStoppedStore(t *testing.T) {
 func TestRangeThatSplitOffBeforeASealDoesNotInheritIt(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		c.Transfer("k", 2)
-		parent, known := c.Route("k").Range.Id, uint64(0)
-		for _, id := range c.Log(2).Groups() {
-			if id.Range == parent {
-				known = c.Log(2).Group(id).LastIndex()
-			}
-		}
+		parent := c.Route("k").Range.Id
+		known := lastIndex(c, 2, parent)
 		hide := func(commit uint64) {
 			c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
 				if to == 3 && m.Range == parent {
@@ -60,4 +57,40 @@ func TestRangeThatSplitOffBeforeASealDoesNotInheritIt(t *testing.T) {
 		_, err := c.Do(Get("k", 0))
 		require.Error(c.T, err, "store 3 has endorsed a disk whose writes it lacks")
 	})
+}
+
+// R14: each holder offers a seal of its own. Store 3 takes up store 2's, and only then learns that a split has committed.
+func TestRangeInheritsTheSealThatItsParentHadAtTheSplit(t *testing.T) {
+	Run(t, 6, func(c *Cluster) {
+		c.Transfer("k", 3)
+		shutOut(c, 1)
+		parent := c.Route("k").Range.Id
+		var sealing atomic.Bool
+		var known atomic.Uint64
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
+			if limit := known.Load(); to == 3 && m.Range == parent && limit != 0 {
+				m.Commit = min(m.Commit, limit)
+			}
+			return m.Range <= parent && (m.Kind != wire.RangeMessage_SEAL || sealing.Load())
+		})
+		c.Transfer("k", 2)
+		known.Store(lastIndex(c, 2, parent))
+		c.Start(2, &wire.Request{Key: Key("k"), Split: &wire.Split{Range: 1000, Generation: c.Route("k").Range.Generation}})
+		time.Sleep(100 * time.Millisecond)
+		sealing.Store(true)
+		time.Sleep(time.Second)
+		c.Crash(2)
+		c.SetFilter(nil)
+		c.Restart(2)
+		c.Must(Put("k", "v"))
+	})
+}
+
+func lastIndex(c *Cluster, store wire.StoreID, rangeID uint64) uint64 {
+	for _, id := range c.Log(store).Groups() {
+		if id.Range == rangeID {
+			return c.Log(store).Group(id).LastIndex()
+		}
+	}
+	return 0
 }

@@ -91,6 +91,42 @@ func TestRangeServesAfterACrashBesideAnAbsentStore(t *testing.T) {
 	}
 }
 
+// R14: the other ranges have long gone over to a seal with store 2's new run. The old one ends only once no range needs it.
+func TestRangeThatElectsLateStillHasItsSeal(t *testing.T) {
+	forEitherHolder(t, "", 6, func(c *Cluster) {
+		shutOut(c, 1)
+		late := c.Route("k").Range.Id
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Range != late })
+		c.Crash(2)
+		c.Restart(2)
+		time.Sleep(2 * sealTime)
+		c.SetFilter(nil)
+		c.Must(Put("k", "v"))
+		// Had the old seal stayed, its keepers could not lift it after their restarts, and store 1 would stay shut out.
+		for _, keeper := range []wire.StoreID{4, 5, 6} {
+			time.Sleep(sealTime)
+			c.Crash(keeper)
+			c.Restart(keeper)
+		}
+		time.Sleep(sealTime)
+		shutOut(c, 3)
+		c.Must(Put("k", "v"))
+	})
+}
+
+// R14: a copy ends a replica's reliance, so the holder offers its seal again.
+func TestMendedFollowerReliesOnASealAgain(t *testing.T) {
+	Run(t, 6, func(c *Cluster) {
+		c.Transfer("k", 2)
+		shutOut(c, 1)
+		require.NoError(t, c.Store(3).Replace(c.T.Context(), c.Route("k").Range.Id))
+		time.Sleep(sealTime)
+		c.Crash(2)
+		c.Restart(2)
+		c.Must(Put("k", "v"))
+	})
+}
+
 // R16: answers take longer than a stop waits for a silent peer.
 func TestStopBesideSlowPeersStillMakesSeals(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {

@@ -51,6 +51,18 @@ func (s *Store) releaseLeases() {
 	}
 }
 
+// ReliedSeals implements [seal.Replicas].
+func (s *Store) ReliedSeals() (seals []*wire.Seal) {
+	for _, r := range s.index.all() {
+		for _, relied := range r.ReliedSeals() {
+			if relied != nil && !slices.Contains(seals, relied) {
+				seals = append(seals, relied)
+			}
+		}
+	}
+	return seals
+}
+
 // sealPoll is how often a store that was told farewell looks whether its ranges have their seals.
 const sealPoll = 10 * time.Millisecond
 

@@ -154,7 +154,7 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Burdened = s.env.CatchUps.Burdened
 	s.env.Disagreeing = cfg.Liveness.Disagreeing
 	s.env.Odd = s.env.OddKeys.Overlaps
-	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s.WakeAll)
+	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s)
 	s.env.Shuns = s.env.Seals.Shuns
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	s.crew.init(s)
