@@ -71,3 +71,13 @@ A refused `RWF_NOWAIT` read starts a transfer, so a bound on the queue alone wou
 | Counting the wait as load until the disk is plainly saturated | The cut in credit keeps the disk's queue short, so it never looks saturated |
 
 **Left open.** A split reads its ranges' records on the store's loop, behind the 64 others: 0.3 s at that cap. Reads that waited for that split then went to the disk all at once, outside the queue.
+
+## The rig
+
+`workload ledger --cold` drops the tables from the page cache, and `--disk-delay` and `--disk-reads` slow what then misses it. The slow disk lives in package table.
+A wrapper of the file system would not see brief reads, which go by the descriptor, and a control group or a mapped device needs root. Syncs are not slowed, though a real volume's cap covers them.
+
+| Three processes of 0.22 GB, 1 ms and 1,000 reads a second each; the ledger from two handles, one run each with no steal | Before | After |
+|---|---|---|
+| 6,000 requests a second, about the cap: reads' p50, and transactions' p99 | 7.5 and 64 ms | 1.9 and 78 ms |
+| 9,000 | 1,262 and 3,850 ms | 2.3 and 97 ms |

@@ -87,6 +87,9 @@ type Limits struct {
 	BulkBytes                 int
 	// SharedMemory does too.
 	SharedMemory bool
+	// So do DiskDelay and DiskReads, which slow its reads down. They gain nothing, and are only for benchmarks. See journal/decisions/cold-reads.md.
+	DiskDelay time.Duration
+	DiskReads int
 	// SegmentBytes, LogKeepBytes, ShelfBytes and LogCacheBytes go to the Raft log.
 	SegmentBytes, LogKeepBytes, ShelfBytes, LogCacheBytes int64
 	// PageBytes and PageScanned bound the work of one scan, export or clear.

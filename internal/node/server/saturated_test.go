@@ -43,7 +43,7 @@ func startCapped(t *testing.T) cluster {
 		require.NoError(t, c.db.Split(c.ctx, coldKey(first)))
 		_, err := c.db.Update(c.ctx, func(tx *waybill.Tx) error {
 			for i := range 500 {
-				tx.Put(coldKey(first+i), noise(200))
+				require.NoError(t, tx.Put(coldKey(first+i), noise(200)))
 			}
 			return nil
 		})

@@ -68,6 +68,7 @@ func (n *Node) openHalves(paths datadir.Paths, id *wire.Identity, log *slog.Logg
 		FS:  disk.Reserving(map[vfs.DiskWriteCategory]diskspace.Limit{lsm.CompactionWrites: diskspace.Compacted, lsm.ReclaimWrites: diskspace.Reclaimed}),
 		Dir: paths.Engine, Disk: disk, Logger: log,
 		CacheBytes: limits.CacheBytes, SharedMemory: limits.SharedMemory, MemTableBytes: limits.MemTableBytes, BulkBytes: limits.BulkBytes,
+		DiskDelay: limits.DiskDelay, DiskReads: limits.DiskReads,
 	})
 	if err != nil {
 		return storage{}, err

@@ -33,6 +33,9 @@ type startFlags struct {
 	join                                        []string
 	insecure                                    bool
 	level                                       slog.Level
+	// Only benchmarks set these.
+	diskDelay time.Duration
+	diskReads int
 }
 
 func startCommands(a *app) []*cobra.Command {
@@ -57,7 +60,9 @@ If --join names no other node, this one is a cluster of one: it admits nobody, a
 	flags.StringVar(&f.cache, "cache", "", "the `SIZE` of the data caches (default up to a quarter of the memory)")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "the least level to log: `debug|info|warn|error`")
-	cobra.CheckErr(cmd.MarkFlagRequired("store"))
+	flags.DurationVar(&f.diskDelay, "disk-delay", 0, "for 'workload ledger', which has the same flag")
+	flags.IntVar(&f.diskReads, "disk-reads", 0, "likewise")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("store"), flags.MarkHidden("disk-delay"), flags.MarkHidden("disk-reads")))
 	return []*cobra.Command{cmd}
 }
 
@@ -111,7 +116,7 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 	}
 	cfg = server.Config{
 		Dir: f.store, Advertise: f.advertise, Join: f.join, Zone: f.zone, Insecure: f.insecure, Stolen: stolenTime,
-		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: cache, SharedMemory: f.cache == ""},
+		Logger: a.logger(f.level), Limits: server.Limits{CacheBytes: cache, SharedMemory: f.cache == "", DiskDelay: f.diskDelay, DiskReads: f.diskReads},
 	}
 	if cfg.Cluster, err = a.expectedCluster(); err != nil {
 		return cfg, err

@@ -84,6 +84,9 @@ To spread the run over several machines, give the same command on each, with --m
 		if !cmd.Flags().Changed("ranges") {
 			config.Ranges = workload.DefaultRanges(config.Shipments)
 		}
+		if err := checkColdFlags(nodes); err != nil {
+			return err
+		}
 		switch {
 		case nodes.Nodes == 0 && nodes != dev.Config{}:
 			return usagef("--dir, --node-cpus and --node-cache need --nodes")
@@ -117,6 +120,7 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.IntVar(&nodes.Nodes, "nodes", 0, "start this many nodes instead of using --endpoints")
 	flags.StringVar(&nodes.Dir, "dir", "", "keep the stores and logs of --nodes in this `directory` (default a temporary one)")
 	addNodeTuningFlags(cmd, &nodes)
+	addColdFlags(cmd, &nodes)
 	addSeedFlag(cmd, &config.Seed)
 	return cmd
 }

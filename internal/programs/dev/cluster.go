@@ -45,6 +45,11 @@ type Config struct {
 	MemoryCap int64
 	// Cache is each node's --cache, if not the default.
 	Cache string
+	// Cold asks a workload to keep the tables out of the page cache. DiskDelay is added to each read that misses that, and
+	// DiskReads, unless it is zero, caps them for each node and second.
+	Cold      bool
+	DiskDelay time.Duration
+	DiskReads int
 	// CertsDir turns on TLS for all processes. It holds a node's and an administrator's certificate.
 	CertsDir string
 }

@@ -162,6 +162,9 @@ func (n *Node) command(config Config, join string) []string {
 	if config.Cache != "" {
 		command = append(command, "--cache", config.Cache)
 	}
+	if config.DiskDelay != 0 || config.DiskReads != 0 {
+		command = append(command, "--disk-delay", config.DiskDelay.String(), "--disk-reads", fmt.Sprint(config.DiskReads))
+	}
 	return append(command, n.access.flags...)
 }
 

@@ -55,6 +55,9 @@ func RunOn(ctx context.Context, cluster *dev.Cluster, nodes dev.Config, config C
 	if config.BackupURL == "" {
 		config.BackupURL = cluster.BackupURL()
 	}
+	if nodes.Cold {
+		config.Timed = withColdTables(ctx, nodes.Dir, config.Timed)
+	}
 	config.Faults = len(cluster.Nodes) >= 3
 	stopClients, err := startClients(nodes, cluster.Contact(), &config)
 	if err != nil {

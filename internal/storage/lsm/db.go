@@ -35,7 +35,7 @@ var ErrWouldWait = table.ErrWouldWait
 // Everything holds all keys.
 var Everything = span.Span{Start: []byte{}, End: []byte{0xff}}
 
-// Options configures a DB. All but Scale and Disk are needed.
+// Options configures a DB. All but Scale, Disk and SlowDisk are needed.
 type Options struct {
 	FS vfs.FS
 	// Dir is created if missing. Nothing else may use its tables or manifest meanwhile.
@@ -49,7 +49,8 @@ type Options struct {
 	Scale  int64
 	Logger *slog.Logger
 	// Disk says when space is worth more than work, and has the room with which to free it.
-	Disk *diskspace.Disk
+	Disk     *diskspace.Disk
+	SlowDisk *table.SlowDisk
 }
 
 const maxBufferBytes = 512 << 20
@@ -143,6 +144,7 @@ func Open(o Options) (*DB, error) {
 		wakeFlusher: make(signal, 1), wakeCompactor: make(signal, 1), wakeSweep: make(signal, 1),
 		saving: make(chan struct{}, 1), compacting: make(chan struct{}, 1),
 	}
+	db.cache.Slow = o.SlowDisk
 	db.roomy.L, db.complaints.Interval = &db.mu, 5*time.Second
 	db.spare = o.Disk.Spare(db.path(spareName), uint64(o.BufferBytes))
 	db.limitTables()

@@ -36,12 +36,14 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/storage/datadir/diskspace"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 	"github.com/tallowmere/waybill/internal/storage/storev2"
 )
 
@@ -67,6 +69,9 @@ type Options struct {
 	Disk *diskspace.Disk
 	// Scale is the tree's, and only for models.
 	Scale int64
+	// DiskDelay and DiskReads make a table.SlowDisk, and are only for benchmarks.
+	DiskDelay time.Duration
+	DiskReads int
 }
 
 func (o Options) withDefaults() Options {
@@ -80,7 +85,7 @@ func (o Options) withDefaults() Options {
 func (o Options) tree() lsm.Options {
 	return lsm.Options{
 		FS: o.FS, Dir: o.Dir, Disk: o.Disk, Logger: o.Logger, Scale: o.Scale,
-		CacheBytes: o.CacheBytes, BufferBytes: o.MemTableBytes,
+		CacheBytes: o.CacheBytes, BufferBytes: o.MemTableBytes, SlowDisk: table.NewSlowDisk(o.DiskDelay, o.DiskReads),
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 // Cache bounds what a set of tables keeps: the bytes of their indexes' and filters' pages, and their open files.
 // It also hears of their damage.
 type Cache struct {
+	// Slow is nil outside benchmarks, and is set before any read.
+	Slow *SlowDisk
+
 	pages, files clock
 	reads        readCounts
 	// latest is the first damage of the table that was last found to have any.

@@ -1,7 +1,9 @@
 package table
 
 import (
+	"errors"
 	"math/bits"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -31,4 +33,12 @@ func startRead(fd uintptr, offset, length int64) bool {
 
 func uncache(fd uintptr, offset, length int64) {
 	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)
+}
+
+// holdThread waits as a read does. Go's own sleep would also be up to a millisecond late.
+func holdThread(d time.Duration) {
+	left := unix.NsecToTimespec(int64(d))
+	for errors.Is(unix.Nanosleep(&left, &left), unix.EINTR) {
+		continue
+	}
 }

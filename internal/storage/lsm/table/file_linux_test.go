@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unsafe"
 
@@ -67,4 +68,31 @@ func TestABriefReadLeavesACrowdedDiskAlone(t *testing.T) {
 		tells := unix.Cachestat(uint(table.file.fd), &unix.CachestatRange{}, &unix.Cachestat_t{}, 0) == nil
 		require.Equal(t, tells && valueBytes < briefBytes, findsBriefly(table, key), "but still reads what the system has cached")
 	}
+}
+
+func TestASlowDiskDelaysOnlyWhatIsNotCached(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	table, key, cached := coldBlock(t, 256)
+	table.cache.Slow = NewSlowDisk(delay, 0)
+	began := time.Now()
+	if findsBriefly(table, key) {
+		t.Skip("the disk answered within the call")
+	}
+	require.Eventually(t, cached, 20*time.Second, time.Millisecond)
+	var it Iterator
+	it.Reset(table, allKeys)
+	require.True(t, it.Find(key))
+	require.GreaterOrEqual(t, time.Since(began), delay)
+	require.True(t, findsBriefly(table, key))
+}
+
+func TestASlowDiskKeepsToItsCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := NewSlowDisk(time.Millisecond, 1000)
+		var last time.Duration
+		for offset := range int64(1021) {
+			last = disk.left(transfer{offset: offset}, func() bool { return false })
+		}
+		require.InDelta(t, time.Second+time.Millisecond, last, float64(time.Microsecond))
+	})
 }
