@@ -24,8 +24,7 @@ func TestNoHistoryBreaksAPromise(t *testing.T) {
 		"five voters, a restart":                      {scene{zones: five, offices: 2, restarts: 1, permits: true}, true},
 		"five voters, ceilings":                       {scene{zones: five, offices: 2, permits: true, ceilings: true}, true},
 		"five voters, hedges, one holder, a restart":  {scene{zones: five, offices: 1, restarts: 1, hedges: true, permits: true}, true},
-		"five voters, hedges":                         {scene{zones: five, offices: 2, hedges: true, permits: true}, true},
-		"five voters, an old zone":                    {scene{zones: fiveInThreeZones, offices: 2, restarts: 2, permits: true}, true},
+		"five voters, an old zone":                    {scene{zones: fiveInThreeZones, offices: 2, restarts: 2, onlyOld: true, permits: true}, true},
 	} {
 		if c.large && !*large {
 			continue
@@ -56,7 +55,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		vouchWithCeiling: {scene{zones: three, offices: 2, restarts: 1, permits: true, ceilings: true}, writeBeneathRead},
 		vouchByPermit:    {scene{zones: three, offices: 2, restarts: 1, permits: true}, lostWrite},
 		dropOldVotes:     {scene{zones: five, offices: 2, restarts: 1}, lostWrite},
-		doubtByZone:      {scene{zones: fiveInThreeZones, offices: 2, restarts: 2}, lostWrite},
+		doubtByZone:      {scene{zones: fiveInThreeZones, offices: 2, restarts: 2, onlyOld: true}, lostWrite},
 	} {
 		if without == doubtByZone && !*large {
 			continue

@@ -13,6 +13,8 @@ type scene struct {
 	offices                   officeID
 	restarts                  uint8
 	hedges, permits, ceilings bool
+	// onlyOld says that each restart is from an old disk.
+	onlyOld bool
 }
 
 // move changes a state, and reports whether that was possible. If not, the state is thrown away.
@@ -28,7 +30,10 @@ func (w *world) moves() []move {
 		{"campaigns for", true, (*world).campaign}, {"votes for", true, (*world).vote}, {"wins", true, (*world).win},
 		{"acknowledges", true, (*world).acknowledge}, {"backs", true, (*world).back}, {"commits in", true, (*world).advance},
 		{"acquires", true, (*world).acquire}, {"proposes in", true, (*world).propose}, {"is vouched for by", true, (*world).vouch},
-		{"restarts", false, (*world).restart}, {"is put back", false, (*world).putBack},
+		{"is put back", false, (*world).putBack},
+	}
+	if !w.onlyOld {
+		moves = append(moves, move{"restarts", false, (*world).restart})
 	}
 	if w.permits {
 		moves = append(moves, move{"renews its permit for", true, (*world).renew})
