@@ -54,6 +54,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	inc.meter.Collect(out)
 	s.node(inc)
+	s.reads(inc)
 	s.ranges(inc)
 	s.peers(inc)
 	s.damage(inc)

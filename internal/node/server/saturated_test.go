@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 const cappedReads, coldRows = 500, 8000
@@ -37,7 +38,7 @@ func startCapped(t *testing.T) cluster {
 		cfg.Limits.CacheBytes, cfg.Limits.Admission.Calls = 512<<10, 4096
 	})
 	t.Cleanup(func() { capped.Store(false) })
-	// No range is then busy enough to split. A split reads the disk on the store's loop, and does delay cached rows.
+	// No range is then busy enough to split, which has a test of its own.
 	require.NoError(t, c.db.Split(c.ctx, []byte(key)))
 	for first := 0; first < coldRows; first += 500 {
 		require.NoError(t, c.db.Split(c.ctx, coldKey(first)))
@@ -105,4 +106,27 @@ func TestCallersBeyondADisksQueueWaitAndAreServed(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	calls.Wait()
+}
+
+func TestASplitDelaysNoCachedRowWhileTheDiskIsAtItsCap(t *testing.T) {
+	if known.Issue(t, "A split delays cached rows while the disk is at its cap", "a cached row waited") {
+		return
+	}
+	c := startCapped(t)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i := range 2 * cappedReads {
+		calls.Go(func() {
+			_, err := c.db.Get(c.ctx, coldKey(i))
+			assert.NoError(t, err)
+		})
+		time.Sleep(100 * time.Microsecond)
+	}
+	time.Sleep(200 * time.Millisecond)
+	calls.Go(func() { assert.NoError(t, c.db.Split(c.ctx, coldKey(250), coldKey(coldRows-250), []byte("l"))) })
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(time.Millisecond) {
+		asked := time.Now()
+		c.requireValue("v")
+		require.Less(t, time.Since(asked), 20*time.Millisecond, "a cached row waited")
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 	"unsafe"
 
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/test/bubble"
 )
 
 // coldBlock returns a table whose index is in memory, the key of a block that is only on the disk, and a look at whether it still is.
@@ -87,7 +87,7 @@ func TestASlowDiskDelaysOnlyWhatIsNotCached(t *testing.T) {
 }
 
 func TestASlowDiskKeepsToItsCap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk := NewSlowDisk(time.Millisecond, 1000)
 		var last time.Duration
 		for offset := range int64(1021) {
