@@ -5,18 +5,18 @@ import "time"
 // A session has one timer for all its reads that may be hedged, and tells the callers of those that are late.
 
 const (
-	// A read is late after lateFactor times what most answers take, but never before soonestLate.
+	// A read is late after lateFactor times what a usual answer takes, but never before soonestLate.
 	soonestLate = 2 * time.Millisecond
-	lateFactor  = 2
-	// What most take rises by a part in usualRise with each answer that is slower, and falls by one in usualFall otherwise. So
-	// about one answer in seventeen is slower, by however much.
-	usualRise, usualFall = 16, 256
+	lateFactor  = 3
+	// Each answer moves that by a part in usualStep, however far off it is, so it settles at the median.
+	// A higher percentile would be the length of the freezes of a node that has many.
+	usualStep = 16
 )
 
 // lateness is guarded by its session's mu.
 type lateness struct {
-	// usual last rose at rose.
-	usual, rose time.Duration
+	// moved is when usual last did.
+	usual, moved time.Duration
 	// heard is when the node's last batch came.
 	heard time.Duration
 	timer *time.Timer
@@ -27,13 +27,14 @@ type lateness struct {
 func (l *lateness) limit() time.Duration { return max(soonestLate, lateFactor*l.usual) }
 
 func (l *lateness) note(left, now time.Duration) {
-	switch took := now - left; {
-	case l.usual == 0:
-		l.usual = max(took, soonestLate/lateFactor)
-	case took <= l.usual:
-		l.usual = max(l.usual-l.usual/usualFall, soonestLate/lateFactor)
-	case left >= l.rose: // All the answers that one freeze has held up count as one.
-		l.usual, l.rose = l.usual+l.usual/usualRise, now
+	if left < l.moved {
+		return // One answer counts in each round trip, so all that a freeze has held up count as one.
+	}
+	l.usual, l.moved = max(l.usual, soonestLate/lateFactor), now
+	if now-left > l.usual {
+		l.usual += l.usual / usualStep
+	} else {
+		l.usual -= l.usual / usualStep
 	}
 }
 
