@@ -27,7 +27,12 @@ func (b *bench) hot(ctx context.Context) error {
 			return err
 		}
 	}
-	return b.withHotRows(ctx, func(h *hotRows) error { return b.hotHeader(ctx, h) })
+	return b.withHotRows(ctx, func(h *hotRows) error {
+		if err := b.hotHeader(ctx, h); err != nil {
+			return err
+		}
+		return b.hotWithAdds(ctx, h)
+	})
 }
 
 func (b *bench) hotCounter(ctx context.Context) error {
@@ -98,4 +103,34 @@ func (b *bench) count(ctx context.Context, store ledger.Store, key []byte, clien
 		err = fmt.Errorf("the counter is %q after %d commits", row.Value, commits.Load())
 	}
 	return rate, err
+}
+
+// hotWithAdds has callers update one header and add to a total: none, one in the header's range, or one in another.
+// They share one handle, or all of them.
+func (b *bench) hotWithAdds(ctx context.Context, h *hotRows) error {
+	for _, total := range []struct {
+		name string
+		key  []byte
+	}{{"no-add", nil}, {"add-near", append(h.header(0), "/total"...)}, {"add-far", append(h.header(1), "/total"...)}} {
+		for _, handles := range []int{1, hotHandles} {
+			for _, callers := range []int{interactiveClients, oneShotClients} {
+				err := h.closedLoop(ctx, fmt.Sprintf("%s/%d", total.name, handles), callers, b.duration, func(ctx context.Context, db *waybill.DB) error {
+					if handles == 1 {
+						db = h.dbs[0]
+					}
+					return h.advance(ctx, db, func(tx *waybill.Tx, key []byte) ([]byte, error) {
+						value, err := tx.GetForUpdate(key)
+						if err == nil && total.key != nil {
+							err = tx.Add(total.key, 1)
+						}
+						return value, err
+					}, false, 0)
+				})
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 
 	"github.com/tallowmere/waybill/api"
@@ -17,6 +19,13 @@ const (
 // MayShare reports whether the write is an add that need not have its key to itself.
 func (w *Write) MayShare() bool {
 	return w.Commutes && w.Kind == Write_ADD && -MaxSharedDelta < w.Delta && w.Delta < MaxSharedDelta
+}
+
+// AddsOnlyTo reports whether each of the transaction's adds may be shared, and goes to one of the counters.
+func (t *Txn) AddsOnlyTo(counters [][]byte) bool {
+	return !slices.ContainsFunc(t.Writes, func(w *Write) bool {
+		return w.Kind == Write_ADD && !(w.MayShare() && slices.ContainsFunc(counters, func(key []byte) bool { return bytes.Equal(key, w.Key) }))
+	})
 }
 
 // Plus returns the value of a counter after an add.

@@ -871,6 +871,10 @@ type Response struct {
 	Early bool `protobuf:"varint,35,opt,name=early,proto3" json:"early,omitempty"`
 	// With early: that commit.
 	Source *Source `protobuf:"bytes,120,opt,name=source,proto3" json:"source,omitempty"`
+	// With early: counters that have room for many more adds, in the state that the commit leaves.
+	Counters [][]byte `protobuf:"bytes,121,rep,name=counters,proto3" json:"counters,omitempty"`
+	// Prepare: the part shares its counters, so they have such room.
+	Roomy bool `protobuf:"varint,122,opt,name=roomy,proto3" json:"roomy,omitempty"`
 	// Get with a lock: about how many such reads of the key have met another transaction in the last second, and whether this one did.
 	Heat uint32 `protobuf:"varint,60,opt,name=heat,proto3" json:"heat,omitempty"`
 	Met  bool   `protobuf:"varint,61,opt,name=met,proto3" json:"met,omitempty"`
@@ -1147,6 +1151,20 @@ func (x *Response) GetSource() *Source {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *Response) GetCounters() [][]byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *Response) GetRoomy() bool {
+	if x != nil {
+		return x.Roomy
+	}
+	return false
 }
 
 func (x *Response) GetHeat() uint32 {
@@ -2483,7 +2501,9 @@ type Commit struct {
 	// The caller's certificate states that its IDs are its own, so another name's outcome at that anchor never counts. The first node sets it.
 	IdsApart bool `protobuf:"varint,32,opt,name=ids_apart,json=idsApart,proto3" json:"ids_apart,omitempty"`
 	// Some part shares its counters, so the commit's timestamp must be in the anchor's slot.
-	Slotted       bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
+	Slotted bool `protobuf:"varint,12,opt,name=slotted,proto3" json:"slotted,omitempty"`
+	// Every part whose counters may be shared has answered roomy.
+	Roomy         bool `protobuf:"varint,33,opt,name=roomy,proto3" json:"roomy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2619,6 +2639,13 @@ func (x *Commit) GetIdsApart() bool {
 func (x *Commit) GetSlotted() bool {
 	if x != nil {
 		return x.Slotted
+	}
+	return false
+}
+
+func (x *Commit) GetRoomy() bool {
+	if x != nil {
+		return x.Roomy
 	}
 	return false
 }
@@ -4233,7 +4260,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vstop_writes\x18< \x01(\v2\x18.waybill.wire.StopWritesR\n" +
 	"stopWrites\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xb5\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xe7\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
@@ -4270,7 +4297,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05bound\x18\x11 \x01(\fR\x05bound\x12\x1c\n" +
 	"\tcontended\x18\x1f \x01(\bR\tcontended\x12\x14\n" +
 	"\x05early\x18# \x01(\bR\x05early\x12,\n" +
-	"\x06source\x18x \x01(\v2\x14.waybill.wire.SourceR\x06source\x12\x12\n" +
+	"\x06source\x18x \x01(\v2\x14.waybill.wire.SourceR\x06source\x12\x1a\n" +
+	"\bcounters\x18y \x03(\fR\bcounters\x12\x14\n" +
+	"\x05roomy\x18z \x01(\bR\x05roomy\x12\x12\n" +
 	"\x04heat\x18< \x01(\rR\x04heat\x12\x10\n" +
 	"\x03met\x18= \x01(\bR\x03met\x12\x1a\n" +
 	"\bunlocked\x18> \x01(\bR\bunlocked\x12\x14\n" +
@@ -4389,7 +4418,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\xf3\x03\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\"\x89\x04\n" +
 	"\x06Commit\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12#\n" +
 	"\x03txn\x18\x02 \x01(\v2\x11.waybill.wire.TxnR\x03txn\x12\x16\n" +
@@ -4406,7 +4435,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06places\x18\x14 \x03(\rR\x06places\x12#\n" +
 	"\rshared_anchor\x18\x1e \x01(\fR\fsharedAnchor\x12\x1b\n" +
 	"\tids_apart\x18  \x01(\bR\bidsApart\x12\x18\n" +
-	"\aslotted\x18\f \x01(\bR\aslotted\"\x84\x02\n" +
+	"\aslotted\x18\f \x01(\bR\aslotted\x12\x14\n" +
+	"\x05roomy\x18! \x01(\bR\x05roomy\"\x84\x02\n" +
 	"\aPrepare\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.waybill.wire.TxnIDR\x02id\x12/\n" +
 	"\aattempt\x18\x02 \x01(\v2\x15.waybill.wire.AttemptR\aattempt\x12#\n" +

@@ -56,6 +56,7 @@ type waiter struct {
 type handover struct {
 	write     *wire.Write
 	source    *wire.Source
+	counters  [][]byte
 	lockOwner uint64
 	since     hlc.Timestamp
 	position  uint32

@@ -87,7 +87,7 @@ func TestCommitsOfACrowdedBatchAreUrgent(t *testing.T) {
 		for range waiting {
 			tx.batch.waiting = append(tx.batch.waiting, &waiter{turn: make(chan *handover, 1)})
 		}
-		tx.offer(nil, nil, 1)
+		tx.offer(nil, nil, nil, 1)
 		require.Equal(t, urgent, tx.urgent, "%d wait", waiting)
 	}
 }

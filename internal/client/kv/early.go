@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -60,7 +59,7 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 		tx.db.batches.granted(tx.batch, asked, time.Duration(resp.QueuedUs)*time.Microsecond)
 	}
 	if resp.Early {
-		return tx.sawEarly(rowOf(key, resp), resp.Source), nil
+		return tx.sawEarly(rowOf(key, resp), resp.Source, resp.Counters), nil
 	}
 	tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: key})
 	return rowOf(key, resp), nil
@@ -70,11 +69,12 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 func (tx *Tx) takeOver(key []byte, from *handover) *wire.Row {
 	tx.lockOwner, tx.locked, tx.urgent = from.lockOwner, append(tx.locked, key), tx.urgent || from.urgent
 	tx.claim.Since, tx.claim.Position, tx.company = from.since, from.position, from.company
-	return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE}, from.source)
+	return tx.sawEarly(&wire.Row{Key: key, Value: from.write.Value, Deleted: from.write.Kind == wire.Write_DELETE}, from.source, from.counters)
 }
 
 // sawEarly keeps a row for the commit's condition, and returns a copy that the caller may change.
-func (tx *Tx) sawEarly(row *wire.Row, source *wire.Source) *wire.Row {
+func (tx *Tx) sawEarly(row *wire.Row, source *wire.Source, counters [][]byte) *wire.Row {
+	tx.counters = counters
 	tx.early = &wire.Condition{Key: row.Key, Value: row.Value, Absent: row.Deleted, Early: true, Source: source}
 	row.Value = bytes.Clone(row.Value)
 	return row
@@ -145,22 +145,34 @@ func (tx *Tx) endTurn() *batch {
 }
 
 // handOver gives the lock, and what this transaction is about to commit, to the next one of its batch.
-func (tx *Tx) handOver(id *wire.TxnID) {
+func (tx *Tx) handOver(id *wire.TxnID, txn *wire.Txn) {
 	b := tx.batch
 	if b == nil {
 		return
 	}
 	i := tx.writes.find(b.key)
-	if i < 0 || !bytes.Equal(id.Anchor, b.key) || tx.mayFailToAdd() || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
+	if i < 0 || !bytes.Equal(id.Anchor, b.key) || tx.mayFailToAdd(txn) || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
 		tx.leaveBatch()
 		return
 	}
-	tx.claim.Keep = tx.offer(tx.writes.list[i], id.Source(), tx.claim.Position+1)
+	var counters [][]byte
+	for _, w := range txn.Writes {
+		if w.Kind == wire.Write_ADD {
+			counters = append(counters, w.Key)
+		}
+	}
+	if counters != nil && tx.company != nil {
+		clear(tx.company.guests) // They have read other keys in a later state, where those counters may have no room.
+	}
+	tx.claim.Keep = tx.offer(tx.writes.list[i], id.Source(), counters, tx.claim.Position+1)
 }
 
-// mayFailToAdd reports whether the commit has an add. No state has its writes if that counter is full, or is no number (X8).
-func (tx *Tx) mayFailToAdd() bool {
-	return tx.adds && slices.ContainsFunc(tx.writes.list, func(w *wire.Write) bool { return w.Kind == wire.Write_ADD })
+// mayFailToAdd reports whether the commit has an add, and no state is known that has both all its reads and room for that (X8).
+func (tx *Tx) mayFailToAdd(txn *wire.Txn) bool {
+	if tx.early == nil || len(txn.Reads) > 0 {
+		return !txn.AddsOnlyTo(nil)
+	}
+	return !txn.AddsOnlyTo(tx.counters)
 }
 
 // passOn is handOver for a transaction that cannot use the lock which it has got for its batch.
@@ -169,16 +181,17 @@ func (tx *Tx) passOn(row *wire.Row, source *wire.Source) {
 		if row.Deleted {
 			unchanged.Kind = wire.Write_DELETE
 		}
-		tx.offer(unchanged, source, 0)
+		tx.offer(unchanged, source, nil, 0)
 	}
 }
 
 // offer ends the transaction's turn in its batch, and reports whether the next one has taken the lock.
-func (tx *Tx) offer(write *wire.Write, source *wire.Source, position uint32) (taken bool) {
+func (tx *Tx) offer(write *wire.Write, source *wire.Source, counters [][]byte, position uint32) (taken bool) {
 	b := tx.endTurn()
 	tx.company.exclude(&tx.writes)
 	taken = tx.db.batches.leave(b, &handover{
-		write: write, source: source, lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
+		write: write, source: source, counters: counters,
+		lockOwner: tx.lockOwner, since: tx.claim.Since, position: position, urgent: tx.urgent, company: tx.company,
 	})
 	if taken {
 		tx.company = nil

@@ -196,7 +196,7 @@ func (tx *Tx) lockHottest(holds uint64) (bool, error) {
 		s.missed()
 		return false, nil
 	case resp.Early:
-		top.row = tx.sawEarly(top.row, resp.Source)
+		top.row = tx.sawEarly(top.row, resp.Source, resp.Counters)
 	default:
 		tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: top.key})
 	}

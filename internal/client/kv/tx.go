@@ -51,6 +51,8 @@ type Tx struct {
 	mayReadEarly bool
 	// early is what the transaction's only read saw, while that is not known to have committed.
 	early *wire.Condition
+	// counters have room in the state that it saw.
+	counters [][]byte
 	// spoilt says why that can no longer be shown. Nothing that the run did may then come to light.
 	spoilt error
 	// batch is set while the client's other transactions on that read's key wait for this one.
@@ -291,7 +293,7 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		txn.Claim = &tx.claim
 	}
 	id := tx.txnID()
-	tx.handOver(id)
+	tx.handOver(id, txn)
 	m.Commit.Id, m.Commit.Txn = id, txn
 	resp, err := tx.db.commit(tx.ctx, "", &m.Commit, tx.snapshot.readIn(), tx.urgent)
 	tx.had = tx.locked

@@ -166,6 +166,7 @@ func (a *attempt) decide() orders {
 	p := a.anchor
 	commit := a.anchorsCommit(p.txn)
 	commit.Attempt, commit.Slotted, commit.Parts = a.id, a.shares, make([][]byte, len(a.others))
+	commit.Roomy = a.shares && !slices.ContainsFunc(a.others, (*part).mayLackRoom)
 	for i, other := range a.others {
 		commit.MinTimestamp, commit.Parts[i] = max(commit.MinTimestamp, other.resp.Timestamp), other.key
 		if until := other.resp.VoteUntil; until != 0 {
@@ -186,6 +187,11 @@ func (a *attempt) decide() orders {
 		commit.Results, commit.Places = a.rowsBesideAnchor()
 	}
 	return a.askAnchor(&p.exchange, &wire.Request{Commit: commit}, (*attempt).decided)
+}
+
+// mayLackRoom reports whether a prepared part has counters that it could have shared, and has not said that it does.
+func (p *part) mayLackRoom() bool {
+	return !p.resp.Roomy && slices.ContainsFunc(p.txn.Writes, (*wire.Write).MayShare)
 }
 
 // rowsBesideAnchor returns the other parts' rows in order, and where the anchor's go. It returns neither if a part's are missing.

@@ -89,7 +89,7 @@ func (st *stream) withholdOthersResults(resp *wire.Response) {
 	}
 }
 
-// veil hides the bounds that a response names (W3). Its routes are shared, so it copies them.
+// veil hides the bounds and the others' counters that a response names (W3). Its routes are shared, so it copies them.
 func (st *stream) veil(resp *wire.Response) {
 	remit := st.caller.Remit
 	if remit == nil {
@@ -98,6 +98,7 @@ func (st *stream) veil(resp *wire.Response) {
 	if st.caller.IDs() == auth.SharedIDs {
 		st.withholdOthersResults(resp)
 	}
+	resp.Counters = slices.DeleteFunc(slices.Clone(resp.Counters), func(key []byte) bool { return !st.mayGet(key) })
 	routes := resp.Routes
 	resp.Routes, resp.Bound = nil, remit.Veil(resp.Bound)
 	for _, route := range routes {

@@ -33,8 +33,9 @@ type Call struct {
 	// chain and agreesUntil are as in its answer.
 	chain       uint64
 	agreesUntil hlc.Timestamp
-	// everywhere is for the intent of a commit.
+	// everywhere and counters are for the intent of a commit.
 	everywhere []*command.Version
+	counters   [][]byte
 	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
 	overtaker *txn.Intent
 	// arrival is the range's high-water mark when a current read first got this far.

@@ -73,7 +73,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 	}
 	return h.leave(c, e, func(c *Call, now hlc.Timestamp) verdict {
 		if e.trial != nil && (err == nil || len(e.expected) > 0 && !api.HasCode(err, api.Code_CONFLICT)) {
-			return h.enqueue(c, e.trial, err != nil)
+			return h.enqueue(c, e.trial, e.plan, err != nil)
 		}
 		ts := max(h.highWater.Next(now), req.MinTimestamp)
 		if req.Slotted {
@@ -86,7 +86,9 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			voteRanOut.Hit()
 			return respond(&wire.Response{Yielded: true})
 		}
-		c.everywhere = h.everywhere(req, plan)
+		if c.everywhere = h.everywhere(req, plan); err == nil {
+			c.counters = h.roomy(req, plan)
+		}
 		if !h.dequeue(req.Id, err == nil) && err == nil {
 			h.txns.Queue.Overtake(plan.Writes)
 		}
@@ -129,7 +131,7 @@ func (h *committer) store(c *Call, id *wire.TxnID, cmd *command.Command, results
 	both := &struct {
 		proposal
 		in txn.Intent
-	}{proposal{call: c, timestamp: cmd.Timestamp, rows: results}, txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id, Everywhere: c.everywhere}}
+	}{proposal{call: c, timestamp: cmd.Timestamp, rows: results}, txn.Intent{Timestamp: cmd.Timestamp, Writes: cmd.Writes, Decides: id, Everywhere: c.everywhere, Counters: c.counters}}
 	if both.intent = &both.in; refusal != nil {
 		both.response = wire.Failure(refusal)
 	}

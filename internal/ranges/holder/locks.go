@@ -85,7 +85,7 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 		readEarlyBeside.Hit()
 	}
 	resp := &wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}}
-	resp.Source = h.txns.SourceOf(row, mono)
+	resp.Source, resp.Counters = h.txns.Show(row, mono)
 	c.tellOfLock(resp, hot)
 	return hot, respond(resp)
 }

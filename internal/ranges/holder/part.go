@@ -78,7 +78,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		if in := h.txns.Intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
 			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", key))
 		} else if in != nil && in.Durable {
-			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results})
+			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results, Roomy: len(in.Part.Adds) > 0})
 		} else if in != nil {
 			return waitFor(soon)
 		}
@@ -129,8 +129,8 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		}
 		defer h.hurryFor(c.Request.Urgent)
 		p.call, p.timestamp, p.rows = c, part.Vote, results
-		if hot := h.txns.Awaited(plan.Writes); hot != nil {
-			p.response = &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: hot}
+		if hot := h.txns.Awaited(plan.Writes); hot != nil || len(plan.Adds) > 0 {
+			p.response = &wire.Response{Timestamp: part.Vote, Rows: results, HotKey: hot, Roomy: len(plan.Adds) > 0}
 		}
 		return h.proposeAs(p, cmd)
 	})

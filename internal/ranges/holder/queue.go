@@ -93,10 +93,10 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes,
 			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind, Origin: h.txns.Queue.OriginOf(req.Id, whole)}
 		if crosses {
-			e.trial.Parts = whole.Footprint(bounds)
+			e.trial.Parts, e.trial.Adds, e.trial.Assumes = whole.Footprint(bounds), whole.Shareable(), h.txns.Assumes(whole)
 		}
 		e.source = h.unknownSource(plan, true)
-		e.expected, e.trial.Unproven = h.txns.Expected(plan, mono), !h.txns.Queue.Proves(whole, plan, places, mono)
+		e.expected, e.trial.Unproven = h.txns.Expected(plan, mono), !h.txns.Queue.Proves(e.trial, whole, plan, mono)
 	}
 	return e, v
 }
@@ -135,8 +135,15 @@ func (h *committer) staleRead(c *Call, plan *txn.Plan) []byte {
 }
 
 // enqueue ends a trial.
-func (h *committer) enqueue(c *Call, trial *txn.Queued, failed bool) verdict {
-	trial.Doubtful = failed
+func (h *committer) enqueue(c *Call, trial *txn.Queued, tried *txn.Plan, failed bool) verdict {
+	switch trial.Doubtful = failed; {
+	case failed || trial.Unproven:
+	case trial.Assumes:
+		trial.Counters = trial.Adds
+	default:
+		trial.Counters = tried.Roomy()
+	}
+	h.txns.PassOn(trial.ID, tried.Txn, trial.Counters)
 	h.txns.Queue.Add(trial)
 	if v := h.awaitPlace(c, trial, h.env.Mono()); v.stops() {
 		return v
@@ -182,6 +189,19 @@ func (h *committer) everywhere(req *wire.Commit, plan *txn.Plan) []*command.Vers
 		return queued.Origin.Everywhere
 	}
 	return nil
+}
+
+// roomy returns the counters that a commit, which is being decided, leaves with room.
+func (h *committer) roomy(req *wire.Commit, plan *txn.Plan) (counters [][]byte) {
+	switch queued := h.txns.Queue.Find(req.Id); {
+	case req.Attempt == nil:
+		if counters = plan.Roomy(); queued == nil {
+			h.txns.PassOn(req.Id, plan.Txn, counters)
+		}
+	case queued != nil:
+		counters = h.txns.Decided(queued, req.Roomy)
+	}
+	return counters
 }
 
 // dequeue takes a transaction's commit out of the queue, if it is there, and reports whether it was.

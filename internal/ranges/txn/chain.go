@@ -56,24 +56,27 @@ func (q *Queue) OriginOf(id *wire.TxnID, p *Plan) Origin {
 }
 
 // Proves reports whether a transaction can commit if the trial of its plan here passes. That takes all its conditions, gets and
-// counters. A queued write that one of them meets must be proven too, and ahead of the transaction in one of its places,
-// since only there would that write's failure make it doubtful.
-func (q *Queue) Proves(whole, tried *Plan, places [][]byte, now time.Duration) bool {
-	if len(tried.Lookups()) < len(whole.Lookups()) {
+// counters, but for those that it assumes. A queued write that one of them meets must be proven too, and ahead of the transaction
+// in one of its places, since only there would that write's failure make it doubtful.
+func (q *Queue) Proves(c *Queued, whole, tried *Plan, now time.Duration) bool {
+	if !c.Assumes && len(tried.Lookups()) < len(whole.Lookups()) {
 		return false
 	}
 	return q.Empty() || !slices.ContainsFunc(tried.Lookups(), func(lookup *wire.Span) bool {
-		c := q.expectedWriter(lookup.Start, now)
-		return c != nil && (c.Unproven || !slices.ContainsFunc(places, func(key []byte) bool { return bytes.Equal(key, lookup.Start) }))
+		writer := q.expectedWriter(lookup.Start, now)
+		return writer != nil && (writer.Unproven || !hasKey(c.Keys, lookup.Start))
 	})
 }
 
-// SourceOf names the commit whose row [Scheduler.LockingRead] has just returned.
-func (s *Scheduler) SourceOf(row *wire.Row, now time.Duration) *wire.Source {
+// Show names the commit whose row [Scheduler.LockingRead] has just returned, and the counters that it leaves with room.
+func (s *Scheduler) Show(row *wire.Row, now time.Duration) (source *wire.Source, counters [][]byte) {
 	if c := s.Queue.expectedWriter(row.Key, now); c != nil {
-		return c.ID.Source()
+		source, counters = c.ID.Source(), c.Counters
+	} else {
+		source, counters = &wire.Source{Timestamp: row.Timestamp}, s.Intents.lastCommit(row.Key).Counters
 	}
-	return &wire.Source{Timestamp: row.Timestamp}
+	s.Locks.setBasis(row.Key, basis{source, counters})
+	return source, counters
 }
 
 // Precedes reports whether a transaction commits if whatever is proposed now does. For a trial, it is enough that it is expected to.
@@ -95,7 +98,7 @@ func (s *Scheduler) Agrees(key []byte, beside *wire.Beside) (until hlc.Timestamp
 		}
 		o := c.Origin
 		until = min(until, o.readAt)
-		if !o.unconditional && !bytes.Equal(o.key, key) || beside.Newest > until || mayWrite(o.Everywhere, beside) {
+		if c.Assumes || !o.unconditional && !bytes.Equal(o.key, key) || beside.Newest > until || mayWrite(o.Everywhere, beside) {
 			chainDisagreed.Hit()
 			return 0, c.Gone()
 		}

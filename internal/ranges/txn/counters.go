@@ -49,10 +49,12 @@ func (p *Plan) Guarded() []*wire.Span { return p.Reads[:len(p.Reads)-len(p.Adds)
 
 // NearOverflow reports, after Run, whether a counter is too large to be shared.
 func (p *Plan) NearOverflow() bool {
-	return slices.ContainsFunc(p.Adds, func(add *command.Version) bool {
-		sum := number(find(p.Writes, add.Key, nil))
-		return sum <= -wire.MaxSharedSum || sum >= wire.MaxSharedSum
-	})
+	return slices.ContainsFunc(p.Adds, func(add *command.Version) bool { return p.nearOverflow(add.Key) })
+}
+
+func (p *Plan) nearOverflow(counter []byte) bool {
+	sum := number(find(p.Writes, counter, nil))
+	return sum <= -wire.MaxSharedSum || sum >= wire.MaxSharedSum
 }
 
 // number reads digits that this package has written.

@@ -112,6 +112,8 @@ type lock struct {
 	heat    uint32
 	// agreesUntil is what [Scheduler.Agrees] last found.
 	agreesUntil hlc.Timestamp
+	// basis is the commit that the owner's next one builds on.
+	basis basis
 	// jumps counts the last owners that came out of turn with other locks, and writesAhead those that did as lone writes.
 	jumps, writesAhead uint8
 	// passes counts those that have passed one that climbs. idle says that the owner's read waits for the key's commits.

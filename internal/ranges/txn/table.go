@@ -297,7 +297,14 @@ func (t *Table) near(p *Plan, match func(*Intent) bool) *Intent {
 
 // Newest returns a key's newest version among the commits in flight, or nil.
 func (t *Table) Newest(key []byte) *wire.Row {
-	var newest *Intent
+	newest := t.lastCommit(key)
+	if newest == nil {
+		return nil
+	}
+	return rowOf(find(newest.Writes, key, nil), newest.Timestamp)
+}
+
+func (t *Table) lastCommit(key []byte) (newest *Intent) {
 	for _, list := range [2][]*Intent{t.byKey.findKey(key), t.wide} {
 		for _, in := range slices.Backward(list) {
 			if in.Part == nil && find(in.Writes, key, nil) != nil {
@@ -308,10 +315,7 @@ func (t *Table) Newest(key []byte) *wire.Row {
 			}
 		}
 	}
-	if newest == nil {
-		return nil
-	}
-	return rowOf(find(newest.Writes, key, nil), newest.Timestamp)
+	return newest
 }
 
 // Unapplied returns, by key, the newest versions in flight among those that p looks up. A commit is in flight beside a part
