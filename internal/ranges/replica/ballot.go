@@ -130,8 +130,8 @@ func onlyVoter(d *wire.Descriptor) bool {
 // rememberOnlyVoter puts the position of a store that is a majority by itself into the log, ahead of whatever its message
 // makes this replica write. A copy of that store's disk asks for no vote, so only the position can find it out (R4).
 func (r *Replica) rememberOnlyVoter(sender wire.StoreID) {
-	switch d := r.desc(); {
-	case !d.Settled() && lease.Majority(d, func(store wire.StoreID) bool { return store == sender }):
+	switch s := r.currentShape(); {
+	case !s.settled && lease.Majority(s.desc, func(store wire.StoreID) bool { return store == sender }):
 		r.trust.onlyVoter = sender
 	case r.trust.onlyVoter == sender: // The change may have come by a copy, and not by a message.
 		r.trust.onlyVoter = 0

@@ -12,6 +12,7 @@ type shape struct {
 	of          *command.State
 	desc        *wire.Descriptor
 	bounds      span.Span
+	settled     bool
 	members     []member
 	membersRoom [3]member
 	boundsRoom  [64]byte
@@ -37,7 +38,7 @@ func (r *Replica) currentShape() *shape {
 	d := r.desc()
 	both := append(append(s.boundsRoom[:0], d.Start...), d.End...)
 	s.of, s.bounds, s.members = r.machine.State, span.Span{Start: both[:len(d.Start)], End: both[len(d.Start):]}, s.membersRoom[:0]
-	s.desc = d
+	s.desc, s.settled = d, d.Settled()
 	for _, m := range d.Replicas {
 		s.members = append(s.members, member{m.Serial, m.Store})
 	}
