@@ -15,7 +15,7 @@
 **Cost.** A hot key whose transactions also call `tx.Add` passes its lock on only after each commit's prepares. That is large. With one hot key and a counter on another node, commits a second
 fell from 3,491 to 608 for 16 callers, and from 8,526 to 402 for 256, in one run of 6 s each on four cores of a busy machine. Transactions with no add keep their early reads, and adds beside no hot key wait for none.
 
-**Not chosen.** The anchor could trust a counter to which its last commit added. But a put of that counter could come in between, unknown to it.
+**Not chosen.** The anchor could trust a counter to which its last commit added. But a put of that counter could come in between, unknown to it. [2126](2126-hot-key-that-adds.md) later showed when that is harmless, and took back most of the cost.
 
 **Tests.** `TestEarlyReadSeesNoWriteThatAnotherRangeHasYetToAllow`, `TestEarlyReadSeesNoWriteThatRestsOnSuchAWrite`, `TestNoRunIsHandedTheWriteOfOneWhoseAddFails`.
 The client's tests had used this very bug to make an early read fail. They now use a stale read in the other range.

@@ -2,9 +2,12 @@ package access
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -112,6 +115,43 @@ func TestLimitedCallerSeesNoBoundAmongOthersKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, resp.Steps)
 	}
+}
+
+// W3: an early read names the counters to which the commit that it shows has added.
+func TestLimitedCallerLearnsNoCounterOfOthers(t *testing.T) {
+	c := startCluster(t, 1)
+	db, stream := c.admin.db(), c.issue(team).stream(0)
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 8 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = db.Update(ctx, func(tx *waybill.Tx) error {
+					_, _ = tx.GetForUpdate([]byte("own/hot"))
+					return errors.Join(tx.Put([]byte("own/hot"), nil), tx.Add([]byte("own/total"), 1), tx.Add([]byte("secret"), 1))
+				})
+			}
+		})
+	}
+	ask := func(req *wire.Request) *wire.Response {
+		req.Key = keys.User([]byte("own/hot"))
+		require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{req}}))
+		in := new(wire.ResponseBatch)
+		for len(in.Responses) == 0 {
+			frame, err := stream.RecvFrame()
+			require.NoError(t, err)
+			require.NoError(t, in.UnmarshalVT(frame))
+		}
+		return in.Responses[0]
+	}
+	var counters [][]byte
+	for owner, end := uint64(1), time.Now().Add(time.Minute); len(counters) == 0 && time.Now().Before(end); owner++ {
+		counters = ask(&wire.Request{Get: &wire.Get{LockOwner: owner, Early: true, Claim: &wire.Claim{Since: uint64(time.Now().UnixNano())}}}).Counters
+		ask(&wire.Request{Unlock: &wire.Unlock{LockOwner: owner}})
+	}
+	require.Equal(t, [][]byte{keys.User([]byte("own/total"))}, counters)
 }
 
 func TestLimitedCallersHaveTheirOwnTransactionIDs(t *testing.T) {

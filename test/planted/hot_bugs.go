@@ -96,6 +96,51 @@ var hotBugs = []bug{
 		simTests, "TestEveryRunOfAReplayedFunctionSeesOneState",
 	},
 	{
+		"X8", "an add is assumed after one that nearly filled its counter in another range",
+		[]edit{{"internal/cluster/coordinate/attempt.go", "return !p.resp.Roomy &&", "return false &&"}},
+		clientTests, "TestNoRunSeesACountPastAFullCounter",
+	},
+	{
+		"X8", "an add is assumed after one that nearly filled its counter in the anchor's range",
+		[]edit{{"internal/ranges/txn/assume.go", "slices.DeleteFunc(p.Shareable(), p.nearOverflow)", "p.Shareable()"}},
+		clientTests, "TestNoRunSeesACountPastAFullCounter",
+	},
+	{
+		"X8", "an add to one counter is assumed from an add to another",
+		[]edit{{"api/wire/counter.go", "return bytes.Equal(key, w.Key)", "return bytes.Equal(key, key)"}},
+		clientTests, "TestNoRunAssumesAnotherCounter",
+	},
+	{
+		"X8", "a holder assumes the add of a transaction that has read other keys",
+		[]edit{{"internal/ranges/txn/assume.go", " || len(whole.Guarded()) > 1", ""}},
+		"./internal/ranges/txn", "TestWhichAddsAreAssumed",
+	},
+	{
+		"X8", "a client assumes the add of a transaction that has read other keys",
+		[]edit{{"internal/client/kv/early.go", "tx.early == nil || len(txn.Reads) > 0", "tx.early == nil"}},
+		clientTests, "TestWhatIsHandedOverAfterAnAdd",
+	},
+	{
+		"X8", "a client hands an assumed write to a replay that has read other keys",
+		[]edit{{"internal/client/kv/early.go", "counters != nil && tx.company != nil", "false"}},
+		clientTests, "TestWhatIsHandedOverAfterAnAdd",
+	},
+	{
+		"X8", "a holder shows an assumed write beside other keys",
+		[]edit{{"internal/ranges/txn/chain.go", "c.Assumes || !o.unconditional", "!o.unconditional"}},
+		"./internal/ranges/txn", "TestCommitThatAssumesAgreesWithNoOtherRead",
+	},
+	{
+		"X8", "a chain goes on assuming room after its counter has run short",
+		[]edit{{"internal/ranges/txn/assume.go", "behind.Counters = nil", "_ = behind"}},
+		"./internal/ranges/txn", "TestCommitsBehindOneThatFoundLittleRoomShowNoCounter",
+	},
+	{
+		"W3", "a limited caller is told of the counters of others",
+		[]edit{{"internal/node/kvservice/remit.go", "return !st.mayGet(key)", "return false"}},
+		"./test/access", "TestLimitedCallerLearnsNoCounterOfOthers",
+	},
+	{
 		"X14", "a replay waits for a lock of any rank",
 		[]edit{{"internal/ranges/txn/ranks.go", "o.Holds >= wire.Rank(k.key, k.heat)", "o.Holds == wire.TopRank"}},
 		"./test/sim/rules", "TestWaits",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
@@ -89,5 +90,33 @@ func TestCommitsOfACrowdedBatchAreUrgent(t *testing.T) {
 		}
 		tx.offer(nil, nil, nil, 1)
 		require.Equal(t, urgent, tx.urgent, "%d wait", waiting)
+	}
+}
+
+// X8: a write that comes with an add goes only where one state has room for that add, and all that both runs have read.
+func TestWhatIsHandedOverAfterAnAdd(t *testing.T) {
+	hot, total := []byte("hot"), []byte("total")
+	for name, c := range map[string]struct {
+		known         []byte
+		reads         []*wire.Span
+		nextReadsMore bool
+		handed        bool
+	}{
+		"the last commit added there": {known: total, handed: true},
+		"it added elsewhere":          {known: []byte("other")},
+		"this run has read more":      {known: total, reads: []*wire.Span{{Start: []byte("other")}}},
+		"the next run reads more":     {known: total, nextReadsMore: true},
+	} {
+		next := &waiter{turn: make(chan *handover, 1)}
+		b := &batch{key: hot, readAfter: time.Now(), until: time.Now().Add(time.Hour), waiting: []*waiter{next}}
+		tx := &Tx{db: &DB{}, batch: b, early: &wire.Condition{Key: hot}, counters: [][]byte{c.known}}
+		if c.nextReadsMore {
+			next.guest = &guest{}
+			tx.company = &company{guests: map[*guest][]sight{next.guest: {}}}
+		}
+		require.NoError(t, tx.Put(hot, nil))
+		require.NoError(t, tx.Add(total, 1))
+		tx.handOver(&wire.TxnID{Anchor: hot}, &wire.Txn{Reads: c.reads, Writes: tx.writes.list})
+		require.Equal(t, c.handed, <-next.turn != nil, name)
 	}
 }

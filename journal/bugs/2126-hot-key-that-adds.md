@@ -1,0 +1,12 @@
+# 2126. A hot key whose transactions also add kept 4 to 52% of its rate
+
+**Found by** a stress test that ran two releases in turn.
+
+**Cause.** Since [1405](1405-early-read-past-a-false-condition.md), no run saw early the write of a commit with an untried add, and the client handed on no write that came with an add.
+Each turn then held a round of prepares, or at least a round trip.
+
+**Fix.** An add is [assumed](../decisions/assumed-adds.md) to succeed if the commit that the transaction built on added to the same counter and left it room.
+
+**Left.** A transaction that reads a second key, or adds to a counter that the one before it did not, still costs the key a round of prepares.
+
+**Tests.** `TestHotKeyKeepsItsRateWhenItsTransactionsAdd`, on simulated time. The decision lists those of its safety.
