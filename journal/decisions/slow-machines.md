@@ -28,6 +28,7 @@ So they are written here once, and `test/model` searches every history under the
 | **New.** A holder vouches only for a replica that has all that it had sent | B gets a write, and its acknowledgement is lost. A read agrees on it with B, and shows it. B is put back, and vouched for, since it has all that the holder knew it to have. B and C elect B, and the write is gone |
 
 The last rule is needed because what a follower tells a reader is an acknowledgement that the holder never sees.
+It was [built in a weaker form](hedged-reads.md#vouching), which the model now has.
 
 ## Permits
 

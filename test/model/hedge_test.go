@@ -33,7 +33,7 @@ func (w *world) beginRead(s *state, v *voter, o officeID) bool {
 
 // tell has a voter say where its log ends. It may do so again, with more to agree on.
 func (w *world) tell(s *state, v *voter, _ officeID) bool {
-	if s.reader() == nil || v.inDoubt && w.has(onlySure) {
+	if s.reader() == nil || (v.inDoubt || v.log.n < v.since) && w.has(onlySure) {
 		return false
 	}
 	if !v.told {
@@ -49,9 +49,9 @@ func (w *world) tell(s *state, v *voter, _ officeID) bool {
 	return true
 }
 
-// agree commits what a majority has told of, without the leader's word.
+// agree commits what a majority has told of, without the leader's word. A leader goes only by acknowledgements, since its vouching rests on that.
 func (w *world) agree(s *state, v *voter, _ officeID) bool {
-	for n := v.log.n; v.reads && n > v.committed; n-- {
+	for n := v.log.n; v.reads && v.owns == 0 && n > v.committed; n-- {
 		e := v.log.entries[n-1]
 		if w.majority(s, func(v *voter) bool { return v.agreed.office() == e.office() && v.agreed >= e }) {
 			s.commit(v, n)
@@ -64,7 +64,7 @@ func (w *world) agree(s *state, v *voter, _ officeID) bool {
 // learn takes another voter's word that entries are committed.
 func (w *world) learn(s *state, from *voter, _ officeID) bool {
 	v := s.reader()
-	if v == nil || !v.log.beginsWith(from.log.upTo(from.committed)) {
+	if v == nil || v.owns != 0 || !v.log.beginsWith(from.log.upTo(from.committed)) {
 		return false
 	}
 	s.commit(v, from.committed)

@@ -9,7 +9,7 @@ const (
 	askMajority   rule = "a hedged read asks a majority"
 	onlySure      rule = "a replica in doubt takes no part in a hedged read"
 	showOnlyAged  rule = "no follower shows a write that its holder may pass"
-	vouchCaughtUp rule = "a holder vouches only for a replica that has all that it had sent"
+	vouchCaughtUp rule = "a holder vouches only for a replica that has all that it has sent and not committed"
 
 	waitOutPermit    rule = "a follower revokes only once its permit has run out"
 	listRevocations  rule = "a permit lists what has been revoked"
@@ -253,8 +253,11 @@ func (w *world) vouch(s *state, v *voter, o officeID) bool {
 		return false // The disk is found to be old.
 	}
 	s.enterTerm(v, s.offices[o].term)
-	if w.has(vouchCaughtUp) {
+	if w.has(vouchCaughtUp) && s.owner(o).committed < s.owner(o).log.n {
 		s.copyLog(v, o)
+	}
+	if w.hedges {
+		v.since = s.owner(o).log.n
 	}
 	v.grantedHigh = v.grantedHigh || w.ceilings && w.has(vouchWithCeiling)
 	v.inDoubt = false

@@ -86,6 +86,8 @@ type voter struct {
 	// fragile says that its disk may yet be put back.
 	fragile bool
 	inDoubt bool
+	// since is where its holder's log ended when that vouched for it.
+	since uint8
 	// committed is how much of its log it knows to be committed.
 	committed uint8
 	// chose is the office that it has voted for since it started, and owns the one that it campaigns for or leads.
@@ -174,6 +176,7 @@ func (v *voter) pack(dst []byte) []byte {
 	dst = append(v.log.pack(dst),
 		v.term<<5|bit(v.voted != 0)<<3|v.committed, v.zone<<6|chose<<4|byte(v.backs)<<2|byte(v.owns),
 		byte(v.agreed)<<5|bit(v.fragile)<<4|bit(v.inDoubt)<<3|bit(v.grantedHigh)<<2|bit(v.reads)<<1|bit(v.told))
+	dst = append(dst, v.since)
 	for _, t := range v.ties[1:] {
 		dst = append(dst, byte(t.vote)<<6|t.acked<<3|bit(t.supported)<<2|bit(t.permitted)<<1|bit(t.high), byte(t.reportedLow)<<1|bit(t.predates))
 	}

@@ -114,6 +114,11 @@ var hedgeBugs = []bug{
 		storeTests + " -search-depth 0", oldDiskSearch + "well/unheard",
 	},
 	{
+		"H6", "a leader commits on the word of tellings",
+		[]edit{{tellings, " || s.role != following", ""}},
+		consensusTests, "TestOnlyEntriesOfTheTellersOwnTermAreAgreedOn",
+	},
+	{
 		"A4", "hedges go on though they do not help",
 		[]edit{{"internal/client/route/hedge.go", "if h.tokens < 1 {", "if false {"}},
 		simTests, "TestHedgesStopWhenAllNodesAreSlow",

@@ -27,6 +27,7 @@ func (g *Group) Tell(term uint64) *wire.Telling {
 }
 
 // Heed commits what the tellings of different voters show to be committed, and reports whether that is news. They may be of any age.
+// A leader goes by acknowledgements alone, since it vouches on the strength of what it has committed (H6).
 func (g *Group) Heed(tellings []*wire.Telling, majority int) bool {
 	s := &g.steady
 	if g.node != nil || s.role != following {

@@ -63,4 +63,8 @@ func TestOnlyEntriesOfTheTellersOwnTermAreAgreedOn(t *testing.T) {
 	unsynced := follower(4, 2, 4)
 	unsynced.steady.synced = 1
 	require.Zero(t, agreed(follower(4, 2, 4), unsynced))
+
+	leader := follower(4, 2, 4)
+	leader.steady.role = leading
+	require.Zero(t, agreed(leader, follower(4, 2, 4)), "H6")
 }
