@@ -20,12 +20,22 @@ func callBackups[Req, Resp any](ctx context.Context, db *DB, method func(api.Bac
 
 // ReleaseBackup ends the hold that the chain at a URL has on the cluster's history, and reports whether
 // it had one. The backup itself stays. Its next link, if that succeeds, renews the hold.
+// It fails with ErrRefused if the storage takes no note of that for the URL's standbys.
 func (db *DB) ReleaseBackup(ctx context.Context, url string) (released bool, err error) {
+	return db.releaseBackup(ctx, url, false)
+}
+
+// ReleaseBackupWithNoStandby is ReleaseBackup for storage that may be gone. Call it only if no standby of the URL will ever be promoted.
+func (db *DB) ReleaseBackupWithNoStandby(ctx context.Context, url string) (released bool, err error) {
+	return db.releaseBackup(ctx, url, true)
+}
+
+func (db *DB) releaseBackup(ctx context.Context, url string, noStandby bool) (released bool, err error) {
 	head, err := db.BackupHead(ctx, url)
 	if err != nil {
 		return false, err
 	}
-	resp, err := callBackups(ctx, db, api.BackupsClient.ReleaseBackup, &api.ReleaseBackupRequest{Url: url, Head: &head})
+	resp, err := callBackups(ctx, db, api.BackupsClient.ReleaseBackup, &api.ReleaseBackupRequest{Url: url, Head: &head, NoStandby: noStandby})
 	return resp.GetReleased(), err
 }
 

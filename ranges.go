@@ -44,7 +44,7 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 		req.WithSystem = onlyUnavailable && len(s.From)+len(s.To) == 0
 		// Another node would list the cluster's own ranges from their start.
 		listed := map[[2]string]bool{}
-		err := db.administer(ctx, func(admin api.AdminClient) error {
+		list := func(admin api.AdminClient) error {
 			stream, err := admin.ListRanges(ctx, req)
 			if err != nil {
 				return err
@@ -65,7 +65,12 @@ func (db *DB) listRanges(ctx context.Context, s Span, onlyUnavailable bool) iter
 					req.From, req.WithSystem = r.To, false // Another node can go on from here.
 				}
 			}
-		})
+		}
+		err := db.administer(ctx, list)
+		if req.WithSystem && errors.Is(err, ErrRefused) {
+			req.WithSystem = false // A node of the last release knows no such field, and lists only users' ranges.
+			err = db.administer(ctx, list)
+		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			yield(Range{}, err)
 		}

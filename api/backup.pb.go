@@ -169,7 +169,9 @@ type ReleaseBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// As GetLastLink gave it just before. A hold that a link has renewed since stays, so a late copy of the call ends none.
-	Head          *string `protobuf:"bytes,2,opt,name=head,proto3,oneof" json:"head,omitempty"`
+	Head *string `protobuf:"bytes,2,opt,name=head,proto3,oneof" json:"head,omitempty"`
+	// The caller's word that no standby of the URL will be promoted. Without it, the storage must take a note for them.
+	NoStandby     bool `protobuf:"varint,3,opt,name=no_standby,json=noStandby,proto3" json:"no_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *ReleaseBackupRequest) GetHead() string {
 		return *x.Head
 	}
 	return ""
+}
+
+func (x *ReleaseBackupRequest) GetNoStandby() bool {
+	if x != nil {
+		return x.NoStandby
+	}
+	return false
 }
 
 type ReleaseBackupResponse struct {
@@ -1484,10 +1493,12 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1d\n" +
 	"\n" +
 	"full_every\x18\x05 \x01(\x03R\tfullEvery\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\rR\x05chain\"J\n" +
+	"\x05chain\x18\x06 \x01(\rR\x05chain\"i\n" +
 	"\x14ReleaseBackupRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x17\n" +
-	"\x04head\x18\x02 \x01(\tH\x00R\x04head\x88\x01\x01B\a\n" +
+	"\x04head\x18\x02 \x01(\tH\x00R\x04head\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"no_standby\x18\x03 \x01(\bR\tnoStandbyB\a\n" +
 	"\x05_head\"3\n" +
 	"\x15ReleaseBackupResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\"&\n" +

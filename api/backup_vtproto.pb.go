@@ -75,6 +75,7 @@ func (m *ReleaseBackupRequest) CloneVT() *ReleaseBackupRequest {
 	}
 	r := new(ReleaseBackupRequest)
 	r.Url = m.Url
+	r.NoStandby = m.NoStandby
 	if rhs := m.Head; rhs != nil {
 		tmpVal := *rhs
 		r.Head = &tmpVal
@@ -635,6 +636,16 @@ func (m *ReleaseBackupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoStandby {
+		i--
+		if m.NoStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Head != nil {
 		i -= len(*m.Head)
@@ -1868,6 +1879,9 @@ func (m *ReleaseBackupRequest) SizeVT() (n int) {
 		l = len(*m.Head)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NoStandby {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2721,6 +2735,26 @@ func (m *ReleaseBackupRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Head = &s
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6001,6 +6035,26 @@ func (m *ReleaseBackupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.Head = &s
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,6 +77,7 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	require.NoError(t, openAccounts(ctx, db))
+	c.output(current, "range", "list", "--unavailable") // The old nodes refuse a field of this call.
 	kept, aborted := hold("import/kept"), hold("import/aborted")
 	c.output(old, "backup", "create", scheduled)
 	c.output(old, "backup", "schedule", "set", scheduled, "--every", "1s", "--full-every", "168h")

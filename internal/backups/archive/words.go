@@ -84,13 +84,12 @@ func Say(ctx context.Context, store blob.Store, after, word *chainpb.Word) (stor
 	return stored, proto.Equal(stored, word), err
 }
 
-// NoteRelease tells standbys that the primary looks at the URL no more, if that has a backup and takes the note within a moment.
-func NoteRelease(ctx context.Context, store blob.Store, end hlc.Timestamp) {
-	ctx, cancel := optional(ctx)
-	defer cancel()
-	if Exists(ctx, store) == nil {
-		_ = store.Put(ctx, releasedName, chain.Encode(&chainpb.Released{End: end}))
+// NoteRelease tells standbys that the primary looks at the URL no more. It fails unless that has a backup, and takes the note.
+func NoteRelease(ctx context.Context, store blob.Store, end hlc.Timestamp) error {
+	if err := Exists(ctx, store); err != nil {
+		return err
 	}
+	return store.Put(ctx, releasedName, chain.Encode(&chainpb.Released{End: end}))
 }
 
 // ReleasedAt returns what [NoteRelease] was last given, or zero.

@@ -13,8 +13,10 @@ import (
 // last release, so a new one must be listed. Zero says that only the node that takes the call acts on it. A node of the last release
 // refuses any field that it does not know, so a client sets none unless its caller has asked for what is new.
 var requestFields = map[protoreflect.FullName]uint32{
-	"waybill.v1.ImportSpec.unproven":        0, // An earlier node that comes to run the job can only refuse more.
-	"waybill.v1.PromoteStandbyRequest.mode": 0, // An earlier node leaves no fence, which is right for the modes that a cluster of its version accepts.
+	"waybill.v1.ImportSpec.unproven":             0, // An earlier node that comes to run the job can only refuse more.
+	"waybill.v1.ReleaseBackupRequest.no_standby": 0,
+	"waybill.v1.ListRangesRequest.with_system":   0,
+	"waybill.v1.PromoteStandbyRequest.mode":      0, // An earlier node leaves no fence, which is right for the modes that a cluster of its version accepts.
 }
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.

@@ -82,32 +82,6 @@ func (holds Holds) Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp {
 	return wanted
 }
 
-// ReleaseBackup implements api.BackupsServer.
-func (s *Service) ReleaseBackup(ctx context.Context, req *api.ReleaseBackupRequest) (*api.ReleaseBackupResponse, error) {
-	location, err := blob.ParseURL(req.Url)
-	if err != nil {
-		return nil, err
-	}
-	var released bool
-	var hold *wire.Protection
-	_, err = s.cfg.DB.Update(ctx, func(tx *kv.Tx) error {
-		key, row, err := findRow(tx, protectionTable, location, true)
-		p, err := systable.Decode[wire.Protection](row, err, protectionVersion)
-		// A link that has come since has renewed the hold, as it would have after the release.
-		if released = p != nil; p == nil || req.Head != nil && *req.Head != chain.FormatHead(p.Head, p.Key) {
-			return err
-		}
-		hold = p
-		return tx.Delete(key)
-	})
-	if err == nil && hold.GetUrl() != "" {
-		if store, err := s.cfg.Blobs(ctx, hold.Url); err == nil {
-			archive.NoteRelease(ctx, store, covered(hold))
-		}
-	}
-	return &api.ReleaseBackupResponse{Released: released}, err
-}
-
 // Protections returns, by URL, the history that each chain's next link will need (B8): every version
 // in its scope after its end, and the state at that end.
 func Protections(ctx context.Context, db *kv.DB) (map[string]*wire.Protection, error) {

@@ -45,7 +45,7 @@ func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
 				c.blobs.SetFault(refuse)
 			},
 			afterward: func(c *cluster, _ waybill.JobID) {
-				require.NoError(c.t, failureOf(c.db.ReleaseBackup(c.patience(), chainURL)))
+				require.NoError(c.t, failureOf(c.db.ReleaseBackupWithNoStandby(c.patience(), chainURL)))
 			},
 		},
 	} {

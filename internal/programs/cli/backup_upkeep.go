@@ -136,22 +136,28 @@ func scheduleRemoveCommand(a *app) *cobra.Command {
 }
 
 func backupReleaseCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "release URL",
 		Short: "End a chain's hold on the cluster's history",
 		Long: `Let the cluster collect the history that it keeps for the chain's next link. The backup stays.
 Once that history is gone, only a full backup can follow. A new link, scheduled or not, renews the hold.`,
 		Example: "  waybill backup release s3://backups/ledger",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
-			released, err := db.ReleaseBackup(ctx, args[0])
-			if err != nil {
-				return err
-			}
-			return a.print(apijson.Object{}.With("released", released), "%s",
-				either(released, "released the chain's hold on history", "no history is held for this URL; `waybill status` lists the chains"))
-		})),
 	}
+	noStandby := cmd.Flags().Bool("no-standby", false, "release it even if its storage is gone, on your word that no standby of it will be promoted")
+	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
+		release := db.ReleaseBackup
+		if *noStandby {
+			release = db.ReleaseBackupWithNoStandby
+		}
+		released, err := release(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return a.print(apijson.Object{}.With("released", released), "%s",
+			either(released, "released the chain's hold on history", "no history is held for this URL; `waybill status` lists the chains"))
+	}))
+	return cmd
 }
 
 func backupCompactCommand(a *app) *cobra.Command {
