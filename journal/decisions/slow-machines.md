@@ -76,6 +76,9 @@ Every scene has permits. A restart may be from an old disk. No history broke a p
 | 5 | 0 | 1 | Hedged reads | 2,265,382 | |
 | 5 | 1 | 0 | Ceilings | 1,117,079 | |
 | 5 | 1 | 1 | | 1,460,174 | |
+| 5, in three zones | 1 | 2, both from old disks of one zone | | 14,882,399 | |
+
+Two larger scenes of five voters were stopped after 20 minutes, unfinished and with nothing found: hedged reads beside a campaign, and the last row with plain restarts too.
 
 Without any one rule the search finds the history that is given beside it. The exception is Raft's rule on terms, which takes three campaigns to show.
 

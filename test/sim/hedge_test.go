@@ -43,7 +43,8 @@ func (s stage) timeReads(ranges []string, meanwhile func()) (took []time.Duratio
 	read := func(ctx context.Context, r string) (err error) {
 		switch rand.IntN(4) {
 		case 0:
-			for _, err = range s.db.Scan(ctx, waybill.Prefix([]byte(r+"/"))) {
+			for _, failure := range s.db.Scan(ctx, waybill.Prefix([]byte(r+"/"))) {
+				err = failure
 			}
 		case 1:
 			_, err = s.db.GetMany(ctx, [][]byte{row(r), row(r)})

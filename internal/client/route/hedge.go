@@ -154,9 +154,11 @@ func (r *Router) hedge(ctx context.Context, req *wire.Request, but wire.StoreID,
 		case <-first:
 			return nil, true
 		case a := <-answers:
-			if awaited--; r.take(a) {
+			awaited--
+			if r.take(a) {
 				return a.resp, false
-			} else if a.resp.GetHedged() {
+			}
+			if a.resp.GetHedged() {
 				return nil, false // Any other follower would decline too.
 			}
 		case <-timer.C:
@@ -205,7 +207,8 @@ func (r *Router) take(a hedgeAnswer) bool {
 	}
 	// A replica that had the lease after all has answered as the holder, but no less in place of the first copy.
 	a.resp.Routes, a.resp.Contended, a.resp.Hedged = nil, false, true
-	if r.hedger.answered.Add(1); a.prompt {
+	r.hedger.answered.Add(1)
+	if a.prompt {
 		r.hedger.earn(helpfulRefund)
 	}
 	return true

@@ -42,7 +42,8 @@ func (g *Group) Heed(tellings []*wire.Telling, majority int) bool {
 			synced = append(synced, t.Synced)
 		}
 	}
-	if slices.Sort(synced); len(synced) >= majority {
+	slices.Sort(synced)
+	if len(synced) >= majority {
 		s.agree(synced[len(synced)-majority])
 	}
 	return s.state.Commit > before

@@ -18,8 +18,8 @@ import (
 // PassTime is for how long after its proposal reads may pass a write, of which a follower says nothing meanwhile (H4).
 const PassTime = 5 * time.Millisecond
 
-// A follower leaves a longer scan to the holder.
-const shortScanBytes, shortScanEntries = 64 << 10, 2048
+// A follower leaves a longer scan to the holder. It has fewer rows than a client asks for in the first of many pages.
+const shortScanBytes, shortScanEntries = 64 << 10, 512
 
 var passRefused = probe.New("read_waited_for_write_that_follower_may_show")
 
@@ -90,7 +90,8 @@ func (h *Hedge) Read(brief bool) (response *wire.Response, needsDisk bool) {
 		if brief {
 			return nil, true
 		}
-		if env.lookForRows(); env.mayReadEmpty(req) {
+		env.lookForRows()
+		if env.mayReadEmpty(req) {
 			return nil, false // The holder must note the time.
 		}
 	}

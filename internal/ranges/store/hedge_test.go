@@ -283,7 +283,9 @@ func TestShownWriteOutlastsAnOldDiskThatItsHolderNeverHeard(t *testing.T) {
 	onHedgedRange(t, 3, func(c *Cluster) {
 		putBack := c.CopyDisk(2)
 		c.SetHeartbeatFilter(func(from, _ wire.StoreID, _ *wire.Heartbeat) bool { return from != 2 })
-		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to == 2 || m.Kind == wire.RangeMessage_ASK && to == 1 })
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
+			return to == 2 || m.Kind == wire.RangeMessage_ASK && to == 1
+		})
 		c.Lag(2, 3*time.Millisecond) // Its question leaves before it has the write, and so shows nothing of that.
 		c.Start(1, Put("k", "shown"))
 		time.Sleep(time.Millisecond)

@@ -203,7 +203,8 @@ func (s *stage) write(limit time.Duration) {
 				s.hedge(key, func(value string) { shown.CompareAndSwap(false, value != "") })
 			})
 			_, err := s.DoWithin(limit, Put(key, "acknowledged"))
-			if hedges.Wait(); (err == nil || shown.Load()) && shared {
+			hedges.Wait()
+			if (err == nil || shown.Load()) && shared {
 				s.acknowledged[i] = append(s.acknowledged[i], key)
 			}
 		})
