@@ -48,18 +48,19 @@ func TestAWarmedStoreReadsOnlyBlocks(t *testing.T) {
 	e, err := Open(o)
 	require.NoError(t, err)
 	fillWithNoise(t, e, rows, 1, 1)
-	fillWithNoise(t, e, rows, 50, 2)
 	require.NoError(t, e.Close())
 
 	e, err = Open(o)
 	require.NoError(t, err)
 	defer e.Close()
-	require.NoError(t, e.Settle())
-	require.Greater(t, e.Metrics().Runs, 1)
+	// How the first rows were flushed decides whether these are merged at once.
+	for ts := uint64(2); ts == 2 || e.Metrics().Runs < 2; ts++ {
+		fillWithNoise(t, e, rows, 50, ts)
+	}
 	require.NoError(t, e.Warm(t.Context()))
 	reads.Store(0)
 	for i := range gets {
-		v, err := e.Get(briefKey(i*(rows/gets-1)), 2, nil)
+		v, err := e.Get(briefKey(i*(rows/gets-1)), latest, nil)
 		require.NoError(t, err)
 		require.False(t, v.Deleted)
 	}
