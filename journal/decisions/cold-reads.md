@@ -81,3 +81,12 @@ A wrapper of the file system would not see brief reads, which go by the descript
 |---|---|---|
 | 6,000 requests a second, about the cap: reads' p50, and transactions' p99 | 7.5 and 64 ms | 1.9 and 78 ms |
 | 9,000 | 1,262 and 3,850 ms | 2.3 and 97 ms |
+
+Below the cap nothing changed that two alternating runs could show: at 1 ms and 12,000 requests a second, a request took 142 and 122 µs of CPU before, and 120 and 137 after.
+
+**Not tried:** direct reads through io_uring. A bare read costs 8 µs that way, against 25 by threads. It would bypass the page cache, which is the only cache of blocks.
+
+## A hot row lost its slot
+
+The test of a capped disk failed about once in ten runs, with cached rows that waited a second. A full bucket of the rows' cache gave up its oldest entry, however often that was read.
+That had cost only one read from the page cache. Behind a saturated disk it costs the whole queue. A hit now writes its entry again if it is the next to go.

@@ -236,6 +236,17 @@ func (s *newestShard) spoilt(position uint64, key []byte) bool {
 		slices.ContainsFunc(s.voids, func(v void) bool { return position < v.head && v.span.Contains(key) }))
 }
 
+// oldest returns the slot that a bucket's next new key takes.
+func (s *newestShard) oldest(hash uint64) []byte {
+	slot := s.bucket(hash)
+	for other := slot; len(other) > 0; other = other[slotBytes:] {
+		if s.age(other) > s.age(slot) {
+			slot = other
+		}
+	}
+	return slot
+}
+
 // put writes an entry at the head. If slot is nil it takes the oldest one of its bucket.
 func (s *newestShard) put(slot []byte, hash uint64, v rows.Entry) {
 	size, capacity := uint64(entryHeader+len(v.Key)+len(v.Value)), uint64(len(s.ring))
@@ -243,12 +254,7 @@ func (s *newestShard) put(slot []byte, hash uint64, v rows.Entry) {
 		return
 	}
 	if slot == nil {
-		slot = s.bucket(hash)
-		for other := slot; len(other) > 0; other = other[slotBytes:] {
-			if s.age(other) > s.age(slot) {
-				slot = other
-			}
-		}
+		slot = s.oldest(hash)
 	}
 	if room := capacity - s.head%capacity; room < size {
 		s.head += room
@@ -290,8 +296,8 @@ func (n *newestCache) get(key, buffer []byte) (v rows.Entry, t ticket, ok bool) 
 		return rows.Entry{}, ticket(s.writes.Load()), false
 	}
 	v.Value, s.hits = append(buffer, v.Value...), s.hits+1
-	// Written again, an entry is neither about to be overwritten nor older than any void.
-	if age := s.age(slot); age > uint64(len(s.ring))*3/4 || age > s.head-s.voided {
+	// Written again, an entry is neither about to be overwritten, nor older than any void, nor the next to lose its slot.
+	if age := s.age(slot); age > uint64(len(s.ring))*3/4 || age > s.head-s.voided || age == s.age(s.oldest(hash)) {
 		s.put(slot, hash, v)
 	}
 	return v, 0, true

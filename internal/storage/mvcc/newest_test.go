@@ -114,3 +114,19 @@ func TestCacheIsNeverStaleWhileItIsResized(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatIsReadOftenStaysCached(t *testing.T) {
+	cache, err := newNewestCache(64<<10, 64<<10)
+	require.NoError(t, err)
+	defer cache.close()
+	cached := func(key []byte) bool {
+		_, ticket, hit := cache.get(key, nil)
+		cache.fill(rows.Entry{Key: key, Timestamp: 1, Value: make([]byte, 100)}, ticket)
+		return hit
+	}
+	cached([]byte("hot"))
+	for i := range 50_000 {
+		cached(fmt.Append(nil, i))
+		require.True(t, cached([]byte("hot")), "after %d others", i)
+	}
+}
