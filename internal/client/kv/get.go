@@ -120,14 +120,15 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 	}
 	var rows []*wire.Row
 	_, err := db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
-		rows, err = db.getMany(ctx, wanted, at)
+		rows, err = db.getMany(ctx, wanted, at, true)
 		return err
 	})
 	return rows, err
 }
 
-func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, error) {
-	rows, responses, err := db.readAll(ctx, wanted, at, false)
+// getMany takes the anyTime of wire.Request.
+func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp, anyTime bool) ([]*wire.Row, error) {
+	rows, responses, err := db.readRows(ctx, getRequests(wanted, at, false, anyTime))
 	if err != nil || at != 0 {
 		return rows, err
 	}
@@ -147,6 +148,10 @@ func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 		}
 	}
 	reread, _, err := db.readAll(ctx, again, at, true)
+	// A follower reads an idle range at an old time. The newest row may be old too, and out of that range's history.
+	if anyTime && api.HasCode(err, api.Code_NOT_COVERED) && slices.ContainsFunc(responses, (*wire.Response).GetHedged) {
+		return db.getMany(ctx, wanted, 0, false)
+	}
 	for i, row := range reread {
 		rows[behind[i]] = row
 	}
@@ -166,12 +171,16 @@ func (db *DB) GetReverted(ctx context.Context, wanted [][]byte, to hlc.Timestamp
 
 // readAll is Read for each of several keys.
 func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, begun bool) ([]*wire.Row, []*wire.Response, error) {
+	return db.readRows(ctx, getRequests(wanted, at, begun, true))
+}
+
+func getRequests(wanted [][]byte, at hlc.Timestamp, begun, anyTime bool) []*wire.Request {
 	reads := make([]*wire.Request, len(wanted))
 	for i, key := range wanted {
 		reads[i] = getRequest(key, at, 0)
-		reads[i].Begun, reads[i].AnyTime = begun, true
+		reads[i].Begun, reads[i].AnyTime = begun, anyTime
 	}
-	return db.readRows(ctx, reads)
+	return reads
 }
 
 func (db *DB) readRows(ctx context.Context, reads []*wire.Request) ([]*wire.Row, []*wire.Response, error) {

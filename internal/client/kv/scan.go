@@ -140,6 +140,11 @@ func (db *DB) pageDuring(ctx context.Context, req *wire.Request, work func() boo
 // the whole of the scan, since rows that have been yielded cannot be taken back.
 func (db *DB) snapshotPage(ctx context.Context, c *cursor, at hlc.Timestamp) (*wire.Response, error) {
 	resp, err := db.page(ctx, c.request(at, 0))
+	// A follower takes a short page's limit for the scan's. Its time may be out of the history, so no page goes on from it.
+	if err == nil && at == 0 && resp.Hedged && len(resp.Rows) == shortRows && c.left > shortRows {
+		c.anyTime = false
+		resp, err = db.page(ctx, c.request(0, 0))
+	}
 	if err != nil || at != 0 || len(resp.Resume) == 0 || len(resp.Rows) >= c.left || c.upTo(resp.Bound).Equal(c.rest) {
 		return resp, err
 	}
