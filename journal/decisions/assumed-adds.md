@@ -29,7 +29,7 @@ So each chain goes back to a commit whose adds were really tried, and which was 
 
 | Rule | Otherwise | Test |
 |---|---|---|
-| The add left its counter within 2<sup>62</sup>. A vote says so, and the coordinator tells the anchor | The last add that fits would vouch for one that overflows | `TestNoRunSeesACountPastAFullCounter` |
+| The add left its counter within 2<sup>62</sup>. A vote says so, and the coordinator tells the anchor | The last add that fits would vouch for one that overflows | `TestNoRunSeesACountPastAFullCounter`, `TestWhichSumsLeaveRoom` |
 | A commit that finds less room ends the assumption for all behind it | A queue that never empties would carry it up to the overflow. Now at most a chain and a batch follow: 320 adds below 2<sup>49</sup> | `TestCommitsBehindOneThatFoundLittleRoomShowNoCounter` |
 | Only the very commit that was read counts, and only for its own counters | The snapshot would be old, or there would be two | `TestNoRunAssumesACounterThatWasSpoiltBeforeItsChain`, `TestNoRunAssumesAnotherCounter` |
 | Neither the transaction nor a run that sees it reads another key | That key may be newer than a put of the counter, and tell of it | `TestWhichAddsAreAssumed`, `TestWhatIsHandedOverAfterAnAdd`, `TestCommitThatAssumesAgreesWithNoOtherRead` |

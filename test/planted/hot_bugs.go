@@ -103,7 +103,7 @@ var hotBugs = []bug{
 	{
 		"X8", "an add is assumed after one that nearly filled its counter in the anchor's range",
 		[]edit{{"internal/ranges/txn/assume.go", "slices.DeleteFunc(p.Shareable(), p.nearOverflow)", "p.Shareable()"}},
-		clientTests, "TestNoRunSeesACountPastAFullCounter",
+		"./internal/ranges/txn", "TestWhichSumsLeaveRoom",
 	},
 	{
 		"X8", "an add to one counter is assumed from an add to another",

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -64,5 +65,15 @@ func TestCommitThatAssumesAgreesWithNoOtherRead(t *testing.T) {
 		c.Assumes, c.Origin = assumes, s.Queue.OriginOf(c.ID, plan(t, txn))
 		_, wait := s.Agrees(hotKey, &wire.Beside{Keys: []uint32{wire.KeyHash([]byte("uother"))}})
 		require.Equal(t, assumes, wait != nil)
+	}
+}
+
+// X8: that an add fitted does not show that the next will.
+func TestWhichSumsLeaveRoom(t *testing.T) {
+	for before, roomy := range map[int64]bool{0: true, wire.MaxSharedSum - 2: true, wire.MaxSharedSum - 1: false, -wire.MaxSharedSum - 1: false} {
+		p := plan(t, &wire.Txn{Writes: []*wire.Write{{Key: totalKey, Kind: wire.Write_ADD, Delta: 1, Commutes: true}}})
+		_, err := p.Run(func([]byte) (*wire.Row, error) { return &wire.Row{Value: strconv.AppendInt(nil, before, 10)}, nil })
+		require.NoError(t, err)
+		require.Equal(t, roomy, len(p.Roomy()) == 1, before)
 	}
 }
