@@ -149,9 +149,7 @@ type DescribeRunSetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// How many run sets the job may have. Each one's share of the samples, and of the runs, follows from it.
-	RunSets uint32 `protobuf:"varint,2,opt,name=run_sets,json=runSets,proto3" json:"run_sets,omitempty"`
-	// The response is to have a footprint.
-	Measure       bool `protobuf:"varint,3,opt,name=measure,proto3" json:"measure,omitempty"`
+	RunSets       uint32 `protobuf:"varint,2,opt,name=run_sets,json=runSets,proto3" json:"run_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,22 +198,13 @@ func (x *DescribeRunSetRequest) GetRunSets() uint32 {
 	return 0
 }
 
-func (x *DescribeRunSetRequest) GetMeasure() bool {
-	if x != nil {
-		return x.Measure
-	}
-	return false
-}
-
 // RunSet describes one node's sorted rows.
 type RunSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Differs from that of any earlier run set, which may have held another version of an input.
-	Id      uint64           `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Inputs  []*RunSet_Input  `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Samples []*RunSet_Sample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
-	// The least that one copy of the rows takes on a store's disk, or zero if that was not measured.
-	Footprint     uint64 `protobuf:"varint,4,opt,name=footprint,proto3" json:"footprint,omitempty"`
+	Id            uint64           `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Inputs        []*RunSet_Input  `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Samples       []*RunSet_Sample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,13 +258,6 @@ func (x *RunSet) GetSamples() []*RunSet_Sample {
 		return x.Samples
 	}
 	return nil
-}
-
-func (x *RunSet) GetFootprint() uint64 {
-	if x != nil {
-		return x.Footprint
-	}
-	return 0
 }
 
 // ReadRunSetRequest fetches a run set's rows in a span, in no order.
@@ -737,16 +719,14 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\v2\x18.waybill.v1.ImportFormatR\x06format\"8\n" +
 	"\fSortProgress\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\rR\x05store\"^\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"D\n" +
 	"\x15DescribeRunSetRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x19\n" +
-	"\brun_sets\x18\x02 \x01(\rR\arunSets\x12\x18\n" +
-	"\ameasure\x18\x03 \x01(\bR\ameasure\"\xca\x02\n" +
+	"\brun_sets\x18\x02 \x01(\rR\arunSets\"\xac\x02\n" +
 	"\x06RunSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x1a.waybill.wire.RunSet.InputR\x06inputs\x125\n" +
-	"\asamples\x18\x03 \x03(\v2\x1b.waybill.wire.RunSet.SampleR\asamples\x12\x1c\n" +
-	"\tfootprint\x18\x04 \x01(\x04R\tfootprint\x1au\n" +
+	"\asamples\x18\x03 \x03(\v2\x1b.waybill.wire.RunSet.SampleR\asamples\x1au\n" +
 	"\x05Input\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1a\n" +

@@ -73,7 +73,6 @@ func (m *DescribeRunSetRequest) CloneVT() *DescribeRunSetRequest {
 	r := new(DescribeRunSetRequest)
 	r.Job = m.Job
 	r.RunSets = m.RunSets
-	r.Measure = m.Measure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -133,7 +132,6 @@ func (m *RunSet) CloneVT() *RunSet {
 	}
 	r := new(RunSet)
 	r.Id = m.Id
-	r.Footprint = m.Footprint
 	if rhs := m.Inputs; rhs != nil {
 		tmpContainer := make([]*RunSet_Input, len(rhs))
 		for k, v := range rhs {
@@ -428,16 +426,6 @@ func (m *DescribeRunSetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Measure {
-		i--
-		if m.Measure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.RunSets != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunSets))
 		i--
@@ -585,11 +573,6 @@ func (m *RunSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Footprint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Footprint))
-		i--
-		dAtA[i] = 0x20
 	}
 	if len(m.Samples) > 0 {
 		for iNdEx := len(m.Samples) - 1; iNdEx >= 0; iNdEx-- {
@@ -1013,9 +996,6 @@ func (m *DescribeRunSetRequest) SizeVT() (n int) {
 	if m.RunSets != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunSets))
 	}
-	if m.Measure {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1080,9 +1060,6 @@ func (m *RunSet) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Footprint != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Footprint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1519,26 +1496,6 @@ func (m *DescribeRunSetRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Measure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Measure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1907,25 +1864,6 @@ func (m *RunSet) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Footprint", wireType)
-			}
-			m.Footprint = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Footprint |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3011,26 +2949,6 @@ func (m *DescribeRunSetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Measure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Measure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3396,25 +3314,6 @@ func (m *RunSet) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Footprint", wireType)
-			}
-			m.Footprint = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Footprint |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,11 +54,8 @@ func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartition
 		return nil, err
 	}
 	defer s.partitions.Release(places)
-	p := &partition{Service: s, IngestPartitionRequest: req, sorter: s.scratch.NewSorter(ctx)}
+	p := s.newPartition(ctx, req)
 	defer p.sorter.Close()
-	for _, source := range req.Sources {
-		p.inputs += uint64(len(source.Inputs))
-	}
 	work := p.ingest
 	if req.Rules.GetDryRun() {
 		work = p.preview
@@ -74,6 +71,14 @@ func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartition
 		return &wire.IngestPartitionResponse{Clash: clash.IngestPartitionResponse_Clash}, nil
 	}
 	return &wire.IngestPartitionResponse{Result: result}, err
+}
+
+func (s *Service) newPartition(ctx context.Context, req *wire.IngestPartitionRequest) *partition {
+	p := &partition{Service: s, IngestPartitionRequest: req, sorter: s.scratch.NewSorter(ctx)}
+	for _, source := range req.Sources {
+		p.inputs += uint64(len(source.Inputs))
+	}
+	return p
 }
 
 func (p *partition) gather(ctx context.Context) error {

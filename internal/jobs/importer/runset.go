@@ -123,12 +123,7 @@ func (s *Service) DescribeRunSet(ctx context.Context, req *wire.DescribeRunSetRe
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	described := &wire.RunSet{Id: p.id, Inputs: slices.Collect(maps.Values(p.inputs)), Samples: thin(p.rows.Samples(), sampleBytesInAll/peers)}
-	var err error
-	if req.Measure {
-		described.Footprint, err = p.rows.Footprint(func(row *extsort.Row) bool { return !deletes(row.Order) })
-	}
-	return described, err
+	return &wire.RunSet{Id: p.id, Inputs: slices.Collect(maps.Values(p.inputs)), Samples: thin(p.rows.Samples(), sampleBytesInAll/peers)}, nil
 }
 
 // thin joins neighbouring samples until they take up about room bytes.

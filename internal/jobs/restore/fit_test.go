@@ -3,6 +3,7 @@ package restore_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,4 +98,24 @@ func TestImportThatCannotFitIsRefusedOnceSorted(t *testing.T) {
 	c := start(t, 1, blobtest.NewMemory().Faulty, usualLimits, withDisks(60<<20), func(cfg *server.Config) { cfg.Limits.Sort.RunBytes = 1 << 20 })
 	require.NoError(t, c.importBulky(100, waybill.ImportOptions{DryRun: true}))
 	requireNoFit(t, c.importBulky(bulkyRowBytes, waybill.ImportOptions{}))
+}
+
+// The input is in the order of days, so no run of its sort has the same value twice.
+func TestImportThatCompressesOnlyInKeyOrderIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const days = 10
+	c := start(t, 1, blobtest.NewMemory().Faulty, usualLimits, withDisks(60<<20), func(cfg *server.Config) { cfg.Limits.Sort.RunBytes = 1 << 20 })
+	values := make([]byte, bulkyRows*bulkyRowBytes/days)
+	rand.Read(values)
+	_, err := c.db.ImportRows(t.Context(), func(yield func(waybill.Row, error) bool) {
+		for day := range days {
+			for device, value := range slices.Collect(slices.Chunk(values, 1<<10)) {
+				if !yield(waybill.Row{Key: fmt.Appendf(nil, "k/%05d/%d", device, day), Value: value}, nil) {
+					return
+				}
+			}
+			time.Sleep(2 * time.Second) // Gossip keeps up with the sort's files.
+		}
+	}, waybill.ImportOptions{DryRun: true})
+	require.NoError(t, err)
 }

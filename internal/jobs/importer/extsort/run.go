@@ -46,6 +46,9 @@ type frame struct {
 	size, weight, checksum uint32
 }
 
+// Weight is what the row adds to a Sample.
+func (r *Row) Weight() uint64 { return uint64(recordHead + len(r.Key) + len(r.Value) + slotBytes) }
+
 func removeRuns(runs []*run) {
 	for _, r := range runs {
 		_ = r.fs.Remove(r.path) // What is left only takes up space.
