@@ -49,6 +49,39 @@ Nothing stored changes. The three new fields only permit, so beside an older nod
 
 One handle's 32 callers are bound by the time of a commit, which a part in another range doubles.
 
+`bench hot --systems waybill --duration 1s --rates 200`, three runs in turn. The nodes and callers shared four cores of a very busy machine, whose host took at most 0.3% of its time.
+`add-near` has the counter in the key's range, and `add-far` in another.
+
+| Case and handles | Callers | Before | After |
+|---|---|---|---|
+| `no-add/1` | 16 | 4,682; 5,997; 5,614 | 5,551; 4,963; 5,836 |
+| `no-add/1` | 256 | 12,518; 18,176; 19,043 | 16,953; 14,951; 16,368 |
+| `no-add/16` | 16 | 2,269; 2,731; 2,375 | 2,404; 2,558; 2,340 |
+| `no-add/16` | 256 | 10,245; 13,695; 12,993 | 12,110; 10,947; 13,518 |
+| `add-near/1` | 16 | 1,864; 2,742; 2,703 | 5,490; 5,601; 5,573 |
+| `add-near/1` | 256 | 2,162; 2,783; 2,660 | 14,705; 17,218; 18,148 |
+| `add-near/16` | 16 | 2,300; 2,328; 2,003 | 2,339; 2,473; 2,350 |
+| `add-near/16` | 256 | 1,921; 2,361; 2,192 | 10,198; 11,230; 12,075 |
+| `add-far/1` | 16 | 537; 773; 564 | 2,011; 1,755; 2,077 |
+| `add-far/1` | 256 | 486; 574; 575 | 6,115; 5,060; 6,166 |
+| `add-far/16` | 16 | 582; 611; 588 | 1,460; 1,816; 1,716 |
+| `add-far/16` | 256 | 617; 494; 648 | 6,129; 6,849; 6,876 |
+
+The stress test that found the bug has one handle. It ran for 3 s a case, in turn with `c0f6c2cb`, which had bug 1405, on the same cores. The host took at most 0.1%.
+
+| Counter | Callers | `c0f6c2cb` | After | Ratio of medians | That ratio when the bug was found |
+|---|---|---|---|---|---|
+| On another node | 16 | 3,357; 3,142; 2,765 | 2,871; 2,583; 2,599 | 0.83 | 0.17 |
+| | 256 | 8,232; 8,458; 9,047 | 7,224; 7,496; 7,159 | 0.85 | 0.04 |
+| In the key's range | 16 | 6,734; 6,962; 6,645 | 6,788; 6,380; 6,522 | 0.97 | 0.52 |
+| | 256 | 22,348; 21,398; 18,895 | 20,280; 18,575; 21,695 | 0.95 | 0.11 |
+| None | 16 | 7,933; 6,717; 6,646 | 6,028; 6,177; 6,227 | 0.92 | 1.3 |
+| | 256 | 24,129; 23,975; 21,306 | 25,148; 21,652; 20,677 | 0.90 | 1.1 |
+
+With no add, the medians are up to a tenth lower in both tables. These runs cannot tell that from noise, and it has not been timed on a quiet machine.
+
+The simulator's hot lists make no adds. With an add put into most of their turns, for one trial, 40 seeds passed. Three seeds that were counted assumed 0, 4 and 6 adds, so that is weak evidence.
+
 ## What is left
 
 A transaction that reads a second key, or whose counters the one before it did not add to, still costs its key a round of prepares. So does one that follows a transaction with no add.
