@@ -160,7 +160,11 @@ func (s *suite) changeSettings(ctx context.Context, round int) error {
 	if round == 1 {
 		return nil
 	}
-	for name, value := range map[string]string{"history": hastyHistory.String(), "merge_after": "5s", "split_load": "300", "dead_after": "4s"} {
+	settings := map[string]string{"history": hastyHistory.String(), "merge_after": "5s", "split_load": "300", "dead_after": "4s"}
+	if s.binary == "" { // That may be an earlier release.
+		settings["hedged_reads"] = "on"
+	}
+	for name, value := range settings {
 		if !hasty(round) {
 			value = "default"
 		}
