@@ -76,7 +76,7 @@ A router may have 256 hedges out, and earns four a second. One that comes first 
 | | |
 |---|---|
 | 186 seeds with short pauses | No violation in about 28,000 answered hedges |
-| [The search of real stores](search.md), one move deep | No loss. Every write and read is also hedged, and one more ending has a write that only followers agreed on |
+| [The search of real stores](search.md), one move deep | No loss. Two more endings hedge every write and read. One has a write of whose commit the holder never hears |
 | 22 planted bugs | All caught |
 
 At first the seeds missed a holder without H4: the workload seldom reads a key just as it is written. So both clients now keep reading a rising counter.

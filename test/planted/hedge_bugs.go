@@ -31,7 +31,7 @@ var hedgeBugs = []bug{
 	{
 		"H1", "search: a replica in doubt tells where its log ends",
 		[]edit{{followersHedge, " && r.Current() && ", " && "}},
-		storeTests + " -search-depth 0", oldDiskSearch + "well/abrupt",
+		storeTests + " -search-depth 0", oldDiskSearch + "well/hedged",
 	},
 	{
 		"H1", "an odd replica answers a hedged read",

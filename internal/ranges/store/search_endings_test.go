@@ -39,7 +39,11 @@ const (
 	// No holder hears the old disk acknowledge a write, which a hedged read may show all the same. That store is put
 	// back beside the holder, which then fails.
 	unheard plot = "unheard"
+	// As abrupt, but with hedged reads. Their questions may give an old disk away, so the first four plots do without.
+	hedgedAbruptly plot = "hedged"
 )
+
+func (e ending) hedges() bool { return e.plot == unheard || e.plot == hedgedAbruptly }
 
 func (e ending) String() string { return fmt.Sprintf("%s, old %d meets %d", e.plot, e.old, e.witness) }
 
@@ -47,7 +51,7 @@ func endings(w whereabouts) (all []ending) {
 	voters := w.with(unused, 4).stores()
 	for _, old := range voters {
 		for _, witness := range without(voters, old) {
-			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness}, ending{unheard, old, witness})
+			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness}, ending{unheard, old, witness}, ending{hedgedAbruptly, old, witness})
 			away := without(w.at(cutOff, down), witness)
 			if len(without(away, 4)) > 0 {
 				all = append(all, ending{gradual, old, witness})
@@ -68,7 +72,7 @@ func (e ending) play(s *stage, w whereabouts) {
 	witnesses := []wire.StoreID{e.witness}
 	var putBack func()
 	switch e.plot {
-	case abrupt, roundabout:
+	case abrupt, roundabout, hedgedAbruptly:
 		putBack = e.cutOffAtOnce(s, w)
 	case gradual:
 		witnesses = append(witnesses, without(s.stores, 1, 2, 3)...)
@@ -174,6 +178,9 @@ const hedgeDelay = 1500 * time.Microsecond
 
 // hedge gives a hedged read to every store, and passes on the values that come back.
 func (s *stage) hedge(key string, shown func(value string)) {
+	if !s.hedges {
+		return
+	}
 	var readers sync.WaitGroup
 	for _, id := range s.stores {
 		readers.Go(func() {
@@ -198,10 +205,12 @@ func (s *stage) write(limit time.Duration) {
 			key, shared := prefix+strconv.Itoa(s.writes), s.shared(prefix, limit)
 			var shown atomic.Bool
 			var hedges sync.WaitGroup
-			hedges.Go(func() {
-				time.Sleep(hedgeDelay)
-				s.hedge(key, func(value string) { shown.CompareAndSwap(false, value != "") })
-			})
+			if s.hedges {
+				hedges.Go(func() {
+					time.Sleep(hedgeDelay)
+					s.hedge(key, func(value string) { shown.CompareAndSwap(false, value != "") })
+				})
+			}
 			_, err := s.DoWithin(limit, Put(key, "acknowledged"))
 			hedges.Wait()
 			if (err == nil || shown.Load()) && shared {

@@ -80,9 +80,12 @@ func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
 				c.T.Log("interrupted at moment", moment)
 			}
 		})
-		c.AllowHedges()
+		if e.hedges() {
+			c.AllowHedges()
+		}
 		h.opening.make(c)
 		s := newStage(c, h.whereabouts.stores())
+		s.hedges = e.hedges()
 		defer s.moving.Wait()
 		for i, m := range h.moves {
 			if i == h.interrupted {
@@ -106,6 +109,8 @@ type stage struct {
 	// moments has a value offered at each range message, call and sync.
 	moments chan struct{}
 	moving  sync.WaitGroup
+	// hedges says that every write and read is also asked for by a hedged read.
+	hedges bool
 	// writes counts the rounds of writes, and acknowledged has the keys that each range took.
 	writes       int
 	acknowledged [len(searchKeys)][]string
