@@ -147,7 +147,7 @@ func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp, an
 			behind, again = append(behind, i), append(again, wanted[i])
 		}
 	}
-	reread, _, err := db.readAll(ctx, again, at, true)
+	reread, err := db.readAll(ctx, again, at)
 	// A follower reads an idle range at an old time. The newest row may be old too, and out of that range's history.
 	if anyTime && api.HasCode(err, api.Code_NOT_COVERED) && slices.ContainsFunc(responses, (*wire.Response).GetHedged) {
 		return db.getMany(ctx, wanted, 0, false)
@@ -169,9 +169,10 @@ func (db *DB) GetReverted(ctx context.Context, wanted [][]byte, to hlc.Timestamp
 	return rows, err
 }
 
-// readAll is Read for each of several keys.
-func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp, begun bool) ([]*wire.Row, []*wire.Response, error) {
-	return db.readRows(ctx, getRequests(wanted, at, begun, true))
+// readAll is Read for each of several keys, as part of work that has begun.
+func (db *DB) readAll(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([]*wire.Row, error) {
+	rows, _, err := db.readRows(ctx, getRequests(wanted, at, true, true))
+	return rows, err
 }
 
 func getRequests(wanted [][]byte, at hlc.Timestamp, begun, anyTime bool) []*wire.Request {

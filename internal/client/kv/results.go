@@ -15,11 +15,11 @@ func (db *DB) recoverRows(ctx context.Context, c *wire.Commit, named [][]byte, c
 		return rows, nil
 	}
 	gets := len(c.Txn.Gets)
-	before, _, err := db.readAll(ctx, named[:gets], committed-1, true)
+	before, err := db.readAll(ctx, named[:gets], committed-1)
 	if err != nil {
 		return nil, err
 	}
-	after, _, err := db.readAll(ctx, named[gets:], committed, true)
+	after, err := db.readAll(ctx, named[gets:], committed)
 	return append(before, after...), err
 }
 
@@ -34,7 +34,7 @@ func (db *DB) outlinedRows(ctx context.Context, c *wire.Commit, named [][]byte) 
 	for _, place := range outline.Withheld {
 		large = append(large, named[place])
 	}
-	present, _, err := db.readAll(ctx, large, 0, true)
+	present, err := db.readAll(ctx, large, 0)
 	for i, place := range outline.Withheld {
 		if err != nil || present[i].Deleted || present[i].Timestamp != outline.Rows[place].Timestamp {
 			return nil
