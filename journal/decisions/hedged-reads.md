@@ -23,6 +23,23 @@ Two more pairs, on six nodes of an overloaded machine, had 371 and 389, and 394 
 
 In simulated time, with round trips of 0.2 ms, a kill and a pause give a p99.9 of 0.6 ms, against 1,756 (`TestReadsDoNotWaitForAKilledOrPausedHolder`).
 
+## Why it is off
+
+The main job at machine size gains little. These are three runs each, on a quiet machine.
+
+| | With hedges | Beside it |
+|---|---|---|
+| Requests a core-second | 40,824; 40,923; 42,071 | 40,561; 41,826; 43,216 at `7f87533c` |
+| Reads' p99 in the calm seconds, ms | 9.8; 9.9; 9.5 | 10.2; 9.0; 8.4 at `7f87533c` |
+| Reads' p99 over the whole run, ms | 918; 963; 668 | 917; 1,036; 967 with the setting off |
+
+The cause was not measured. By reading, these are the likely ones, in order. The probes `read_hedged`, `hedge_lacked_budget` and `hedged_read_answered` would tell the first three apart.
+
+1. **A read has one try at a hedge.** One that finds no token or no credit then waits for the failover. At 5 ms each, 256 tokens carry 50,000 hedges a second, and far fewer once some are slow or declined.
+2. **Hedges are not batched.** Each has its own packet, and a round of questions in its range, where a holder's get is a share of one packet. A loaded cluster has no cores for that.
+3. **A part leaves its keys to the holder,** and a dead node leaves many undecided.
+4. **Stalled transactions fill the 16,384 places of `DB.Go`,** and reads then wait to start. Spare places are not added while callers wait.
+
 ## Turning it on
 
 H4 and H6 bind the holder, and a setting reaches nodes one by one. A follower that had heard of it could show a write that its holder still passes.

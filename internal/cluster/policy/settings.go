@@ -26,8 +26,9 @@ type Values struct {
 	CheckEvery             time.Duration
 	AgesConfirmed          hlc.Timestamp
 	AloneSince             hlc.Timestamp
-	// HedgedReads hides a slow or dead holder from most reads outside transactions. It is off until it has been timed on real
-	// machines, calm and starved. Turn it on where hosts stall: see journal/decisions/hedged-reads.md.
+	// HedgedReads hides a slow or dead holder from most reads outside transactions. Through a kill and a pause, it took their p99.9
+	// from 1.7 s to 4 ms. It is off because that was at a light load: near the top rate it gained little, and it always has reads wait
+	// for slow writes of their keys. Turn it on where hosts stall and have cores to spare. See journal/decisions/hedged-reads.md.
 	HedgedReads bool
 }
 
