@@ -59,6 +59,9 @@ func (c *cluster) loop(callers int, call func(context.Context)) (stop func()) {
 }
 
 func TestLongReadsAndGetsOfOneSenderDoNotHoldEachOtherUp(t *testing.T) {
+	// A node has a worker for each core. With dozens of those on the scene's one core it is overloaded, and rightly holds gets back.
+	const workers = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workers))
 	reads := map[string]func(context.Context, *route.Router){
 		"counts": func(ctx context.Context, r *route.Router) { _, _ = kv.New(r).Count(ctx, keys.Users, 0, hlc.Max) },
 		"scans": func(ctx context.Context, r *route.Router) {
@@ -84,7 +87,6 @@ func TestLongReadsAndGetsOfOneSenderDoNotHoldEachOtherUp(t *testing.T) {
 					stop := c.loop(64, func(ctx context.Context) { read(ctx, r) })
 					time.Sleep(2 * time.Second)
 					// A get waits for the pages that have a worker, and for no others.
-					workers := time.Duration(max(4, runtime.GOMAXPROCS(0)))
 					for range 20 {
 						require.Less(t, c.mustGet(r, "a"), (workers+2)*pageCost)
 					}

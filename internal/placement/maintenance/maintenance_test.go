@@ -114,11 +114,11 @@ func (w *world) Heard(id wire.StoreID) bool { return locked(w, func() bool { ret
 func (w *world) Unheard() []wire.StoreID {
 	return locked(w, func() []wire.StoreID { return w.unheard })
 }
-func (w *world) Copying(uint64) time.Duration       { return 0 }
-func (w *world) Lost() time.Duration                { return min(time.Since(w.stalled), w.stall) }
-func (w *world) Stirred() bool                      { return true }
-func (w *world) Flush() error                       { return nil }
-func (w *world) Time() hlc.Timestamp                { return hlc.Timestamp(time.Now().UnixNano()) }
+func (w *world) Copying(uint64) time.Duration                         { return 0 }
+func (w *world) Lost() time.Duration                                  { return min(time.Since(w.stalled), w.stall) }
+func (w *world) Stirred() bool                                        { return true }
+func (w *world) Flush() error                                         { return nil }
+func (w *world) Time() hlc.Timestamp                                  { return hlc.Timestamp(time.Now().UnixNano()) }
 func (w *world) SteadyFor(time.Duration, hlc.Timestamp) hlc.Timestamp { return w.Time() }
 
 // Sample gives keys that rise with time.
