@@ -94,9 +94,10 @@ func TestLongUpdateKeepsItsLocksThroughASlowSplit(t *testing.T) {
 // X10: so long a run is likely to keep its client or its holder from a renewal now and then.
 func TestLongUpdateKeepsItsLocksThoughRenewalsAreLate(t *testing.T) {
 	t.Parallel()
-	for i := range 4 { // One run in five passes even without the longer locks.
+	for i := range 4 { // A spell at one moment in five passes even without the longer locks.
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			disturbEachRun(t, func(s stage) {
+				time.Sleep(time.Duration(i) * 270 * time.Millisecond)
 				s.slowDown(time.Second)
 				time.Sleep(200 * time.Millisecond)
 				s.slowDown(time.Millisecond)

@@ -18,10 +18,10 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-// startAt takes a cursor or a timestamp.
 // unproven is a time at which a feed starts whichever run gave it.
 type unproven waybill.Timestamp
 
+// startAt takes a cursor or a timestamp.
 func startAt(position any) (o waybill.FeedOptions) {
 	if at, is := position.(unproven); is {
 		return waybill.FeedOptions{Since: waybill.Timestamp(at), Unproven: true}
@@ -131,7 +131,7 @@ func TestLossIsToldHoweverOftenTheStoresHaveStarted(t *testing.T) {
 			}
 			startUsersAlone(starts.since)
 			require.Empty(t, c.scan(""))
-			_, err := c.resume(lost)
+			_, err := c.resume(unproven(lost)) // The stop of all nodes would refuse any other time by itself.
 			require.ErrorIs(t, err, waybill.ErrNotCovered)
 		})
 	}
