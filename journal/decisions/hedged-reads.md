@@ -67,6 +67,8 @@ But an entry that the holder has committed rests on acknowledgements that it saw
 | A replica tells nothing until it has applied the log as of its vouching | A and B show a write. C begins a read, then gets the write, and A commits it with C. B is put back and vouched for. C answers on B's word and its own earlier one |
 | A leader learns no commit from tellings | A and B show a write, and B tells A that it is committed. B is put back, and vouched for at once. B and C elect C |
 
+With both, it finds nothing in 111 million states of three voters with a campaign and a restart, nor in 3 million of five with a restart.
+
 Seals need nothing new: a party relies on one only once it has all that was in the holder's log. A voucher speaks only for a clean stop's first start, which has forgotten nothing.
 
 ## Which reads

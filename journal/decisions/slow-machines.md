@@ -68,12 +68,12 @@ Every scene has permits. A restart may be from an old disk. No history broke a p
 
 | Voters | Campaigns | Restarts | With | States | In CI |
 |---|---|---|---|---|---|
-| 3 | 0 | 1 | Hedged reads | 57,572 | Yes |
+| 3 | 0 | 1 | Hedged reads | 75,332 | Yes |
 | 3 | 1 | 0 | Hedged reads | 4,624,568 | |
-| 3 | 1 | 1 | Hedged reads | 60,128,127 | |
+| 3 | 1 | 1 | Hedged reads | 111,313,645 | |
 | 3 | 1 | 2 | Ceilings | 713,892 | Yes |
 | 3 | 2 | 1 | | 575,250 | Yes |
-| 5 | 0 | 1 | Hedged reads | 2,265,382 | |
+| 5 | 0 | 1 | Hedged reads | 3,078,618 | |
 | 5 | 1 | 0 | Ceilings | 1,117,079 | |
 | 5 | 1 | 1 | | 1,460,174 | |
 | 5, in three zones | 1 | 2, both from old disks of one zone | | 14,882,399 | |
