@@ -99,7 +99,7 @@ func TestBareTimeIsRefusedOnceABackupHasFoundTheLoss(t *testing.T) {
 	c.putBack(saved)
 	found := c.backUp().End
 
-	_, err := c.resume(lost)
+	_, err := c.resume(unproven(lost))
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 	for _, good := range []any{kept, found} {
 		_, err = c.resume(good)

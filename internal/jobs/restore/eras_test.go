@@ -100,6 +100,9 @@ func TestEveryUseOfALostTimeIsRefusedAfterEveryKindOfLoss(t *testing.T) {
 			for use, err := range c.usesOf(at, cursor) {
 				assert.True(t, api.HasCode(err, api.Code_NOT_COVERED) || api.HasCode(err, api.Code_CONFLICT), "%s: %v", use, err)
 			}
+			if name != "all disks" { // Only there does nothing but the stop of all nodes tell.
+				assert.ErrorIs(t, failureOf(c.resume(unproven(at))), waybill.ErrNotCovered)
+			}
 
 			// A range doubts a moment beyond the finding of its loss too.
 			c.eventually("a time of the new history", func() bool {
