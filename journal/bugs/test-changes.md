@@ -10,6 +10,9 @@ Changes of plumbing alone are left out.
 | Six in restore's `reports_test.go`, from `BackupWhoseManifestIsInDoubtSaysOutcomeUnknown` on | New tests were written over their file by mistake | Back unchanged, and they pass |
 | `BackupRightAfterARecoveryKeepsAListedAbort` | Deleted, so nothing looked at the links and restores of that scene | Back. No restore has a row of the import, and no link calls it whole |
 | `BareTimeIsRefusedBeforeAnyBackupHasFoundTheLoss` | Its time came from `Now`, which has gained a stamp | The time is bare again |
+| `LossIsToldHoweverOftenTheStoresHaveStarted`, `BareTimeIsRefusedOnceABackupHasFoundTheLoss`, `EveryUseOfALostTime…` | Their text still passed, but by the new refusal of any time from before a stop of all nodes. A planted bug of F4 was missed | Their feeds also ask with `Unproven`, which only a recorded loss refuses |
+| `LongUpdateKeepsItsLocksThoughRenewalsAreLate` | On the fixed runtime its four scenes were the same one, and a planted bug of X10 was missed | Each has its spell at another moment |
+| The search with one old disk | It ran only with hedged reads, which are off by default | Its earlier endings run without them again |
 | `IteratorThatEndsWithItsContextImportsNothing` | A new wrapper of the context took its second of lateness away | Late through any wrapper |
 | `NowCoversCommitsOfAPairThatWasAloneWithWrongClocks` | It wrote a key of the cluster's own tables, of which `Now` promises nothing | Also users' keys, while the members' lease lasts |
 
@@ -20,6 +23,7 @@ Changes of plumbing alone are left out.
 | After a recovery, an aborted import whose ranges have forgotten it ends as `outcome_unknown`, and the backup lists `aborted` and then `partial` | Backups are no longer asked. No row shows. See [imports in one run](../decisions/imports-in-one-run.md) |
 | Two planted bugs of R6 are caught by a unit test, and no longer by stores and the search | They showed only with the news of starts dropped, as in protocol 5. That mode was tried again, and fails on sound code: a holder now stands in for a voucher by that news |
 | The rolling upgrade excuses one `conflict` for each client, once all nodes have gone back | No node keeps the run's ID then. It does not check which conflict that is |
+| `LongReadsAndGetsOfOneSenderDoNotHoldEachOtherUp` always has four workers | With one for each of dozens of cores, its node is overloaded. Its limit is that of a machine of four |
 | Cluster tests of eleven packages run on simulated time and one thread | Goroutines no longer run at once there, and work takes no time. The race detector still runs them. The gateway, the CLI, `test/access`, `test/e2e` and `test/faults` keep real threads |
 
 ## Outdated, and replaced by one as strict
@@ -27,7 +31,7 @@ Changes of plumbing alone are left out.
 | Decision | Tests | Replacement |
 |---|---|---|
 | [Stamps](../decisions/stamps.md) | Uptime's two. Those in which a scan, a bare time or a whole millisecond passed a stop of all nodes | They now require the refusal, and that a cursor or `Unproven` passes |
-| | The load, the ledger and `disks-back` read the past with `Unproven` | So they get the answers that they got before, and the checker holds each to the record. Its rules are unchanged |
+| | The load, the ledger and `disks-back` read the past with `Unproven` | So they get the answers that they got before, and the checker holds each to the record. It has lost no rule, and gained `read-order` |
 | [Imports in one run](../decisions/imports-in-one-run.md) | Twelve of abort markers and of waits for a backup | `AbortOutlastsAllDisksBeingPutBack`, which needs no backup; `RevivedDecisionFailsThoughNoBackupCanBeRead` |
 | | Held imports across a stop of all nodes, the fixtures' too | They must fail with no row. They must outlast restarts in turn, and the rolling upgrade commits one of the last release |
 | | The rulings, compared with an earlier release's in 2,048 cases | `Rulings` has 19 cases, which reach every line of the smaller rule |
@@ -35,13 +39,14 @@ Changes of plumbing alone are left out.
 | [The fence](../decisions/fence.md) | Plain promotions beside a live primary; the slip that lost writes in a switch | `--drill` with the same assertions. The switch must lose none |
 | [Blanks](../decisions/blanks.md), [stops](../decisions/stops.md) | A restore to before the cluster was filled; a forged link across a promotion; a purge schedule after a power cut | The refusal, and still no early row; the release's own files; the schedule is set again, so the stop hides nothing |
 | [Protocol 7](../decisions/way-back.md) | Those that posed as protocol 4 or 5, TypeScript's too; the lowered whole time of older stores | The same against protocol 6 where the gate remains; `older_test.go` |
+| [Absences](../decisions/absences.md) | A silent node of 1 TB was awaited for over four hours | Half an hour, or five hours once it is drained, each to the minute |
 | Whole input ([2108](2108-pipe-whose-producer-died.md)) | Three of pipes | Their cases, and more |
 
 ## Skips, marks and promises
 
-- Every new skip is under `-short`. CI runs each such test without it: the simulator's scenes in the stages `simulator` and `simulator_races`.
+- The new skips are under `-short`, and CI runs each such test without it. New tests of cold reads also skip where the disk or the file system cannot show their case.
 - No test has gained the mark of a known issue or an assumption.
-- `guarantees.md` has three new assumptions, each narrower than the bug or assumption before it: `--trust-pipe`, `--lost-are-off`, and a primary that cannot reach the storage.
+- `guarantees.md` has five new assumptions, each narrower than the bug or assumption before it: `--trust-pipe`, `--lost-are-off`, `--no-standby`, a time that is sent without its stamp, and a primary that cannot see its fence.
 - It promises less progress: keys need half of the members and, after a stop of all nodes, the cluster's own tables. Such a stop ends open transactions, scans and undecided imports.
 - `recover` refuses a last replica of the cluster's own tables that is known to be outdated. The last release went on from it.
 
@@ -50,6 +55,7 @@ Changes of plumbing alone are left out.
 | Test | Why it failed | Change |
 |---|---|---|
 | `FirstCallAfterAStopOfAllNodesBelongsToTheNewRun` | The system: [2350](2350-now-without-a-run.md) | None |
+| `RestoreThatTheRangesShowSucceeds…`, `JobLearnsTheDecision…` | The system: [2351](2351-one-restart-ended-an-import.md) | None |
 | `RecoveryLeavesNoTransactionInPart`, `ImportThatTheClustersOwnTablesLost…` | Their scene took the tables off a node as if they had moved, which `recover` now refuses | It leaves no such sign. The assertions are the same |
 | ageing's `AHeldImportAbortsItselfAfterADay` | It passed the day by restarts, which now end the import | No restart, and the cause is asserted |
 | `RunbookAccidentalDelete`, `RunbookFullDisk` | They imported a plain pipe | `--rows 1` |
