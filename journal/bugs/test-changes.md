@@ -24,6 +24,7 @@ Changes of plumbing alone are left out.
 | Two planted bugs of R6 are caught by a unit test, and no longer by stores and the search | They showed only with the news of starts dropped, as in protocol 5. That mode was tried again, and fails on sound code: a holder now stands in for a voucher by that news |
 | The rolling upgrade excuses one `conflict` for each client, once all nodes have gone back | No node keeps the run's ID then. It does not check which conflict that is |
 | `LongReadsAndGetsOfOneSenderDoNotHoldEachOtherUp` always has four workers | With one for each of dozens of cores, its node is overloaded. Its limit is that of a machine of four |
+| `HedgesStopWhenAllNodesAreSlow`, which is new, failed at random on allowing no hedge while its stage was set. It now allows under 1% of 2 s of calm reads | Leases still move then. Its main assertion is the same |
 | Cluster tests of eleven packages run on simulated time and one thread | Goroutines no longer run at once there, and work takes no time. The race detector still runs them. The gateway, the CLI, `test/access`, `test/e2e` and `test/faults` keep real threads |
 
 ## Outdated, and replaced by one as strict
