@@ -21,6 +21,20 @@ A dead or frozen holder kept every read of its ranges waiting: for the freeze, o
 The second and third rows led to the change under "When a read is late". When calm, a request took 434 and 428 µs of the nodes, and 134 and 152 µs of the client.
 Two more pairs, on six nodes of an overloaded machine, had 371 and 389, and 394 and 405 µs of the nodes, and 144 and 148, and 157 and 160 of the client. Their p99 was 6.7 and 8.3, and 6.0 and 7.0 ms.
 
+The last version, `92e6258e`, then ran in turn with `7f87533c`, whose nodes had the new client. [The manual](../../docs/performance.md#slow-and-dead-machines) has the medians. These are the three runs, as reads' p99 / p99.9 in ms.
+
+| Phase | `7f87533c` | With hedges |
+|---|---|---|
+| `calm` | 2.1 / 5.5; 175 / 303†; 1.8 / 2.6 | 1.8 / 3.2; 2.0 / 3.6; 1.9 / 3.4 |
+| `kill+pause` | 4.7 / 1,548; 4.3 / 1,630; 467 / 1,770 | 1.9 / 3.5; 2.1 / 4.1; 2.0 / 3.3 |
+| `one` | 50 / 223; 159 / 266; 133 / 258 | 3.0 / 4.8; 2.4 / 4.2; 2.8 / 4.3 |
+| `noisy+freeze=2ms-40ms` | 28.4 / 38; 28.8 / 38; 28.9 / 39 | 106 / 184†; 7.4 / 24; 9.2 / 25 |
+| Nodes' µs a request when calm | 413; 639†; 385 | 388; 449; 410 |
+
+† The machine's host took nine cores. In all other runs it took under 0.04.
+
+The nodes' CPU varies too much between runs to show a change of 3%. `noisy` and the starved case were not timed again with this version.
+
 In simulated time, with round trips of 0.2 ms, a kill and a pause give a p99.9 of 0.6 ms, against 1,756 (`TestReadsDoNotWaitForAKilledOrPausedHolder`).
 
 ## Why it is off
