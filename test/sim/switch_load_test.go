@@ -97,11 +97,16 @@ func (w *writers) try(ctx context.Context, db *waybill.DB, a attempt, imports bo
 	}
 }
 
-// acknowledged returns one cluster's writes, in the order of their answers.
-func (w *writers) acknowledged(onSite bool) []attempt {
+// ended returns the attempts so far, in the order of their answers.
+func (w *writers) ended() []attempt {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.attempts), func(a attempt) bool { return a.err != nil || a.onSite != onSite })
+	return slices.Clone(w.attempts)
+}
+
+// acknowledged returns those that one cluster has taken.
+func (w *writers) acknowledged(onSite bool) []attempt {
+	return slices.DeleteFunc(w.ended(), func(a attempt) bool { return a.err != nil || a.onSite != onSite })
 }
 
 // awaitWrites returns once a cluster has acknowledged a write that began after the call.
@@ -132,7 +137,7 @@ func (w *writers) requireSwitched(at waybill.Timestamp) {
 	w.stop()
 	has := w.site.keySet()
 	require.NotEmpty(t, w.acknowledged(false))
-	for _, a := range w.attempts {
+	for _, a := range w.ended() {
 		for _, key := range a.keys() {
 			require.False(t, a.err == nil && !has[key], "the acknowledged write of %s is lost", key)
 			require.False(t, errors.Is(a.err, waybill.ErrReadOnly) && has[key], "the refused write of %s has applied", key)

@@ -391,7 +391,7 @@ func TestDrillLeavesThePrimaryAlone(t *testing.T) {
 			site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 			require.False(t, site.fenced())
 			time.Sleep(10 * time.Second)
-			for _, a := range w.attempts {
+			for _, a := range w.ended() {
 				require.False(t, !a.onSite && a.err != nil, "%v", a.err)
 			}
 			require.NotContains(t, strings.Join(primary.status().Notes, ""), "promoted")
