@@ -24,10 +24,21 @@ These were measured piece by piece, on two to four cores of a machine with a loa
 | Fixed sets of cores for real and simulated tests | By the sums above, neither set ends in 20 minutes, and each idles while the other works |
 | Simulated work at low priority, and off an eighth of the cores | Chosen. Tests on real time come first on every core, and none is wasted |
 | Tests that compare rates beside the rest, on cores of their own | Not built. A neighbour on the same physical core changes a rate between its two measurements |
-| Those last, one process for each test, on four cores each | Chosen. All three packages pass on two cores |
+| Those last, one process for each test, on four cores each | Tried. The test of three times the load then has two cores for its clients, which collapse. It failed in one CI run of two, and in one run of two by itself, as it did at `7f87533c` |
+| The same on ten cores each, which each package had before | Chosen. That test passed both of two runs on eight |
 
 `go test ./...` stays one command: `-exec` gives each package to `.ci/exec`, which places it. That also spreads the tests of `ranges/store` over eight processes.
 Planted bugs begin at once, and 18 run at a time where 8 did. One stage first compiles what the others share.
+
+## Whole runs
+
+These had four cores for each timed test.
+
+| Commit | The machine | Took | Failed |
+|---|---|---|---|
+| `ef274a5a` | A load of about 200 from other work | Stopped after 28 minutes | Four tests, the linter and two planted bugs, each for a fault of that commit. The upgrades from releases passed their limit of 10 minutes. One test was upset by `nohup` |
+| `92e6258e` | Other tests for its first half | 26 minutes | An untidy `go.sum`, and a data race in a test |
+| `461e144c` | Idle, with a warm build cache | 19 minutes | The test of three times the load |
 
 ## Runs that repeat
 
