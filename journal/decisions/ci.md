@@ -40,6 +40,14 @@ These had four cores for each timed test.
 | `92e6258e` | Other tests for its first half | 26 minutes | An untidy `go.sum`, and a data race in a test |
 | `461e144c` | Idle, with a warm build cache | 19 minutes | The test of three times the load |
 
+## Work that yields must not be timed by the wall
+
+A run on a slower machine took 30 minutes, and failed: seed 16 under the race detector passed its three minutes. It needs 43 s of CPU, and had yielded its core for the rest.
+I had guessed that a priority of 15 left enough. A profile of that seed is flat, with the detector's own reads first at 13%, so there was nothing cheap to take out.
+
+`test/watchdog` keeps the limits of seeds and scenes, and leaves out the time in which the process wanted a core and had none. The limits of whole packages that yield
+guard only against a hang, and are now an hour.
+
 ## Runs that repeat
 
 The simulator's scenes and its planted bugs now run on the runtime of `test/replay`, as its seeds did. Four scenes, run twice, gave the same logs.

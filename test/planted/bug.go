@@ -109,7 +109,7 @@ func (b bug) try(runs int) (output string, err error) {
 		return string(printed), errors.New("the tests do not compile")
 	}
 	for range runs {
-		cmd := exec.Command(program, append(strings.Fields(flags), "-test.timeout=10m", "-test.failfast", "-test.run", b.test)...)
+		cmd := exec.Command(program, append(strings.Fields(flags), "-test.timeout=60m", "-test.failfast", "-test.run", b.test)...)
 		cmd.Dir = filepath.Join(root, pkg)
 		cmd.Env = append(cmd.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
 		printed, err := cmd.CombinedOutput()

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -27,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/test/bubble"
 	"github.com/tallowmere/waybill/test/short"
+	"github.com/tallowmere/waybill/test/watchdog"
 )
 
 var (
@@ -38,7 +38,7 @@ var (
 	debug   = flag.Bool("debug", false, "show the nodes' debug logs")
 )
 
-// hangTime is real time. A seed takes about a second, and twenty times that under the race detector.
+// hangTime is real time, without the wait for a core. A seed takes about a second, and up to fifty times that under the race detector.
 const hangTime = 3 * time.Minute
 
 // TestSeeds checks promises P1 to P9 on whole clusters under faults.
@@ -102,12 +102,9 @@ var (
 )
 
 func runApart(t *testing.T, seed uint64, run int, total *tally) error {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*hangTime)
-	defer cancel()
-	worker := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$",
-		fmt.Sprint("-test.timeout=", hangTime), fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
+	worker := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
 	worker.Env = append(os.Environ(), workerEnv...)
-	output, err := worker.CombinedOutput()
+	output, err := watchdog.Output(worker, hangTime)
 	if worker.ProcessState == nil {
 		return err
 	}
