@@ -441,7 +441,9 @@ type ImportEntry struct {
 	// A recovery has reverted its rows, with all other writes of that time.
 	Undone bool `protobuf:"varint,14,opt,name=undone,proto3" json:"undone,omitempty"`
 	// The decision to commit was read back, so it has had a majority. A node of protocol 6 never sets this.
-	Confirmed     bool `protobuf:"varint,15,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,15,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The indexes whose entries it brings. Its steps go to their ranges too.
+	Indexes       []*Index `protobuf:"bytes,75,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *ImportEntry) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *ImportEntry) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 // ImportCommits is the one row that lists the undecided imports that are committing. None overlaps another.
@@ -1008,7 +1017,7 @@ var File_api_wire_job_proto protoreflect.FileDescriptor
 
 const file_api_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"&\n" +
+	"\x12api/wire/job.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\rapi/job.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"&\n" +
 	"\x0eRunsJobRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\"f\n" +
 	"\x0fRunsJobResponse\x12\x12\n" +
@@ -1050,7 +1059,7 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\aRunning\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.waybill.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xa8\x04\n" +
+	"\tsole_copy\x18\x03 \x01(\bR\bsoleCopy\"\xd7\x04\n" +
 	"\vImportEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1070,7 +1079,8 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x04rows\x18\f \x01(\x04H\x00R\x04rows\x88\x01\x01\x12&\n" +
 	"\x04lost\x18\r \x03(\v2\x12.waybill.wire.SpanR\x04lost\x12\x16\n" +
 	"\x06undone\x18\x0e \x01(\bR\x06undone\x12\x1c\n" +
-	"\tconfirmed\x18\x0f \x01(\bR\tconfirmed\"4\n" +
+	"\tconfirmed\x18\x0f \x01(\bR\tconfirmed\x12-\n" +
+	"\aindexes\x18K \x03(\v2\x13.waybill.wire.IndexR\aindexes\"4\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -1127,9 +1137,10 @@ var file_api_wire_job_proto_goTypes = []any{
 	(*api.Job)(nil),            // 13: waybill.v1.Job
 	(ImportStep_OnExisting)(0), // 14: waybill.wire.ImportStep.OnExisting
 	(*Span)(nil),               // 15: waybill.wire.Span
-	(*api.ImportResult)(nil),   // 16: waybill.v1.ImportResult
-	(*api.PurgeSchedule)(nil),  // 17: waybill.v1.PurgeSchedule
-	(*api.Progress)(nil),       // 18: waybill.v1.Progress
+	(*Index)(nil),              // 16: waybill.wire.Index
+	(*api.ImportResult)(nil),   // 17: waybill.v1.ImportResult
+	(*api.PurgeSchedule)(nil),  // 18: waybill.v1.PurgeSchedule
+	(*api.Progress)(nil),       // 19: waybill.v1.Progress
 }
 var file_api_wire_job_proto_depIdxs = []int32{
 	13, // 0: waybill.wire.JobRecord.job:type_name -> waybill.v1.Job
@@ -1138,19 +1149,20 @@ var file_api_wire_job_proto_depIdxs = []int32{
 	0,  // 3: waybill.wire.ImportEntry.outcome:type_name -> waybill.wire.ImportEntry.Outcome
 	14, // 4: waybill.wire.ImportEntry.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
 	15, // 5: waybill.wire.ImportEntry.lost:type_name -> waybill.wire.Span
-	6,  // 6: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
-	16, // 7: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
-	15, // 8: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
-	16, // 9: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
-	17, // 10: waybill.wire.PurgeSchedules.schedules:type_name -> waybill.v1.PurgeSchedule
-	18, // 11: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
-	1,  // 12: waybill.wire.JobOwners.RunsJob:input_type -> waybill.wire.RunsJobRequest
-	2,  // 13: waybill.wire.JobOwners.RunsJob:output_type -> waybill.wire.RunsJobResponse
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 6: waybill.wire.ImportEntry.indexes:type_name -> waybill.wire.Index
+	6,  // 7: waybill.wire.ImportCommits.imports:type_name -> waybill.wire.ImportEntry
+	17, // 8: waybill.wire.ImportCheckpoint.ingested:type_name -> waybill.v1.ImportResult
+	15, // 9: waybill.wire.ImportCheckpoint.done:type_name -> waybill.wire.Span
+	17, // 10: waybill.wire.ImportCheckpoint.so_far:type_name -> waybill.v1.ImportResult
+	18, // 11: waybill.wire.PurgeSchedules.schedules:type_name -> waybill.v1.PurgeSchedule
+	19, // 12: waybill.wire.JobOwner.Running.progress:type_name -> waybill.v1.Progress
+	1,  // 13: waybill.wire.JobOwners.RunsJob:input_type -> waybill.wire.RunsJobRequest
+	2,  // 14: waybill.wire.JobOwners.RunsJob:output_type -> waybill.wire.RunsJobResponse
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_job_proto_init() }
@@ -1158,6 +1170,7 @@ func file_api_wire_job_proto_init() {
 	if File_api_wire_job_proto != nil {
 		return
 	}
+	file_api_wire_index_proto_init()
 	file_api_wire_range_proto_init()
 	file_api_wire_request_proto_init()
 	file_api_wire_job_proto_msgTypes[1].OneofWrappers = []any{}

@@ -9,7 +9,7 @@ func (r *Request) ReadsAsOf() bool {
 
 // Stamp returns the run in which the request must be served, or zero for any. The cluster's own tables are read in any.
 func (r *Request) Stamp() uint64 {
-	if r.Commit == nil && r.Prepare == nil && !keys.Users.Contains(r.Key) {
+	if r.Commit == nil && r.Prepare == nil && !keys.IsData(r.Key) {
 		return 0
 	}
 	return r.Run

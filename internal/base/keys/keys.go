@@ -19,7 +19,7 @@ const (
 
 // The four parts of the key space. A new cluster has one range for each, numbered in this order.
 var (
-	// Vacant is where the first release kept the ranges' descriptors.
+	// Vacant is where the first release kept the ranges' descriptors. Its upper end is [Entries].
 	Vacant = span.Prefix([]byte{vacantTag})
 	// Systems holds the cluster's own tables, such as members and jobs.
 	Systems = span.Prefix([]byte{systemTag})

@@ -76,7 +76,7 @@ func (x Standby_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standby_Phase.Descriptor instead.
 func (Standby_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Import_Phase int32
@@ -134,7 +134,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -182,7 +182,9 @@ type State struct {
 	// When the latest stop of writes for a standby began. See wire.Stop.
 	Stopped uint64 `protobuf:"fixed64,60,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// In order of their ends.
-	Blanks        []*wire.Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
+	Blanks []*wire.Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
+	// The indexes whose rows or entries lie among the range's keys.
+	Indexes       []*IndexState `protobuf:"bytes,75,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,85 @@ func (x *State) GetBlanks() []*wire.Blank {
 	return nil
 }
 
+func (x *State) GetIndexes() []*IndexState {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// IndexState is what a range knows of one index.
+type IndexState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index *wire.Index            `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	// In a range of rows: since when its puts need entries.
+	Marked uint64 `protobuf:"fixed64,2,opt,name=marked,proto3" json:"marked,omitempty"`
+	// In a range of entries: the earliest time of a lookup, or zero while the index is being filled.
+	WholeFrom uint64 `protobuf:"fixed64,3,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	// In a range of entries: when lookups ended for good.
+	Ended         uint64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexState) Reset() {
+	*x = IndexState{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexState) ProtoMessage() {}
+
+func (x *IndexState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
+func (*IndexState) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IndexState) GetIndex() *wire.Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *IndexState) GetMarked() uint64 {
+	if x != nil {
+		return x.Marked
+	}
+	return 0
+}
+
+func (x *IndexState) GetWholeFrom() uint64 {
+	if x != nil {
+		return x.WholeFrom
+	}
+	return 0
+}
+
+func (x *IndexState) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 // Shared says which keys another cluster has too. It may still run, and give timestamps for them.
 type Shared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +459,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +471,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[1]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +484,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Shared) GetSpan() *wire.Span {
@@ -453,7 +534,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +546,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[2]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +559,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -572,7 +653,7 @@ type Witnessed struct {
 
 func (x *Witnessed) Reset() {
 	*x = Witnessed{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +665,7 @@ func (x *Witnessed) String() string {
 func (*Witnessed) ProtoMessage() {}
 
 func (x *Witnessed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[3]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +678,7 @@ func (x *Witnessed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnessed.ProtoReflect.Descriptor instead.
 func (*Witnessed) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Witnessed) GetEnd() uint64 {
@@ -639,7 +720,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +732,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[4]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +745,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Depth) GetSpan() *wire.Span {
@@ -692,7 +773,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +785,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[5]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +798,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -772,7 +853,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +865,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +878,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Import) GetId() uint64 {
@@ -944,7 +1025,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1037,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1050,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -1079,7 +1160,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1172,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1185,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1259,7 +1340,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1352,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1365,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Version) GetKey() []byte {
@@ -1321,7 +1402,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1414,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1427,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -1392,7 +1473,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1485,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1498,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -1464,7 +1545,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1557,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1570,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -1537,7 +1618,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1630,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1643,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Locks) GetHeld() []*HeldLocks {
@@ -1588,7 +1669,7 @@ type HeldLocks struct {
 
 func (x *HeldLocks) Reset() {
 	*x = HeldLocks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1681,7 @@ func (x *HeldLocks) String() string {
 func (*HeldLocks) ProtoMessage() {}
 
 func (x *HeldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1694,7 @@ func (x *HeldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLocks.ProtoReflect.Descriptor instead.
 func (*HeldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeldLocks) GetOwner() uint64 {
@@ -1664,7 +1745,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1757,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1770,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1731,7 +1812,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1824,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1837,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1840,7 +1921,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1933,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1946,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Part) GetKey() []byte {
@@ -1949,7 +2030,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xad\x06\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe4\x06\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -1976,7 +2057,15 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
 	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
 	"\astopped\x18< \x01(\x06R\astopped\x12+\n" +
-	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\"Z\n" +
+	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x125\n" +
+	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\x84\x01\n" +
+	"\n" +
+	"IndexState\x12)\n" +
+	"\x05index\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x16\n" +
+	"\x06marked\x18\x02 \x01(\x06R\x06marked\x12\x1d\n" +
+	"\n" +
+	"whole_from\x18\x03 \x01(\x06R\twholeFrom\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x06R\x05ended\"Z\n" +
 	"\x06Shared\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -2141,85 +2230,89 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_ranges_command_command_proto_goTypes = []any{
 	(Standby_Phase)(0),              // 0: waybill.command.Standby.Phase
 	(Import_Phase)(0),               // 1: waybill.command.Import.Phase
 	(*State)(nil),                   // 2: waybill.command.State
-	(*Shared)(nil),                  // 3: waybill.command.Shared
-	(*Standby)(nil),                 // 4: waybill.command.Standby
-	(*Witnessed)(nil),               // 5: waybill.command.Witnessed
-	(*Depth)(nil),                   // 6: waybill.command.Depth
-	(*Merge)(nil),                   // 7: waybill.command.Merge
-	(*Import)(nil),                  // 8: waybill.command.Import
-	(*Progress)(nil),                // 9: waybill.command.Progress
-	(*Command)(nil),                 // 10: waybill.command.Command
-	(*Version)(nil),                 // 11: waybill.command.Version
-	(*Record)(nil),                  // 12: waybill.command.Record
-	(*Ingest)(nil),                  // 13: waybill.command.Ingest
-	(*Clear)(nil),                   // 14: waybill.command.Clear
-	(*Locks)(nil),                   // 15: waybill.command.Locks
-	(*HeldLocks)(nil),               // 16: waybill.command.HeldLocks
-	(*Acquire)(nil),                 // 17: waybill.command.Acquire
-	(*Outcome)(nil),                 // 18: waybill.command.Outcome
-	(*Part)(nil),                    // 19: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 20: waybill.wire.Descriptor
-	(*wire.Forfeit)(nil),            // 21: waybill.wire.Forfeit
-	(*wire.Blank)(nil),              // 22: waybill.wire.Blank
-	(*wire.Span)(nil),               // 23: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 24: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 25: waybill.v1.Error
-	(*wire.Row)(nil),                // 26: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 27: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 28: waybill.wire.Attempt
+	(*IndexState)(nil),              // 3: waybill.command.IndexState
+	(*Shared)(nil),                  // 4: waybill.command.Shared
+	(*Standby)(nil),                 // 5: waybill.command.Standby
+	(*Witnessed)(nil),               // 6: waybill.command.Witnessed
+	(*Depth)(nil),                   // 7: waybill.command.Depth
+	(*Merge)(nil),                   // 8: waybill.command.Merge
+	(*Import)(nil),                  // 9: waybill.command.Import
+	(*Progress)(nil),                // 10: waybill.command.Progress
+	(*Command)(nil),                 // 11: waybill.command.Command
+	(*Version)(nil),                 // 12: waybill.command.Version
+	(*Record)(nil),                  // 13: waybill.command.Record
+	(*Ingest)(nil),                  // 14: waybill.command.Ingest
+	(*Clear)(nil),                   // 15: waybill.command.Clear
+	(*Locks)(nil),                   // 16: waybill.command.Locks
+	(*HeldLocks)(nil),               // 17: waybill.command.HeldLocks
+	(*Acquire)(nil),                 // 18: waybill.command.Acquire
+	(*Outcome)(nil),                 // 19: waybill.command.Outcome
+	(*Part)(nil),                    // 20: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 21: waybill.wire.Descriptor
+	(*wire.Forfeit)(nil),            // 22: waybill.wire.Forfeit
+	(*wire.Blank)(nil),              // 23: waybill.wire.Blank
+	(*wire.Index)(nil),              // 24: waybill.wire.Index
+	(*wire.Span)(nil),               // 25: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 26: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 27: waybill.v1.Error
+	(*wire.Row)(nil),                // 28: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 29: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 30: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	20, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	8,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	7,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
-	6,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	21, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
-	5,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	4,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
-	3,  // 7: waybill.command.State.shared:type_name -> waybill.command.Shared
-	22, // 8: waybill.command.State.blanks:type_name -> waybill.wire.Blank
-	23, // 9: waybill.command.Shared.span:type_name -> waybill.wire.Span
-	0,  // 10: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	23, // 11: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	23, // 12: waybill.command.Standby.widened:type_name -> waybill.wire.Span
-	23, // 13: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	23, // 14: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	20, // 15: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 16: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	23, // 17: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	23, // 18: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	24, // 19: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	11, // 20: waybill.command.Command.writes:type_name -> waybill.command.Version
-	12, // 21: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 22: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 23: waybill.command.Command.right:type_name -> waybill.command.State
-	13, // 24: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	14, // 25: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	17, // 26: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	15, // 27: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	23, // 28: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	23, // 29: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	23, // 30: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	16, // 31: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	23, // 32: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	25, // 33: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	26, // 34: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	27, // 35: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	28, // 36: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	23, // 37: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	11, // 38: waybill.command.Part.writes:type_name -> waybill.command.Version
-	26, // 39: waybill.command.Part.results:type_name -> waybill.wire.Row
-	11, // 40: waybill.command.Part.adds:type_name -> waybill.command.Version
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	9,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	8,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	7,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
+	22, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
+	6,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	5,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
+	4,  // 7: waybill.command.State.shared:type_name -> waybill.command.Shared
+	23, // 8: waybill.command.State.blanks:type_name -> waybill.wire.Blank
+	3,  // 9: waybill.command.State.indexes:type_name -> waybill.command.IndexState
+	24, // 10: waybill.command.IndexState.index:type_name -> waybill.wire.Index
+	25, // 11: waybill.command.Shared.span:type_name -> waybill.wire.Span
+	0,  // 12: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	25, // 13: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	25, // 14: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	25, // 15: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	25, // 16: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	21, // 17: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 18: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	25, // 19: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	25, // 20: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	26, // 21: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	12, // 22: waybill.command.Command.writes:type_name -> waybill.command.Version
+	13, // 23: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 24: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 25: waybill.command.Command.right:type_name -> waybill.command.State
+	14, // 26: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	15, // 27: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	18, // 28: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	16, // 29: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	25, // 30: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	25, // 31: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	25, // 32: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	17, // 33: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	25, // 34: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	27, // 35: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	28, // 36: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	29, // 37: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	30, // 38: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	25, // 39: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	12, // 40: waybill.command.Part.writes:type_name -> waybill.command.Version
+	28, // 41: waybill.command.Part.results:type_name -> waybill.wire.Row
+	12, // 42: waybill.command.Part.adds:type_name -> waybill.command.Version
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -2233,7 +2326,7 @@ func file_internal_ranges_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
