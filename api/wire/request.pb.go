@@ -484,6 +484,7 @@ type Request struct {
 	OwnIds         *OwnIDs         `protobuf:"bytes,30,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
 	Witness        *Witness        `protobuf:"bytes,28,opt,name=witness,proto3" json:"witness,omitempty"`
 	StopWrites     *StopWrites     `protobuf:"bytes,60,opt,name=stop_writes,json=stopWrites,proto3" json:"stop_writes,omitempty"`
+	IndexStep      *IndexStep      `protobuf:"bytes,75,opt,name=index_step,json=indexStep,proto3" json:"index_step,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -756,6 +757,13 @@ func (x *Request) GetStopWrites() *StopWrites {
 	return nil
 }
 
+func (x *Request) GetIndexStep() *IndexStep {
+	if x != nil {
+		return x.IndexStep
+	}
+	return nil
+}
+
 // Lookup is answered by any node, from its directory. It asks for the route that holds key or, in reverse, the keys
 // just below it, with some of its neighbours. If end is set, it asks for the first routes from key up to there.
 type Lookup struct {
@@ -896,6 +904,8 @@ type Response struct {
 	// With an error: nothing was done, because the values that were asked for take this many bytes, which is more
 	// than the request's room.
 	WantsRoom uint32 `protobuf:"varint,50,opt,name=wants_room,json=wantsRoom,proto3" json:"wants_room,omitempty"`
+	// With an error: nothing was done, because the request lacks the entries of these indexes.
+	LacksEntries []*Index `protobuf:"bytes,75,rep,name=lacks_entries,json=lacksEntries,proto3" json:"lacks_entries,omitempty"`
 	// Observe: the range is a standby's, so timestamp is the time that it shows.
 	Standby bool `protobuf:"varint,95,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Observe: the range was promoted, and the cluster's own times begin here.
@@ -1235,6 +1245,13 @@ func (x *Response) GetWantsRoom() uint32 {
 		return x.WantsRoom
 	}
 	return 0
+}
+
+func (x *Response) GetLacksEntries() []*Index {
+	if x != nil {
+		return x.LacksEntries
+	}
+	return nil
 }
 
 func (x *Response) GetStandby() bool {
@@ -1649,7 +1666,9 @@ type Scan struct {
 	// The scan's caller named no time: timestamp is only that of the present at which it began.
 	OfPresent bool `protobuf:"varint,22,opt,name=of_present,json=ofPresent,proto3" json:"of_present,omitempty"`
 	// The scan has proved long, so the page is bulk work.
-	Long          bool `protobuf:"varint,23,opt,name=long,proto3" json:"long,omitempty"`
+	Long bool `protobuf:"varint,23,opt,name=long,proto3" json:"long,omitempty"`
+	// The keys are entries, and a lookup rests on them. It fails unless their index is whole at the scan's time.
+	OfIndex       bool `protobuf:"varint,75,opt,name=of_index,json=ofIndex,proto3" json:"of_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1776,13 @@ func (x *Scan) GetOfPresent() bool {
 func (x *Scan) GetLong() bool {
 	if x != nil {
 		return x.Long
+	}
+	return false
+}
+
+func (x *Scan) GetOfIndex() bool {
+	if x != nil {
+		return x.OfIndex
 	}
 	return false
 }
@@ -2060,7 +2086,9 @@ type Txn struct {
 	// If not zero, how many bytes of the values of gets the sender has memory for.
 	Room uint32 `protobuf:"varint,15,opt,name=room,proto3" json:"room,omitempty"`
 	// The name in the caller's certificate. The node that authenticated the caller sets it, over anything that a client sent.
-	Author        []byte `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
+	Author []byte `protobuf:"bytes,14,opt,name=author,proto3" json:"author,omitempty"`
+	// The indexes whose entries are among the writes of the whole transaction. Only nodes set it.
+	Indexes       []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2161,6 +2189,13 @@ func (x *Txn) GetRoom() uint32 {
 func (x *Txn) GetAuthor() []byte {
 	if x != nil {
 		return x.Author
+	}
+	return nil
+}
+
+func (x *Txn) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -3365,8 +3400,10 @@ type ImportStep struct {
 	Mirrored     []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
 	MirroredFrom uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	// For RELEASE: those of mirrored that the backup got after the first load.
-	Widened       []*Span  `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
-	Blanks        []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
+	Widened []*Span  `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
+	Blanks  []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
+	// For BEGIN and INGEST: the indexes whose entries the import brings.
+	Indexes       []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3551,6 +3588,13 @@ func (x *ImportStep) GetWidened() []*Span {
 func (x *ImportStep) GetBlanks() []*Blank {
 	if x != nil {
 		return x.Blanks
+	}
+	return nil
+}
+
+func (x *ImportStep) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -4217,7 +4261,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/range.proto\"\x84\v\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xbc\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -4258,10 +4302,11 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\aown_ids\x18\x1e \x01(\v2\x14.waybill.wire.OwnIDsR\x06ownIds\x12/\n" +
 	"\awitness\x18\x1c \x01(\v2\x15.waybill.wire.WitnessR\awitness\x129\n" +
 	"\vstop_writes\x18< \x01(\v2\x18.waybill.wire.StopWritesR\n" +
-	"stopWrites\"\"\n" +
-	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xe7\n" +
+	"stopWrites\x126\n" +
 	"\n" +
+	"index_step\x18K \x01(\v2\x17.waybill.wire.IndexStepR\tindexStep\"\"\n" +
+	"\x06Lookup\x12\x18\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xa1\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -4311,7 +4356,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"vote_until\x18& \x01(\x06R\tvoteUntil\x12\x1d\n" +
 	"\n" +
-	"wants_room\x182 \x01(\rR\twantsRoom\x12\x18\n" +
+	"wants_room\x182 \x01(\rR\twantsRoom\x128\n" +
+	"\rlacks_entries\x18K \x03(\v2\x13.waybill.wire.IndexR\flacksEntries\x12\x18\n" +
 	"\astandby\x18_ \x01(\bR\astandby\x12\x19\n" +
 	"\bown_from\x18` \x01(\x06R\aownFrom\x12\x16\n" +
 	"\x06hedged\x18a \x01(\bR\x06hedged\"\x95\x01\n" +
@@ -4346,7 +4392,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xcf\x02\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xea\x02\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -4360,7 +4406,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\vcount_up_to\x18\x15 \x01(\x06R\tcountUpTo\x12\x1d\n" +
 	"\n" +
 	"of_present\x18\x16 \x01(\bR\tofPresent\x12\x12\n" +
-	"\x04long\x18\x17 \x01(\bR\x04long\"\t\n" +
+	"\x04long\x18\x17 \x01(\bR\x04long\x12\x19\n" +
+	"\bof_index\x18K \x01(\bR\aofIndex\"\t\n" +
 	"\aObserve\"G\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
@@ -4377,7 +4424,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x05TxnID\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x06R\x04born\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe0\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xfa\x02\n" +
 	"\x03Txn\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12(\n" +
 	"\x05reads\x18\x02 \x03(\v2\x12.waybill.wire.SpanR\x05reads\x12\x18\n" +
@@ -4391,7 +4438,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"lock_owner\x18\x06 \x01(\x06R\tlockOwner\x12)\n" +
 	"\x05claim\x18\a \x01(\v2\x13.waybill.wire.ClaimR\x05claim\x12\x12\n" +
 	"\x04room\x18\x0f \x01(\rR\x04room\x12\x16\n" +
-	"\x06author\x18\x0e \x01(\fR\x06author\"\xa5\x01\n" +
+	"\x06author\x18\x0e \x01(\fR\x06author\x12\x18\n" +
+	"\aindexes\x18K \x03(\x06R\aindexes\"\xa5\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -4495,7 +4543,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\x87\t\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xa1\t\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4523,7 +4571,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bmirrored\x18+ \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
 	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\x12,\n" +
 	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\x12+\n" +
-	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\"\xdc\x01\n" +
+	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x12\x18\n" +
+	"\aindexes\x18K \x03(\x06R\aindexes\"\xdc\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -4683,11 +4732,13 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Collect)(nil),            // 41: waybill.wire.Collect
 	(*OwnIDs)(nil),             // 42: waybill.wire.OwnIDs
 	(*Forfeit)(nil),            // 43: waybill.wire.Forfeit
-	(*api.Error)(nil),          // 44: waybill.v1.Error
-	(*Route)(nil),              // 45: waybill.wire.Route
-	(*Reached)(nil),            // 46: waybill.wire.Reached
-	(*Span)(nil),               // 47: waybill.wire.Span
-	(*Descriptor)(nil),         // 48: waybill.wire.Descriptor
+	(*IndexStep)(nil),          // 44: waybill.wire.IndexStep
+	(*api.Error)(nil),          // 45: waybill.v1.Error
+	(*Route)(nil),              // 46: waybill.wire.Route
+	(*Reached)(nil),            // 47: waybill.wire.Reached
+	(*Span)(nil),               // 48: waybill.wire.Span
+	(*Index)(nil),              // 49: waybill.wire.Index
+	(*Descriptor)(nil),         // 50: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
 	10, // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
@@ -4713,50 +4764,52 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	42, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
 	31, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
 	33, // 22: waybill.wire.Request.stop_writes:type_name -> waybill.wire.StopWrites
-	44, // 23: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	45, // 24: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	9,  // 25: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	46, // 26: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
-	2,  // 27: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	47, // 28: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	21, // 29: waybill.wire.Response.source:type_name -> waybill.wire.Source
-	12, // 30: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	11, // 31: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
-	12, // 32: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	12, // 33: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	47, // 34: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	20, // 35: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	22, // 36: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	12, // 37: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	21, // 38: waybill.wire.Condition.source:type_name -> waybill.wire.Source
-	0,  // 39: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	18, // 40: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	19, // 41: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	23, // 42: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	9,  // 43: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	18, // 44: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	23, // 45: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	19, // 46: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	18, // 47: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	23, // 48: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	18, // 49: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	23, // 50: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	9,  // 51: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
-	1,  // 52: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 53: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	35, // 54: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	47, // 55: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	47, // 56: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
-	34, // 57: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
-	4,  // 58: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
-	5,  // 59: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	48, // 60: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	43, // 61: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	44, // 23: waybill.wire.Request.index_step:type_name -> waybill.wire.IndexStep
+	45, // 24: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	46, // 25: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	9,  // 26: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	47, // 27: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	2,  // 28: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
+	48, // 29: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	21, // 30: waybill.wire.Response.source:type_name -> waybill.wire.Source
+	49, // 31: waybill.wire.Response.lacks_entries:type_name -> waybill.wire.Index
+	12, // 32: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	11, // 33: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
+	12, // 34: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	12, // 35: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	48, // 36: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	20, // 37: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	22, // 38: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	12, // 39: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	21, // 40: waybill.wire.Condition.source:type_name -> waybill.wire.Source
+	0,  // 41: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	18, // 42: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	19, // 43: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	23, // 44: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	9,  // 45: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	18, // 46: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	23, // 47: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	19, // 48: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	18, // 49: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	23, // 50: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	18, // 51: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	23, // 52: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	9,  // 53: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
+	1,  // 54: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 55: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	35, // 56: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	48, // 57: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	48, // 58: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	34, // 59: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
+	4,  // 60: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
+	5,  // 61: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	50, // 62: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	43, // 63: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -4765,6 +4818,7 @@ func file_api_wire_request_proto_init() {
 		return
 	}
 	file_api_wire_feed_proto_init()
+	file_api_wire_index_proto_init()
 	file_api_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
