@@ -3403,7 +3403,10 @@ type ImportStep struct {
 	Widened []*Span  `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
 	Blanks  []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	// For BEGIN and INGEST: the indexes whose entries the import brings.
-	Indexes       []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For INGEST: block has sheets, whose live rows are meant. A range that cannot take them all as they are takes none, and
+	// answers with the span's start as Response.resume.
+	Sheets        bool `protobuf:"varint,85,opt,name=sheets,proto3" json:"sheets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3597,6 +3600,13 @@ func (x *ImportStep) GetIndexes() []uint64 {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *ImportStep) GetSheets() bool {
+	if x != nil {
+		return x.Sheets
+	}
+	return false
 }
 
 // StopWrites has a range refuse writes until the stop that began at since is lifted.
@@ -4543,7 +4553,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xa1\t\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xb9\t\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4572,7 +4582,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\x12,\n" +
 	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x12\x18\n" +
-	"\aindexes\x18K \x03(\x06R\aindexes\"\xdc\x01\n" +
+	"\aindexes\x18K \x03(\x06R\aindexes\x12\x16\n" +
+	"\x06sheets\x18U \x01(\bR\x06sheets\"\xdc\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
