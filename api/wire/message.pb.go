@@ -50,6 +50,10 @@ const (
 	RangeMessage_ASK RangeMessage_Kind = 15
 	// The answer, from a replica that is fit to give one.
 	RangeMessage_TELL RangeMessage_Kind = 16
+	// From one store to another, and for no range.
+	RangeMessage_PERMIT RangeMessage_Kind = 17
+	// A request waits for the range, prior_holder does not answer it, and the sender is not fit to take the lease.
+	RangeMessage_WANTED RangeMessage_Kind = 18
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -68,6 +72,8 @@ var (
 		14: "SEALED",
 		15: "ASK",
 		16: "TELL",
+		17: "PERMIT",
+		18: "WANTED",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":    0,
@@ -83,6 +89,8 @@ var (
 		"SEALED":  14,
 		"ASK":     15,
 		"TELL":    16,
+		"PERMIT":  17,
+		"WANTED":  18,
 	}
 )
 
@@ -187,6 +195,7 @@ type RangeMessage struct {
 	Context []byte `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// CLAIM and BACKING: the earlier lease whose reads the leader asks about, if any.
 	// RELEASE: the sender's last lease, if any, whose read summary is in ceiling.
+	// A poll for votes: the silent store that is to be replaced, and the term of its lease if the sender backs that.
 	PriorHolder uint32 `protobuf:"varint,14,opt,name=prior_holder,json=priorHolder,proto3" json:"prior_holder,omitempty"`
 	PriorTerm   uint64 `protobuf:"varint,15,opt,name=prior_term,json=priorTerm,proto3" json:"prior_term,omitempty"`
 	// BACKING: the follower's support epoch, and a bound on the reads that it allowed that lease.
@@ -218,8 +227,12 @@ type RangeMessage struct {
 	Hedged bool `protobuf:"varint,26,opt,name=hedged,proto3" json:"hedged,omitempty"`
 	// A CLAIM that vouches: the follower may have told of entries that the holder has yet to commit. It may follow this
 	// term, but stays in doubt unless it has the log up to index.
-	Premature     bool     `protobuf:"varint,27,opt,name=premature,proto3" json:"premature,omitempty"`
-	Telling       *Telling `protobuf:"bytes,32,opt,name=telling,proto3" json:"telling,omitempty"`
+	Premature bool     `protobuf:"varint,27,opt,name=premature,proto3" json:"premature,omitempty"`
+	Telling   *Telling `protobuf:"bytes,32,opt,name=telling,proto3" json:"telling,omitempty"`
+	// CLAIM: for the remainder of its term the leader counts a backing only together with a permit. No read that it has allowed
+	// so far is above ceiling. BACKING: the follower has heard so.
+	Permits       bool        `protobuf:"varint,28,opt,name=permits,proto3" json:"permits,omitempty"`
+	Permit        *PermitNote `protobuf:"bytes,33,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +473,20 @@ func (x *RangeMessage) GetPremature() bool {
 func (x *RangeMessage) GetTelling() *Telling {
 	if x != nil {
 		return x.Telling
+	}
+	return nil
+}
+
+func (x *RangeMessage) GetPermits() bool {
+	if x != nil {
+		return x.Permits
+	}
+	return false
+}
+
+func (x *RangeMessage) GetPermit() *PermitNote {
+	if x != nil {
+		return x.Permit
 	}
 	return nil
 }
@@ -811,7 +838,7 @@ var File_api_wire_message_proto protoreflect.FileDescriptor
 
 const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x13api/wire/seal.proto\"\x8d\b\n" +
+	"\x16api/wire/message.proto\x12\fwaybill.wire\x1a\x14api/wire/range.proto\x1a\x15api/wire/permit.proto\x1a\x13api/wire/seal.proto\"\xf1\b\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -847,7 +874,9 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\x04seal\x18\x1f \x01(\v2\x16.waybill.wire.SealNoteR\x04seal\x12\x16\n" +
 	"\x06hedged\x18\x1a \x01(\bR\x06hedged\x12\x1c\n" +
 	"\tpremature\x18\x1b \x01(\bR\tpremature\x12/\n" +
-	"\atelling\x18  \x01(\v2\x15.waybill.wire.TellingR\atelling\"\x99\x01\n" +
+	"\atelling\x18  \x01(\v2\x15.waybill.wire.TellingR\atelling\x12\x18\n" +
+	"\apermits\x18\x1c \x01(\bR\apermits\x120\n" +
+	"\x06permit\x18! \x01(\v2\x18.waybill.wire.PermitNoteR\x06permit\"\xb1\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\t\n" +
 	"\x05CLAIM\x10\x01\x12\v\n" +
@@ -863,7 +892,11 @@ const file_api_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x0e\x12\a\n" +
 	"\x03ASK\x10\x0f\x12\b\n" +
-	"\x04TELL\x10\x10\"\xa4\x01\n" +
+	"\x04TELL\x10\x10\x12\n" +
+	"\n" +
+	"\x06PERMIT\x10\x11\x12\n" +
+	"\n" +
+	"\x06WANTED\x10\x12\"\xa4\x01\n" +
 	"\aTelling\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1e\n" +
 	"\n" +
@@ -924,7 +957,8 @@ var file_api_wire_message_proto_goTypes = []any{
 	(*Withheld)(nil),         // 5: waybill.wire.Withheld
 	(*SnapshotHeader)(nil),   // 6: waybill.wire.SnapshotHeader
 	(*SealNote)(nil),         // 7: waybill.wire.SealNote
-	(*Descriptor)(nil),       // 8: waybill.wire.Descriptor
+	(*PermitNote)(nil),       // 8: waybill.wire.PermitNote
+	(*Descriptor)(nil),       // 9: waybill.wire.Descriptor
 }
 var file_api_wire_message_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.RangeMessage.kind:type_name -> waybill.wire.RangeMessage.Kind
@@ -932,13 +966,14 @@ var file_api_wire_message_proto_depIdxs = []int32{
 	5, // 2: waybill.wire.RangeMessage.withheld:type_name -> waybill.wire.Withheld
 	7, // 3: waybill.wire.RangeMessage.seal:type_name -> waybill.wire.SealNote
 	3, // 4: waybill.wire.RangeMessage.telling:type_name -> waybill.wire.Telling
-	8, // 5: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
-	1, // 6: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 5: waybill.wire.RangeMessage.permit:type_name -> waybill.wire.PermitNote
+	9, // 6: waybill.wire.SnapshotHeader.range:type_name -> waybill.wire.Descriptor
+	1, // 7: waybill.wire.SnapshotHeader.body:type_name -> waybill.wire.SnapshotHeader.Body
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_message_proto_init() }
@@ -947,6 +982,7 @@ func file_api_wire_message_proto_init() {
 		return
 	}
 	file_api_wire_range_proto_init()
+	file_api_wire_permit_proto_init()
 	file_api_wire_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

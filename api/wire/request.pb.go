@@ -459,6 +459,9 @@ type Request struct {
 	AnyTime bool `protobuf:"varint,48,opt,name=any_time,json=anyTime,proto3" json:"any_time,omitempty"`
 	// With a Get or Scan: the holder is late, so a follower may answer. One that cannot does so with a redirect.
 	Hedge bool `protobuf:"varint,49,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// If not zero, a store that has not answered the sender. A follower of that one holds the request while it finds out
+	// whether to replace it. A node before protocol 7 ignores this.
+	Silent uint32 `protobuf:"varint,59,opt,name=silent,proto3" json:"silent,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -594,6 +597,13 @@ func (x *Request) GetHedge() bool {
 		return x.Hedge
 	}
 	return false
+}
+
+func (x *Request) GetSilent() uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
 }
 
 func (x *Request) GetGet() *Get {
@@ -4271,7 +4281,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xbc\v\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xd4\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -4285,7 +4295,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06in_txn\x18. \x01(\bR\x05inTxn\x12\x10\n" +
 	"\x03run\x18/ \x01(\x06R\x03run\x12\x19\n" +
 	"\bany_time\x180 \x01(\bR\aanyTime\x12\x14\n" +
-	"\x05hedge\x181 \x01(\bR\x05hedge\x12#\n" +
+	"\x05hedge\x181 \x01(\bR\x05hedge\x12\x16\n" +
+	"\x06silent\x18; \x01(\rR\x06silent\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +

@@ -30,6 +30,9 @@ type Values struct {
 	// from 1.7 s to 4 ms. It is off because that was at a light load: near the top rate it gained little, and it always has reads wait
 	// for slow writes of their keys. Turn it on where hosts stall and have cores to spare. See journal/decisions/hedged-reads.md.
 	HedgedReads bool
+	// QuickFailover lets followers replace a silent holder in tens of milliseconds. It is off until the fault tests have passed with it.
+	// See journal/decisions/slow-machines.md.
+	QuickFailover bool
 }
 
 // Defaults returns the settings of a new cluster.
@@ -63,6 +66,7 @@ func (v *Values) settings() []setting {
 		{hlc.AgesConfirmed, "When an operator last found the clocks, history and schedules right. No earlier jump or stop delays deletions", moment{&v.AgesConfirmed}},
 		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
 		{"hedged_reads", "Whether a follower may answer a read whose holder is late", toggle{&v.HedgedReads}},
+		{"quick_failover", "Whether followers replace a silent holder as soon as a request waits for it", toggle{&v.QuickFailover}},
 	}
 }
 
