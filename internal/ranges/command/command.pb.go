@@ -1466,7 +1466,9 @@ type Ingest struct {
 	// A block of rows, compressed with S2, unless the command has a table.
 	Packed []byte `protobuf:"bytes,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// The rows are a standby's versions instead, which are stored untagged and under their own timestamps.
-	Mirrored      bool `protobuf:"varint,4,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	Mirrored bool `protobuf:"varint,4,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	// The command's table goes to a run of the import's own. From protocol 7 on.
+	Separate      bool `protobuf:"varint,5,opt,name=separate,proto3" json:"separate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1527,13 @@ func (x *Ingest) GetPacked() []byte {
 func (x *Ingest) GetMirrored() bool {
 	if x != nil {
 		return x.Mirrored
+	}
+	return false
+}
+
+func (x *Ingest) GetSeparate() bool {
+	if x != nil {
+		return x.Separate
 	}
 	return false
 }
@@ -2171,12 +2180,13 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"|\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\x98\x01\n" +
 	"\x06Ingest\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\fR\x06packed\x12\x1a\n" +
-	"\bmirrored\x18\x04 \x01(\bR\bmirrored\"\x8f\x01\n" +
+	"\bmirrored\x18\x04 \x01(\bR\bmirrored\x12\x1a\n" +
+	"\bseparate\x18\x05 \x01(\bR\bseparate\"\x8f\x01\n" +
 	"\x05Clear\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
