@@ -30,6 +30,8 @@ type Ref_Codec int32
 const (
 	Ref_NONE   Ref_Codec = 0
 	Ref_SNAPPY Ref_Codec = 1
+	// The block is sheets, each of which compresses its own parts.
+	Ref_SHEETS Ref_Codec = 2
 )
 
 // Enum value maps for Ref_Codec.
@@ -37,10 +39,12 @@ var (
 	Ref_Codec_name = map[int32]string{
 		0: "NONE",
 		1: "SNAPPY",
+		2: "SHEETS",
 	}
 	Ref_Codec_value = map[string]int32{
 		"NONE":   0,
 		"SNAPPY": 1,
+		"SHEETS": 2,
 	}
 )
 
@@ -2260,7 +2264,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06undone\x18\b \x01(\bR\x06undoneB\n" +
 	"\n" +
 	"\b_abortedB\a\n" +
-	"\x05_rows\"\xb4\x02\n" +
+	"\x05_rows\"\xc0\x02\n" +
 	"\x03Ref\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -2273,11 +2277,13 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06weight\x18\t \x01(\x04R\x06weight\x12\x10\n" +
 	"\x03key\x18\n" +
 	" \x01(\fR\x03key\x12\x1a\n" +
-	"\bpreceded\x18\v \x01(\rR\bpreceded\"\x1d\n" +
+	"\bpreceded\x18\v \x01(\rR\bpreceded\")\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
-	"\x06SNAPPY\x10\x01\"/\n" +
+	"\x06SNAPPY\x10\x01\x12\n" +
+	"\n" +
+	"\x06SHEETS\x10\x02\"/\n" +
 	"\x05Index\x12&\n" +
 	"\x04refs\x18\x01 \x03(\v2\x12.waybill.chain.RefR\x04refs\"\"\n" +
 	"\x04Head\x12\x1a\n" +

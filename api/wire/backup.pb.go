@@ -139,7 +139,9 @@ type ExportSpansRequest struct {
 	// The link lacks some users' keys, so each outcome under an own ID is to be stored as a refusal of that ID.
 	BareOutcomes bool `protobuf:"varint,8,opt,name=bare_outcomes,json=bareOutcomes,proto3" json:"bare_outcomes,omitempty"`
 	// The nanoseconds between the backups of the schedule that the link keeps up to date, or zero.
-	Every         int64 `protobuf:"varint,9,opt,name=every,proto3" json:"every,omitempty"`
+	Every int64 `protobuf:"varint,9,opt,name=every,proto3" json:"every,omitempty"`
+	// The link's format has sheets.
+	Sheets        bool `protobuf:"varint,10,opt,name=sheets,proto3" json:"sheets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *ExportSpansRequest) GetEvery() int64 {
 		return x.Every
 	}
 	return 0
+}
+
+func (x *ExportSpansRequest) GetSheets() bool {
+	if x != nil {
+		return x.Sheets
+	}
+	return false
 }
 
 type ExportSpan struct {
@@ -522,7 +531,9 @@ type CompactUnitRequest struct {
 	// The plan starts at link 0, so its deletions hide nothing further.
 	Bottom bool `protobuf:"varint,5,opt,name=bottom,proto3" json:"bottom,omitempty"`
 	// Keep every version.
-	Join          bool `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`
+	Join bool `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`
+	// As in ExportSpansRequest.
+	Sheets        bool `protobuf:"varint,7,opt,name=sheets,proto3" json:"sheets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +606,13 @@ func (x *CompactUnitRequest) GetBottom() bool {
 func (x *CompactUnitRequest) GetJoin() bool {
 	if x != nil {
 		return x.Join
+	}
+	return false
+}
+
+func (x *CompactUnitRequest) GetSheets() bool {
+	if x != nil {
+		return x.Sheets
 	}
 	return false
 }
@@ -874,7 +892,9 @@ type RestoreUnitRequest struct {
 	// The import that takes the rows. Zero reads and checks them, and writes nothing.
 	Import uint64 `protobuf:"fixed64,4,opt,name=import,proto3" json:"import,omitempty"`
 	// The answer is to have an original.
-	SumOriginal   bool    `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
+	SumOriginal bool `protobuf:"varint,5,opt,name=sum_original,json=sumOriginal,proto3" json:"sum_original,omitempty"`
+	// Unless it is zero, users' rows go to their ranges as sheets, in blocks of so many times the usual size.
+	SheetScale    uint32  `protobuf:"varint,6,opt,name=sheet_scale,json=sheetScale,proto3" json:"sheet_scale,omitempty"`
 	Mirror        *Mirror `protobuf:"bytes,40,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -943,6 +963,13 @@ func (x *RestoreUnitRequest) GetSumOriginal() bool {
 		return x.SumOriginal
 	}
 	return false
+}
+
+func (x *RestoreUnitRequest) GetSheetScale() uint32 {
+	if x != nil {
+		return x.SheetScale
+	}
+	return 0
 }
 
 func (x *RestoreUnitRequest) GetMirror() *Mirror {
@@ -1463,7 +1490,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\"\x14\n" +
-	"\x12TryStorageResponse\"\xb0\x02\n" +
+	"\x12TryStorageResponse\"\xc8\x02\n" +
 	"\x12ExportSpansRequest\x12\x18\n" +
 	"\aauthors\x18\x1e \x01(\bR\aauthors\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
@@ -1474,7 +1501,9 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\finline_bytes\x18\x06 \x01(\rR\vinlineBytes\x12 \n" +
 	"\vfingerprint\x18\a \x01(\bR\vfingerprint\x12#\n" +
 	"\rbare_outcomes\x18\b \x01(\bR\fbareOutcomes\x12\x14\n" +
-	"\x05every\x18\t \x01(\x03R\x05every\"S\n" +
+	"\x05every\x18\t \x01(\x03R\x05every\x12\x16\n" +
+	"\x06sheets\x18\n" +
+	" \x01(\bR\x06sheets\"S\n" +
 	"\n" +
 	"ExportSpan\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x1c\n" +
@@ -1501,14 +1530,15 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\awithout\x18\x06 \x03(\v2+.waybill.wire.BackupCheckpoint.WithoutEntryR\awithout\x1a:\n" +
 	"\fWithoutEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +
 	"\x12CompactUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12'\n" +
 	"\x04span\x18\x03 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12'\n" +
 	"\x04plan\x18\x04 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x16\n" +
 	"\x06bottom\x18\x05 \x01(\bR\x06bottom\x12\x12\n" +
-	"\x04join\x18\x06 \x01(\bR\x04join\"\xed\x02\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\x12\x16\n" +
+	"\x06sheets\x18\a \x01(\bR\x06sheets\"\xed\x02\n" +
 	"\x11CompactCheckpoint\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12C\n" +
 	"\x06staged\x18\x02 \x03(\v2+.waybill.wire.CompactCheckpoint.StagedEntryR\x06staged\x12\x1c\n" +
@@ -1539,14 +1569,16 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"introduced\x18\x02 \x03(\v2\x13.waybill.chain.SpanR\n" +
 	"introduced\x12&\n" +
 	"\x04refs\x18\x03 \x03(\v2\x12.waybill.chain.RefR\x04refs\x12\x16\n" +
-	"\x06inline\x18\x04 \x01(\fR\x06inline\"\xd9\x01\n" +
+	"\x06inline\x18\x04 \x01(\fR\x06inline\"\xfa\x01\n" +
 	"\x12RestoreUnitRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x04plan\x18\x02 \x01(\v2\x13.waybill.chain.PlanR\x04plan\x12\x1f\n" +
 	"\vinto_prefix\x18\x03 \x01(\fR\n" +
 	"intoPrefix\x12\x16\n" +
 	"\x06import\x18\x04 \x01(\x06R\x06import\x12!\n" +
-	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\x12,\n" +
+	"\fsum_original\x18\x05 \x01(\bR\vsumOriginal\x12\x1f\n" +
+	"\vsheet_scale\x18\x06 \x01(\rR\n" +
+	"sheetScale\x12,\n" +
 	"\x06mirror\x18( \x01(\v2\x14.waybill.wire.MirrorR\x06mirror\"~\n" +
 	"\n" +
 	"RestoreSum\x12\x12\n" +

@@ -72,6 +72,7 @@ func (m *ExportSpansRequest) CloneVT() *ExportSpansRequest {
 	r.Fingerprint = m.Fingerprint
 	r.BareOutcomes = m.BareOutcomes
 	r.Every = m.Every
+	r.Sheets = m.Sheets
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ExportSpan, len(rhs))
 		for k, v := range rhs {
@@ -219,6 +220,7 @@ func (m *CompactUnitRequest) CloneVT() *CompactUnitRequest {
 	r.Prefix = m.Prefix
 	r.Bottom = m.Bottom
 	r.Join = m.Join
+	r.Sheets = m.Sheets
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chainpb.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -386,6 +388,7 @@ func (m *RestoreUnitRequest) CloneVT() *RestoreUnitRequest {
 	r.Url = m.Url
 	r.Import = m.Import
 	r.SumOriginal = m.SumOriginal
+	r.SheetScale = m.SheetScale
 	r.Mirror = m.Mirror.CloneVT()
 	if rhs := m.Plan; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *chainpb.Plan }); ok {
@@ -755,6 +758,16 @@ func (m *ExportSpansRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Sheets {
+		i--
+		if m.Sheets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Every != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Every))
@@ -1168,6 +1181,16 @@ func (m *CompactUnitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sheets {
+		i--
+		if m.Sheets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Join {
 		i--
@@ -1628,6 +1651,11 @@ func (m *RestoreUnitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.SheetScale != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SheetScale))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.SumOriginal {
 		i--
@@ -2311,6 +2339,9 @@ func (m *ExportSpansRequest) SizeVT() (n int) {
 	if m.Every != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Every))
 	}
+	if m.Sheets {
+		n += 2
+	}
 	if m.Authors {
 		n += 3
 	}
@@ -2478,6 +2509,9 @@ func (m *CompactUnitRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Join {
+		n += 2
+	}
+	if m.Sheets {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2657,6 +2691,9 @@ func (m *RestoreUnitRequest) SizeVT() (n int) {
 	}
 	if m.SumOriginal {
 		n += 2
+	}
+	if m.SheetScale != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SheetScale))
 	}
 	if m.Mirror != nil {
 		l = m.Mirror.SizeVT()
@@ -3323,6 +3360,26 @@ func (m *ExportSpansRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sheets = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
@@ -4359,6 +4416,26 @@ func (m *CompactUnitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Join = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sheets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5414,6 +5491,25 @@ func (m *RestoreUnitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SumOriginal = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SheetScale", wireType)
+			}
+			m.SheetScale = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SheetScale |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mirror", wireType)
@@ -7199,6 +7295,26 @@ func (m *ExportSpansRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sheets = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Authors", wireType)
@@ -8259,6 +8375,26 @@ func (m *CompactUnitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Join = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sheets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sheets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9324,6 +9460,25 @@ func (m *RestoreUnitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SumOriginal = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SheetScale", wireType)
+			}
+			m.SheetScale = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SheetScale |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mirror", wireType)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/sheet"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -22,13 +23,26 @@ var probeFellBack = probe.New("merged_link_damaged")
 // State yields, in key order, the rows that are live at the plan's time. Their timestamps say when
 // they appeared, and they carry no import's tag. A row is valid until the next. It ends after an error.
 func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[rows.Entry, error] {
+	return StateInSheets(ctx, src, plan, nil)
+}
+
+// StateInSheets is State for a caller that can use stored sheets. Unless it is nil, take is offered each sheet with a fingerprint whose
+// live rows are the state's next. If it returns true, those are not yielded.
+func StateInSheets(ctx context.Context, src pack.Source, plan *chainpb.Plan, take func(*sheet.Sheet) bool) iter.Seq2[rows.Entry, error] {
 	return func(yield func(rows.Entry, error) bool) {
 		var decided []byte
+		whole := func(s *sheet.Sheet) bool {
+			if take == nil || bytes.Equal(s.Key(0), decided) || !hasAppeared(s, plan) || !take(s) {
+				return false
+			}
+			decided = append(decided[:0], s.LastKey()...)
+			return true
+		}
 		err := OrOriginals(plan, func(plan *chainpb.Plan) error {
 			if decided != nil {
 				plan = chain.Clip(plan, span.Span{Start: span.Next(decided), End: keys.Users.End})
 			}
-			return merge(ctx, src, plan, func(e *rows.Entry, appeared hlc.Timestamp) bool {
+			return mergeSheets(ctx, src, plan, whole, func(e *rows.Entry, appeared hlc.Timestamp) bool {
 				if appeared > plan.AsOf || bytes.Equal(e.Key, decided) {
 					return true
 				}
@@ -40,6 +54,16 @@ func State(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2[r
 			yield(rows.Entry{}, err)
 		}
 	}
+}
+
+// hasAppeared reports whether all of a sheet's versions count at a plan's time, by the same guard as any one of them (B7).
+func hasAppeared(s *sheet.Sheet, plan *chainpb.Plan) bool {
+	for _, id := range s.Imports {
+		if appeared, err := chain.Statuses(plan.Ledger).VisibleFrom(&rows.Entry{Import: id, Timestamp: s.Newest}); err != nil || appeared > plan.AsOf {
+			return false
+		}
+	}
+	return s.Newest <= plan.AsOf
 }
 
 // OrOriginals calls read with a plan and, if that meets damage, with the plan that uses no merged link.
@@ -93,6 +117,11 @@ func visible(ctx context.Context, src pack.Source, plan *chainpb.Plan) iter.Seq2
 // merge visits the versions of all of a plan's layers at once, in key order and newest first, until
 // visit returns false. There are no partial merges in which a deletion could be lost.
 func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(e *rows.Entry, appeared hlc.Timestamp) bool) error {
+	return mergeSheets(ctx, src, plan, nil, visit)
+}
+
+// mergeSheets is merge, and offers whole each sheet with a fingerprint among whose keys no other layer has one. It passes over those that are taken.
+func mergeSheets(ctx context.Context, src pack.Source, plan *chainpb.Plan, whole func(*sheet.Sheet) bool, visit func(e *rows.Entry, appeared hlc.Timestamp) bool) error {
 	readers := openReaders(ctx, src, plan.Layers)
 	defer func() {
 		for _, r := range readers {
@@ -111,8 +140,9 @@ func merge(ctx context.Context, src pack.Source, plan *chainpb.Plan, visit func(
 	statuses, order := chain.Statuses(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
 	for i, more := order.winner(); more; i, more = order.winner() {
 		r := readers[i]
-		appeared, err := statuses.VisibleFrom(&r.Entry)
-		if err != nil || !visit(&r.Entry, appeared) {
+		if s := r.Sheet(); s != nil && whole != nil && order.leadsThrough(s.LastKey()) && whole(s) {
+			r.SkipSheet()
+		} else if appeared, err := statuses.VisibleFrom(&r.Entry); err != nil || !visit(&r.Entry, appeared) {
 			return err
 		}
 		switch {

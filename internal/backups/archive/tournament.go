@@ -71,6 +71,16 @@ func (t *tournament) winner() (int, bool) {
 	return int(stream), t.keys[stream] != nil
 }
 
+// leadsThrough reports whether all streams but the winner are beyond a key. The next best is one that the winner has beaten itself.
+func (t *tournament) leadsThrough(key []byte) bool {
+	for node := (t.losers[0].stream + uint64(len(t.keys))) / 2; node > 0; node /= 2 {
+		if other := t.keys[t.losers[node].stream]; other != nil && bytes.Compare(other, key) <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // replace gives the winner its next key, or nil.
 func (t *tournament) replace(key []byte) {
 	winner := player{t.losers[0].stream, t.head(key)}

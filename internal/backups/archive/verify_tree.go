@@ -75,6 +75,9 @@ func (t tree) verifyPiece(ctx context.Context, src pack.Source, part, introduced
 	r := pack.NewReader(ctx, src, t.root, part, pack.Ahead{BatchBytes: maxBatchBytes})
 	defer r.Close()
 	for ; r.Next(); p.versions++ {
+		if err := r.CheckSheet(); err != nil {
+			return p, err
+		}
 		e := &r.Entry
 		if link, known := t.listed[e.Import]; e.Import != 0 && (!known || link > last.Link) {
 			return p, api.Errorf(api.Code_DAMAGED, "it holds rows of import %d, which the import status table does not list", e.Import)

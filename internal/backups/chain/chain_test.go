@@ -152,7 +152,7 @@ func withChecksum(content []byte) []byte {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	err := Decode(withChecksum([]byte(magic+"\x00\x00\x00\x05")), &chainpb.Manifest{})
+	err := Decode(withChecksum([]byte(magic+"\x00\x00\x00\x06")), &chainpb.Manifest{})
 	require.True(t, api.HasCode(err, api.Code_REFUSED), err)
 }
 

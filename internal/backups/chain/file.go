@@ -18,7 +18,10 @@ import (
 
 // Version is the version of the backup format. It governs a link's blocks as well as its manifest.
 // Earlier versions have fewer kinds of files and fields, and are read alike.
-const Version = 4
+const Version = 5
+
+// RowsVersion is the last whose blocks have no sheets. A cluster writes it until its upgrade is finished.
+const RowsVersion = 4
 
 // sharedVersion is that of a file whose message names no format. Nodes of the last release read those during an upgrade.
 const sharedVersion = 3

@@ -15,15 +15,17 @@ type StateSum struct {
 	decided []byte
 }
 
-// Add takes versions in key order, and a key's newest first.
-func (s *StateSum) Add(e *rows.Entry) {
+// Add takes versions in key order, and a key's newest first. It returns what e has added to the sum.
+func (s *StateSum) Add(e *rows.Entry) (hash fingerprint.Sum) {
 	if bytes.Equal(e.Key, s.decided) {
-		return
+		return hash
 	}
 	s.decided = append(s.decided[:0], e.Key...)
 	if !e.Deleted && keys.IsUser(e.Key) {
-		s.Sum.Add(keys.Bare(e.Key), e.Value)
+		hash.Add(keys.Bare(e.Key), e.Value)
+		s.Sum.Merge(hash)
 	}
+	return hash
 }
 
 // CheckFingerprint fails if a link has recorded another fingerprint than its rows come to (B15).

@@ -106,7 +106,7 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 // Versions returns a plan that reads all versions in some of the chain's links.
 func (c Chain) Versions(links ...Link) *chainpb.Plan {
 	last := links[len(links)-1]
-	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: StatusesOf(c.In(Run{0, last.Link})), Chain: c.Number}
+	p := &chainpb.Plan{AsOf: last.End, Spans: last.Scope, Ledger: StatusesOf(c.In(Run{0, last.Link})), Chain: c.Number, Format: last.Format}
 	for _, l := range slices.Backward(links) {
 		p.Layers = append(p.Layers, &chainpb.Layer{Start: l.Start, Spans: l.Scope, Root: l.Root})
 	}

@@ -62,7 +62,7 @@ func expand(ref *chainpb.Ref, stored, spare []byte) ([]byte, error) {
 		}
 	}
 	switch ref.Codec {
-	case chainpb.Ref_NONE:
+	case chainpb.Ref_NONE, chainpb.Ref_SHEETS:
 		return stored, nil
 	case chainpb.Ref_SNAPPY:
 		if n, err := s2.DecodedLen(stored); err != nil || n > maxBlockBytes {

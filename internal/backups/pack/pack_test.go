@@ -36,12 +36,13 @@ func TestAnySpansOfWhatWasWrittenReadBack(t *testing.T) {
 		return rows.Entry{Key: key.Draw(t, "key"), Timestamp: rapid.Uint64Range(1, 9).Draw(t, "at"), Value: make([]byte, rapid.IntRange(0, 90).Draw(t, "size")),
 			Author: rapid.SampledFrom([][]byte{nil, []byte("billing")}).Draw(t, "author")}
 	})
+	layout := rapid.SampledFrom([]Layout{{}, {Sheets: true}, {Sheets: true, StateBytes: 100}})
 	rapid.Check(t, func(t *rapid.T) {
 		store, entries := blobtest.NewMemory().Store(), rapid.SliceOfN(version, 0, 200).Draw(t, "entries")
 		slices.SortFunc(entries, Compare)
 		entries = slices.CompactFunc(entries, func(a, b rows.Entry) bool { return Compare(a, b) == 0 })
 		size := rapid.IntRange(1, 300)
-		w := NewWriter(store, "p", Limits{size.Draw(t, "block"), size.Draw(t, "object"), rapid.IntRange(2, 12).Draw(t, "index"), nil})
+		w := NewWriter(store, "p", Limits{size.Draw(t, "block"), size.Draw(t, "object"), rapid.IntRange(2, 12).Draw(t, "index"), nil, layout.Draw(t, "layout")})
 		var root []*chainpb.Ref
 		for run := range slices.Chunk(entries, size.Draw(t, "run")) {
 			for _, e := range run {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/sheet"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -27,6 +28,9 @@ type Reader struct {
 
 	ref  *chainpb.Ref
 	rest []byte
+	// sheet comes before rest, if the block has any. So many of its versions have been read.
+	sheet sheet.Sheet
+	read  int
 	// wanted says that all of the block's keys are.
 	wanted bool
 	// spare takes each block that is decompressed, and lastKey the key before it.
@@ -42,28 +46,20 @@ func NewReader(ctx context.Context, src Source, root []*chainpb.Ref, want span.S
 // Next moves to the next version. When it returns false, Err tells a failure from the end.
 func (r *Reader) Next() bool {
 	for len(r.want) > 0 && r.err == nil {
-		if len(r.rest) == 0 {
+		switch {
+		case len(r.rest) == 0 && r.read == r.sheet.Len():
 			if !r.nextBlock() {
 				return false
 			}
 			continue
-		}
-		e, lastKey, lastTime := &r.Entry, r.Entry.Key, r.Entry.Timestamp
-		rest, err := e.Cut(r.rest)
-		if err != nil || lastKey != nil && !follows(e, lastKey, lastTime) {
-			r.err = damaged(r.ref, "holds malformed or unordered versions")
+		case r.ref.Codec == chainpb.Ref_SHEETS:
+			if !r.nextInSheet() {
+				return false
+			}
+		case !r.nextInRows():
 			return false
 		}
-		if e.Attributes&rows.FlagBits&^knownFlags != 0 {
-			r.err = api.Errorf(api.Code_REFUSED, "%s holds a version with flags that this program does not know: use a newer one", r.ref.Object)
-			return false
-		}
-		if first, last := lastKey == nil, len(rest) == 0; (first || last) && !r.ref.Span().Contains(e.Key) {
-			r.err = damaged(r.ref, "holds keys outside its bounds")
-			return false
-		}
-		r.rest = rest
-		prefetch.Slice(rest[:min(len(rest), prefetchBytes)])
+		e := &r.Entry
 		if r.wanted {
 			return true
 		}
@@ -77,11 +73,39 @@ func (r *Reader) Next() bool {
 	return false
 }
 
-func (r *Reader) nextBlock() bool {
+// nextInRows moves to the next version of a block of the formats up to 4.
+func (r *Reader) nextInRows() bool {
+	e, lastKey, lastTime := &r.Entry, r.Entry.Key, r.Entry.Timestamp
+	rest, err := e.Cut(r.rest)
+	if err != nil || lastKey != nil && !follows(e, lastKey, lastTime) {
+		r.err = damaged(r.ref, "holds malformed or unordered versions")
+		return false
+	}
+	if e.Attributes&rows.FlagBits&^knownFlags != 0 {
+		r.err = api.Errorf(api.Code_REFUSED, "%s holds a version with flags that this program does not know: use a newer one", r.ref.Object)
+		return false
+	}
+	if first, last := lastKey == nil, len(rest) == 0; (first || last) && !r.ref.Span().Contains(e.Key) {
+		r.err = damaged(r.ref, "holds keys outside its bounds")
+		return false
+	}
+	r.rest = rest
+	prefetch.Slice(rest[:min(len(rest), prefetchBytes)])
+	return true
+}
+
+// keepKey lets the current key outlast its block or sheet.
+func (r *Reader) keepKey() {
 	if r.Entry.Key != nil {
 		r.lastKey = append(r.lastKey[:0], r.Entry.Key...)
 		r.Entry.Key = r.lastKey
 	}
+}
+
+func (r *Reader) nextBlock() bool {
+	r.keepKey()
+	r.sheet.Forget()
+	r.read = 0
 	var stored []byte
 	r.ref, stored, r.err = r.blocks.next()
 	if r.ref == nil || r.err != nil {
@@ -89,7 +113,7 @@ func (r *Reader) nextBlock() bool {
 	}
 	r.wanted = r.want[0].Covers(r.ref.Span())
 	r.rest, r.err = expand(r.ref, stored, r.spare)
-	if r.ref.Codec != chainpb.Ref_NONE {
+	if r.ref.Codec == chainpb.Ref_SNAPPY {
 		r.spare = r.rest
 	}
 	return r.err == nil

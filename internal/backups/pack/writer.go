@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/spool"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -27,10 +28,12 @@ type Limits struct {
 	IndexRefs int
 	// Spool takes all but the last few MiB of an object until it is stored. Without, objects are no larger than those.
 	Spool *spool.Spool
+	// Layout must be one that the link's format has.
+	Layout Layout
 }
 
 func (l Limits) withDefaults() Limits {
-	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 64<<20), max(cmp.Or(l.IndexRefs, 256), 2), l.Spool}
+	return Limits{cmp.Or(l.BlockBytes, 64<<10), cmp.Or(l.ObjectBytes, 64<<20), max(cmp.Or(l.IndexRefs, 256), 2), l.Spool, l.Layout}
 }
 
 func (l Limits) heldBytes() int { return min(l.ObjectBytes, heldBytes) }
@@ -51,6 +54,7 @@ type Writer struct {
 	objects objects
 
 	block       []byte
+	sheets      sheetWriter
 	first, last rows.Entry // of the block; last stays until the run ends, to check the order
 	run         []*chainpb.Ref
 	leaves      int // how many of the newest refs in run name blocks of versions
@@ -68,23 +72,37 @@ func NewWriter(store blob.Store, prefix string, limits Limits) *Writer {
 
 // Add appends a version to the run. It keeps nothing of e.
 func (w *Writer) Add(ctx context.Context, e rows.Entry) error {
+	if w.limits.Layout.Sheets {
+		return w.addToSheet(ctx, &e, fingerprint.Sum{})
+	}
 	return w.grow(ctx, &e, rows.Append(w.block, e))
 }
 
-// AddPacked is Add for a version that comes with its bytes from a block of package rows.
-func (w *Writer) AddPacked(ctx context.Context, e *rows.Entry, packed []byte) error {
+// AddPacked is Add for a version that comes with its bytes from a block of package rows, and perhaps with its hash.
+func (w *Writer) AddPacked(ctx context.Context, e *rows.Entry, packed []byte, hash fingerprint.Sum) error {
+	if w.limits.Layout.Sheets {
+		return w.addToSheet(ctx, e, hash)
+	}
 	return w.grow(ctx, e, append(w.block, packed...))
+}
+
+// note takes e as the open block's last version, which may be its first too.
+func (w *Writer) note(e *rows.Entry, first bool) error {
+	if len(w.last.Key) > 0 && !follows(e, w.last.Key, w.last.Timestamp) {
+		return api.Errorf(api.Code_INTERNAL, "the version of %q at %d was exported out of order", keys.Bare(e.Key), e.Timestamp)
+	}
+	if first {
+		w.first.Key = slices.Clone(e.Key)
+	}
+	w.last.Key, w.last.Timestamp = append(w.last.Key[:0], e.Key...), e.Timestamp
+	return nil
 }
 
 // grow takes the open block with e appended.
 func (w *Writer) grow(ctx context.Context, e *rows.Entry, block []byte) error {
-	if len(w.last.Key) > 0 && !follows(e, w.last.Key, w.last.Timestamp) {
-		return api.Errorf(api.Code_INTERNAL, "the version of %q at %d was exported out of order", keys.Bare(e.Key), e.Timestamp)
+	if err := w.note(e, len(w.block) == 0); err != nil {
+		return err
 	}
-	if len(w.block) == 0 {
-		w.first.Key = slices.Clone(e.Key)
-	}
-	w.last.Key, w.last.Timestamp = append(w.last.Key[:0], e.Key...), e.Timestamp
 	w.block = block
 	if len(w.block) < w.limits.BlockBytes {
 		return nil
@@ -93,10 +111,13 @@ func (w *Writer) grow(ctx context.Context, e *rows.Entry, block []byte) error {
 }
 
 func (w *Writer) endBlock(ctx context.Context) error {
-	if len(w.block) == 0 {
+	if w.endSheet(); len(w.block) == 0 {
 		return nil
 	}
 	ref := &chainpb.Ref{Start: w.first.Key, End: span.Next(w.last.Key), Weight: uint64(len(w.block))}
+	if w.limits.Layout.Sheets {
+		ref.Codec, ref.Weight, w.sheets.finished = chainpb.Ref_SHEETS, uint64(w.sheets.finished), 0
+	}
 	if err := w.place(ctx, ref, w.block); err != nil {
 		return err
 	}
@@ -178,8 +199,10 @@ func preceding(index *chainpb.Ref, children []*chainpb.Ref) uint32 {
 
 // place appends a block to the object, and notes in ref where it is.
 func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) error {
-	if w.compressed = s2.EncodeSnappy(w.compressed[:cap(w.compressed)], content); len(w.compressed) < len(content) {
-		content, ref.Codec = w.compressed, chainpb.Ref_SNAPPY
+	if ref.Codec != chainpb.Ref_SHEETS {
+		if w.compressed = s2.EncodeSnappy(w.compressed[:cap(w.compressed)], content); len(w.compressed) < len(content) {
+			content, ref.Codec = w.compressed, chainpb.Ref_SNAPPY
+		}
 	}
 	if _, secret := w.objects.store.(Confidential); secret {
 		ref.Key, w.compressed = encrypt(w.compressed[:0], content)
@@ -194,7 +217,7 @@ func (w *Writer) place(ctx context.Context, ref *chainpb.Ref, content []byte) er
 // Finish may come just before Close. It ends the last object and gives up the writer's memory, while spooled objects are still on their way.
 func (w *Writer) Finish(ctx context.Context) error {
 	err := w.objects.end(ctx)
-	w.block, w.compressed, w.objects.open.held = nil, nil, nil
+	w.block, w.compressed, w.objects.open.held, w.sheets = nil, nil, nil, sheetWriter{}
 	return err
 }
 

@@ -76,7 +76,7 @@ func (r *run) write(ctx context.Context, catalog chain.Part) (*chainpb.Manifest,
 	if err := a.describe(ctx, catalog); err != nil {
 		return nil, err
 	}
-	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.Limits.Pack)
+	return a.link, complete(ctx, a.link, a.progress.calls, a.store, uniqueName(r.saved.Prefix+"index-"), a.packing(a.link.Format > chain.RowsVersion, false))
 }
 
 func (a *attempt) export(ctx context.Context) error {
@@ -144,6 +144,7 @@ func (a *attempt) call(ctx context.Context, conn grpc.ClientConnInterface, prefi
 	resp, err := wire.NewBackupWorkerClient(conn).ExportSpans(ctx, &wire.ExportSpansRequest{
 		Url: a.req.Url, Prefix: uniqueName(prefix), Start: a.link.Start, End: a.link.End, Spans: spans, InlineBytes: uint32(inlineBytes),
 		Fingerprint: a.link.Link == 0 && a.link.Format != 0, Authors: a.link.Format != 0, BareOutcomes: !hasAllKeys(a.link), Every: a.every,
+		Sheets: a.link.Format > chain.RowsVersion,
 	})
 	if err != nil {
 		return err

@@ -69,7 +69,10 @@ func (r *run) draft(ctx context.Context, catalog chain.Part, now hlc.Timestamp) 
 	if err := r.catchUp(ctx, draft); err != nil {
 		return err
 	}
-	draft.Format, draft.OwnFrom = chain.Version, new(r.ownFrom)
+	if draft.Format, err = r.format(ctx); err != nil {
+		return err
+	}
+	draft.OwnFrom = new(r.ownFrom)
 	draft.Job, draft.End, draft.Witnessed = r.handle.ID(), 0, true
 	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
 	// A full link holds history before it asks how much there is (B8).

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
@@ -85,9 +86,9 @@ type spill struct {
 	bare bool
 }
 
-func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte) error {
+func (s *spill) add(ctx context.Context, e *rows.Entry, packed []byte, hash fingerprint.Sum) error {
 	if s.room <= 0 {
-		return s.w.AddPacked(ctx, e, packed)
+		return s.w.AddPacked(ctx, e, packed, hash)
 	}
 	s.inline = append(s.inline, packed...)
 	if len(s.inline) <= s.room {
@@ -118,10 +119,11 @@ func (s *spill) addPage(ctx context.Context, page []byte, covered span.Span) (er
 		if e.Import != 0 && e.Import != noted {
 			s.imports[e.Import], noted = e.Timestamp, e.Import
 		}
+		var hash fingerprint.Sum
 		if s.state != nil {
-			s.state.Add(e)
+			hash = s.state.Add(e)
 		}
-		if err := s.add(ctx, e, page[:len(page)-len(rest)]); err != nil {
+		if err := s.add(ctx, e, page[:len(page)-len(rest)], hash); err != nil {
 			return err
 		}
 		page = rest

@@ -25,7 +25,7 @@ const mergesPerNode = 2
 // CompactUnit implements wire.BackupWorkerServer.
 func (s *Service) CompactUnit(ctx context.Context, req *wire.CompactUnitRequest) (*wire.ExportSpansResponse, error) {
 	return s.asMerge(ctx, req, func(from pack.Source, to blob.Store) (*wire.ExportSpansResponse, error) {
-		return compactUnit(ctx, from, to, s.cfg.Limits.Pack, req)
+		return compactUnit(ctx, from, to, s.cfg.packing(req.Sheets, req.Bottom && !req.Join), req)
 	})
 }
 
@@ -72,6 +72,7 @@ func unitRequests(ctx context.Context, store blob.Store, m *chainpb.Merged, plan
 	for i, unit := range units {
 		requests[i] = &wire.CompactUnitRequest{
 			Prefix: chain.DataPrefix(m.Job), Span: &chainpb.Span{Start: unit.Start, End: unit.End}, Bottom: m.First == 0,
+			Sheets: plan.Format > chain.RowsVersion,
 		}
 	}
 	return requests, err

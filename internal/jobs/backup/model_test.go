@@ -22,9 +22,11 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/sheet"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
 )
@@ -122,13 +124,25 @@ func addLink(t require.TestingT, from ranges, to blob.Store, limits Limits, want
 func restored(t require.TestingT, store blob.Store, plan *chainpb.Plan, unitBytes uint64) map[string]string {
 	units, err := archive.Units(context.Background(), store, plan, unitBytes)
 	require.NoError(t, err)
-	state := map[string]string{}
+	state, last := map[string]string{}, ""
+	add := func(e *rows.Entry) {
+		require.Greater(t, string(e.Key), last)
+		state[string(e.Key)], last = string(e.Value), string(e.Key)
+	}
+	take := func(s *sheet.Sheet) bool {
+		var sum fingerprint.Sum
+		for e := range s.LiveRows {
+			add(e)
+			sum.Add(keys.Bare(e.Key), e.Value)
+		}
+		require.Equal(t, sum, s.Sum)
+		return true
+	}
 	for _, unit := range units {
-		for e, err := range archive.State(context.Background(), store, chain.Clip(plan, unit.Span)) {
+		for e, err := range archive.StateInSheets(context.Background(), store, chain.Clip(plan, unit.Span), take) {
 			require.NoError(t, err)
-			require.NotContains(t, state, string(e.Key))
 			require.Zero(t, e.Import)
-			state[string(e.Key)] = string(e.Value)
+			add(&e)
 		}
 	}
 	return state
@@ -236,8 +250,9 @@ func (w *world) backUp(t *rapid.T) {
 
 func drawPackLimits(t *rapid.T) pack.Limits {
 	return pack.Limits{
-		BlockBytes: rapid.IntRange(1, 80).Draw(t, "block"), ObjectBytes: rapid.IntRange(1, 400).Draw(t, "object"),
+		BlockBytes: rapid.OneOf(rapid.IntRange(1, 80), rapid.Just(300)).Draw(t, "block"), ObjectBytes: rapid.IntRange(1, 400).Draw(t, "object"),
 		IndexRefs: rapid.IntRange(2, 10).Draw(t, "index"),
+		Layout:    rapid.SampledFrom([]pack.Layout{{}, {Sheets: true}, {Sheets: true, StateBytes: 1}, {Sheets: true, StateBytes: 70}, {Sheets: true, StateBytes: 300}}).Draw(t, "layout"),
 	}
 }
 

@@ -90,6 +90,8 @@ type Config struct {
 	Blobs  blob.Opener
 	Limits Limits
 	Spool  *spool.Spool
+	// SheetBytes, if set, returns the size of sheet that suits the node's store.
+	SheetBytes func() int
 	// Idle is how long the node has served no client. While it serves some, exports and merges each read Rate
 	// bytes a second for each core.
 	Idle   func() time.Duration
@@ -181,5 +183,7 @@ func (s *Service) ExportSpans(ctx context.Context, req *wire.ExportSpansRequest)
 	if err != nil {
 		return nil, err
 	}
-	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), throttle, time.Duration(req.Every)}, store, s.cfg.Limits, req, release)
+	limits := s.cfg.Limits
+	limits.Pack = s.cfg.packing(req.Sheets, req.Fingerprint)
+	return exportSpans(ctx, pacedRanges{s.cfg.DB.Router(), throttle, time.Duration(req.Every)}, store, limits, req, release)
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Blobs    blob.Opener
 	Limits   Limits
 	Spool    *spool.Spool
+	// SheetBytes, if set, returns the size of sheet that suits the node's store.
+	SheetBytes func() int
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
 	// ReadPolicy and EditPolicy reach the cluster's policy, which names its standby.

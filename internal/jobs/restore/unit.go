@@ -10,9 +10,11 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/sheet"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -31,33 +33,66 @@ func (s *Service) RestoreUnit(ctx context.Context, req *wire.RestoreUnitRequest)
 		return s.mirrorUnit(ctx, src, req)
 	}
 	if req.Import == 0 {
-		return copyRows(ctx, src, req, func(_, _, _ []byte) error { return nil })
+		drop := func(_, _, _ []byte) error { return nil }
+		return copyUnit(ctx, src, req, sink{outcome: drop, row: drop})
 	}
 	w := s.cfg.Protocol.NewWriter(ctx, req.Import, nil)
-	sum, err := copyRows(ctx, src, req, func(key, value, author []byte) error {
+	add := func(key, value, author []byte) error {
 		w.Author = author
 		return w.Add(key, value)
-	})
+	}
+	to, closeSheets := sink{outcome: add, row: add}, func() error { return nil }
+	if req.SheetScale > 0 {
+		sheets := s.cfg.Protocol.NewSheetWriter(ctx, req.Import, sheet.Size(s.cfg.SheetBytes), int(req.SheetScale))
+		if to.row, closeSheets = sheets.Add, sheets.Close; len(req.IntoPrefix) == 0 {
+			to.sheet = sheets.Copy
+		}
+	}
+	sum, err := copyUnit(ctx, src, req, to)
+	unsent := closeSheets()
 	_, closeErr := w.Close()
-	return sum, cmp.Or(err, closeErr)
+	return sum, cmp.Or(err, unsent, closeErr)
 }
 
-// copyRows gives add each row of a unit under its new key, and returns the fingerprint of users' rows.
-func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, add func(key, value, author []byte) error) (*wire.RestoreSum, error) {
-	var sum, original fingerprint.Sum
-	key := keys.User(req.IntoPrefix)
-	prefixEnd := len(key)
-	for e, err := range restoredRows(ctx, src, req.Plan) {
+// sink takes a unit in key order: the outcomes under callers' own IDs, and then users' rows.
+type sink struct {
+	outcome, row func(key, value, author []byte) error
+	// sheet, if set, may take a stored sheet in place of its live rows. Their fingerprint is then the one that it came with.
+	sheet func(*sheet.Sheet) (taken bool, _ error)
+}
+
+// copyUnit returns the fingerprint of users' rows.
+func copyUnit(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest, to sink) (*wire.RestoreSum, error) {
+	for e, err := range restoredRows(ctx, src, chain.Clip(req.Plan, keys.Txns)) {
+		if err == nil {
+			err = to.outcome(e.Key, e.Value, e.Author)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if keys.IsTxn(e.Key) {
-			if err := add(e.Key, e.Value, e.Author); err != nil {
-				return nil, err
+	}
+	var sum, original fingerprint.Sum
+	var failure error
+	take := func(s *sheet.Sheet) (taken bool) {
+		if to.sheet != nil && failure == nil {
+			if taken, failure = to.sheet(s); taken {
+				sum.Merge(s.Sum)
 			}
-			continue
 		}
-		if key = append(key[:prefixEnd], keys.Bare(e.Key)...); len(keys.Bare(key)) > api.MaxKeyBytes {
+		return taken
+	}
+	moved := keys.User(req.IntoPrefix)
+	prefixEnd := len(moved)
+	for e, err := range archive.StateInSheets(ctx, src, chain.Clip(req.Plan, keys.Users), take) {
+		if err != nil || failure != nil {
+			return nil, cmp.Or(failure, err)
+		}
+		key := e.Key
+		if len(req.IntoPrefix) > 0 {
+			moved = append(moved[:prefixEnd], keys.Bare(key)...)
+			key = moved
+		}
+		if len(keys.Bare(key)) > api.MaxKeyBytes {
 			return nil, api.Errorf(api.Code_INVALID, "with the prefix, the key %.60q has %d bytes, and the limit is %d: use a shorter prefix",
 				keys.Bare(e.Key), len(keys.Bare(key)), api.MaxKeyBytes)
 		}
@@ -65,13 +100,13 @@ func copyRows(ctx context.Context, src pack.Source, req *wire.RestoreUnitRequest
 		if req.SumOriginal {
 			original.Add(keys.Bare(e.Key), e.Value)
 		}
-		if err := add(key, e.Value, e.Author); err != nil {
+		if err := to.row(key, e.Value, e.Author); err != nil {
 			return nil, err
 		}
 	}
 	result := encodeSum(sum)
 	result.Original = chainpb.NewFingerprint(original)
-	return result, nil
+	return result, failure
 }
 
 func encodeSum(s fingerprint.Sum) *wire.RestoreSum {

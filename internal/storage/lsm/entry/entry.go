@@ -12,6 +12,8 @@ import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // Entry is the key's length in 2 bytes, the value's length and a flag in 4, the key, the timestamp in 8, and the
@@ -136,14 +138,4 @@ func Rank(sorted []uint64, x uint64) int {
 func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // Shared returns the length of the longest prefix of both keys.
-func Shared(a, b []byte) (n int) {
-	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
-		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
-			return n + bits.TrailingZeros64(differing)/8
-		}
-	}
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
-}
+func Shared(a, b []byte) int { return keys.Shared(a, b) }

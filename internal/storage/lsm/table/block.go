@@ -35,14 +35,19 @@ type blockWriter struct {
 
 // add takes an entry whose key shares so much with lastKey.
 func (b *blockWriter) add(key []byte, shared int, ts uint64, value []byte, flags uint64) {
+	b.addHead(key, shared, ts, len(value), flags)
+	b.values = append(b.values, value...)
+}
+
+func (b *blockWriter) addHead(key []byte, shared int, ts uint64, valueBytes int, flags uint64) {
 	if b.lastKey = append(b.lastKey[:shared], key[shared:]...); b.entries == 0 {
 		shared = 0
 	}
 	b.heads = binary.AppendUvarint(binary.AppendUvarint(b.heads, uint64(shared)), uint64(len(key)-shared))
 	b.lastFlags = len(b.heads)
-	b.heads = binary.AppendVarint(binary.AppendUvarint(b.heads, uint64(len(value))<<flagBits|flags), int64(ts-b.last))
-	b.heads, b.values = append(b.heads, key[shared:]...), append(b.values, value...)
-	b.size, b.entries, b.last, b.newest = b.size+entry.Size(len(key), len(value)), b.entries+1, ts, max(b.newest, ts)
+	b.heads = binary.AppendVarint(binary.AppendUvarint(b.heads, uint64(valueBytes)<<flagBits|flags), int64(ts-b.last))
+	b.heads = append(b.heads, key[shared:]...)
+	b.size, b.entries, b.last, b.newest = b.size+entry.Size(len(key), valueBytes), b.entries+1, ts, max(b.newest, ts)
 }
 
 // finish appends the block's content, and starts the next.
@@ -71,9 +76,11 @@ type block struct {
 	keys  []byte
 	// content is the block as it is stored, without its checksum.
 	content, values []byte
-	compressed      bool
-	erasures        bool
-	decompressed    []byte
+	// tag comes before each of the values.
+	tag          []byte
+	compressed   bool
+	erasures     bool
+	decompressed []byte
 	// valueBytes is how long the values are once they are decompressed.
 	valueBytes int
 }
@@ -120,6 +127,8 @@ func readHead(data []byte, at int) (shared, rest, size, distance uint64, next in
 
 // parse reports whether the content is well formed and has an entry. The block points into it.
 func (b *block) parse(content []byte) bool {
+	b.content = content
+	b.tag, content = cutTag(content)
 	first, at := uvarint(content, 0)
 	if at > len(content) || first>>1 > uint64(len(content)-at) {
 		return false
@@ -141,13 +150,13 @@ func (b *block) parse(content []byte) bool {
 	}
 	heads = append(heads, head{0, uint32(len(keys)), uint32(valueEnd << flagBits)})
 	b.heads, b.keys, b.valueBytes = heads, keys, int(valueEnd)
-	b.content, b.values, b.compressed, b.erasures = content, content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
+	b.values, b.compressed, b.erasures = content[len(stored):], first&1 != 0, anyFlags&erasureFlag != 0
 	return b.len() > 0 && (b.compressed || uint64(len(b.values)) == valueEnd)
 }
 
 // forget lets go of the content, and of more memory than an ordinary block needs.
 func (b *block) forget() {
-	if b.content, b.values, b.decompressed = nil, nil, release(b.decompressed); cap(b.keys) > keptBytes {
+	if b.content, b.tag, b.values, b.decompressed = nil, nil, nil, release(b.decompressed); cap(b.keys) > keptBytes {
 		b.keys = nil
 	}
 }
@@ -158,7 +167,7 @@ func (b *block) hasOlder(i int) bool  { return b.heads[i].value&olderFlag != 0 }
 
 // size is what the entries would take in a batch.
 func (b *block) size() int {
-	return b.len()*entry.Size(0, 0) + len(b.keys) + b.valueStart(b.len())
+	return b.len()*entry.Size(0, len(b.tag)) + len(b.keys) + b.valueStart(b.len())
 }
 
 func (b *block) key(i int) []byte {
@@ -185,7 +194,7 @@ func (b *block) search(key []byte, ts uint64) int {
 	return low
 }
 
-// value returns entry i's value, unless the values are malformed.
+// value returns entry i's value without the tag, unless the values are malformed.
 func (b *block) value(i int) (_ []byte, ok bool) {
 	if b.compressed {
 		size := b.valueBytes
@@ -208,7 +217,7 @@ func (b *block) entry(dst []byte, i int) entry.Entry {
 		return entry.AppendErasure(dst, b.key(i), b.heads[i].timestamp)
 	}
 	if value, ok := b.value(i); ok {
-		return entry.Append(roomFor(dst, entry.Size(len(b.key(i)), len(value))), b.key(i), b.heads[i].timestamp, value)
+		return entry.Append(roomFor(dst, entry.Size(len(b.key(i)), len(b.tag)+len(value))), b.key(i), b.heads[i].timestamp, b.tag, value)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 // It spells out no other key, and stops where this one belongs. A key that shares more with the one before it
 // than that did with the wanted key is too low like that one, and needs no comparison.
 func (b *block) pick(content, key []byte) (found, wellFormed bool) {
+	b.tag, content = cutTag(content)
 	first, at := uvarint(content, 0)
 	if at > len(content) || first>>1 > uint64(len(content)-at) {
 		return false, false

@@ -1,0 +1,4 @@
+package protocol
+
+// Sheets is backup format 5, and restores that bring their rows as sheets. The tables that those leave have blocks which the last release cannot read.
+const Sheets Feature = V7
