@@ -5,7 +5,7 @@ const (
 	versionTests = "./internal/storage/mvcc"
 )
 
-var storageBugs = []bug{
+var storageBugs = append([]bug{
 	{
 		"R12", "a replica that a copy has taken back skips the entries since",
 		[]edit{{"internal/ranges/replica/mend.go", "probeCopyBehind.Hit()", "probeCopyBehind.Hit()\nm.Progress.Index = r.machine.Progress.Index"}},
@@ -53,7 +53,7 @@ var storageBugs = []bug{
 	},
 	{
 		"R2", "a compaction brings back a span that was replaced while it ran",
-		[]edit{{"internal/storage/lsm/compact.go", "span.NewSet(*db.replaced...)", "span.NewSet()"}},
+		[]edit{{"internal/storage/lsm/compact.go", "replacedIn(runs, *db.replaced)", "span.NewSet()"}},
 		treeTests, "TestCompactionSparesWhatIsReplacedMeanwhile",
 	},
 	{
@@ -81,4 +81,4 @@ var storageBugs = []bug{
 		[]edit{{"internal/storage/mvcc/dead.go", "if affects {", "if affects && false {"}},
 		versionTests, "TestScanSeesEveryWriteAmongDeletedRowsThatReturned",
 	},
-}
+}, separateBugs...)

@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -47,7 +48,7 @@ type Limits struct {
 	BlockBytes int
 	// InFlightBytes bounds the blocks that all Writers together have under way.
 	InFlightBytes int
-	// GentleRequests bounds the requests that they have under way among live rows. Each has a 32nd of a block.
+	// GentleRequests bounds the requests that they have under way among live rows. Each has a quarter of a block, or a 32nd if ranges take it as a batch.
 	GentleRequests int
 	// MinSplitBytes and MaxSplitBytes bound how much Presplit leaves for one range.
 	MinSplitBytes, MaxSplitBytes uint64
@@ -69,6 +70,8 @@ type Protocol struct {
 	Exhausted func() bool
 	// Room, if it is set before use, fails if a job's rows of some size on disk plainly cannot fit in the cluster.
 	Room func(ctx context.Context, what string, bytes uint64) error
+	// Has, if it is set before use, reports whether all nodes have a feature.
+	Has func(protocol.Feature) bool
 
 	statuses         statusTable
 	router           *route.Router

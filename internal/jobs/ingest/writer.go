@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -223,7 +224,7 @@ func (w *Writer) sendPiece(block, end []byte, gently bool) (*wire.Response, []by
 	}
 	if gently {
 		var next []byte
-		if block, next, err = rows.Head(block, max(w.p.limits.BlockBytes/32, 1)); err != nil {
+		if block, next, err = rows.Head(block, w.pieceBytes(block)); err != nil {
 			return nil, nil, err
 		}
 		if next != nil {
@@ -240,6 +241,15 @@ func (w *Writer) sendPiece(block, end []byte, gently bool) (*wire.Response, []by
 	}
 	resp, err := w.p.ingest(w.ctx, w.step(), span.Span{Start: bytes.Clone(first.Key), End: end}, block)
 	return resp, end, err
+}
+
+// pieceBytes is about how much of a block a range takes at once among live rows.
+func (w *Writer) pieceBytes(block []byte) int {
+	const inTables, inBatches = 4, 32
+	if w.until == 0 && w.p.Has != nil && w.p.Has(protocol.SeparateRuns) && !rows.OnlyDeletions(block) {
+		return max(w.p.limits.BlockBytes/inTables, 1)
+	}
+	return max(w.p.limits.BlockBytes/inBatches, 1)
 }
 
 // dropBelow counts a block's rows below a key, and returns the others.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -180,7 +181,9 @@ func (h *importer) ingest(c *Call) Wait {
 		return c.conclude(v)
 	}
 	checked := r
-	block, response, err := h.share(req, checked)
+	// Deletions are taken by a disk that may have no room for a table.
+	separate := !onlyDeletes && (h.env.Has == nil || h.env.Has(protocol.SeparateRuns))
+	block, response, err := h.share(req, checked, separate)
 	if err == nil {
 		err = h.checkUnchanged(checked, step.Import, block)
 	}
@@ -204,7 +207,11 @@ func (h *importer) ingest(c *Call) Wait {
 	if err := h.env.takeRoom(checked.state.Range, len(block), true); err != nil {
 		return c.fail(err)
 	}
-	cmd, err := h.pack(step.Import, checked, block)
+	pack := h.pack
+	if least, _ := h.env.Engine.SeparateBytes(); separate && response.AmongLive && len(block) >= least {
+		pack = h.packSeparate
+	}
+	cmd, err := pack(step.Import, checked, block)
 	if err != nil {
 		return c.fail(err)
 	}
@@ -250,9 +257,16 @@ func (h *importer) pack(id uint64, r reading, block []byte) (cmd *command.Comman
 	return cmd, err
 }
 
+// packSeparate is pack for a block among live rows, whose file goes to a run of the import's own.
+func (h *importer) packSeparate(id uint64, r reading, block []byte) (cmd *command.Command, err error) {
+	cmd = &command.Command{Timestamp: r.at, Ingest: &command.Ingest{Import: id, Span: wire.NewSpan(r.span), Separate: true}}
+	cmd.Table, err = h.env.Engine.SeparateTable(block, r.at, id)
+	return cmd, err
+}
+
 // share returns the rows of an INGEST step that this range takes now, and the response that says so. Among live
 // rows it takes only a few, so that transactions get their turns in between.
-func (h *importer) share(req *wire.Request, r reading) (block []byte, _ *wire.Response, err error) {
+func (h *importer) share(req *wire.Request, r reading, separate bool) (block []byte, _ *wire.Response, err error) {
 	if block, err = rowsIn(req.ImportStep.Block, r.span, r.state.Import(req.ImportStep.Import).Covered()); err != nil {
 		return nil, nil, err
 	}
@@ -260,7 +274,11 @@ func (h *importer) share(req *wire.Request, r reading) (block []byte, _ *wire.Re
 	var next []byte
 	live, err := h.env.Engine.Scan(r.span, mvcc.ScanOptions{At: hlc.Max, Limit: 1, MaxScanned: farEnough, Outcomes: r.state.Committed})
 	if len(live.Rows) > 0 {
-		block, next, err = rows.Head(block, h.env.Engine.SmallBytes())
+		most := h.env.Engine.SmallBytes()
+		if separate {
+			_, most = h.env.Engine.SeparateBytes()
+		}
+		block, next, err = rows.Head(block, most)
 	}
 	return block, &wire.Response{AmongLive: len(live.Rows) > 0, Resume: resume(req, r.span, bytes.Clone(next))}, err
 }

@@ -54,7 +54,7 @@ func WriteStopped(ctx context.Context, engine *mvcc.Engine, m command.Machine, c
 	case c.Absorb != 0:
 		return CommitLocals(engine, append(locals, tombstoneLocals(raftlog.GroupID{Range: c.Absorb, Serial: math.MaxUint32})...))
 	case len(c.Table) > 0:
-		return engine.IngestTable(c.Table, "", c.Ingest.Span.Span(), locals...)
+		return ingestTable(engine, c, "", locals)
 	case c.Slow():
 		r := Replica{env: &Env{}}
 		r.env.Engine = engine

@@ -103,10 +103,10 @@ func requireHeld(c *Cluster, req *wire.Request) <-chan *wire.Response {
 	return held
 }
 
-// A file would have to wait for a flush, with the range's writes behind it.
+// The range's writes wait behind each part. One of these rows is as much as it takes at a time.
 func TestRangeWithLiveRowsTakesABlockLittleByLittle(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		l := beginLoad(c, 1, imported, wire.ImportStep_FAIL)
+		l := beginLoad(c, 1, imported+imported+imported, wire.ImportStep_FAIL)
 		require.Len(t, walk(c, l.ingestRequest("h", "j", "l")), 1)
 		c.Must(Put("n", "live"))
 		require.Len(t, walk(c, l.ingestRequest("i", "k", "m")), 3)

@@ -21,7 +21,7 @@ var probeOvertaken = probe.New("compaction_overtaken_by_a_replacement")
 
 // job merges what some neighbouring runs have in a span into the lowest of them.
 type job struct {
-	// The runs are the tree's from first to target. Of those below, it only asks what they may hold.
+	// The runs are the tree's from first to target, and those that it absorbs. Of those below, it only asks what they may hold.
 	first, target int
 	merged        span.Span
 	// emptied is where the upper runs have nothing afterwards. Outside merged, they had nothing there before.
@@ -50,6 +50,7 @@ func (db *DB) keepCompacting() {
 			db.keepSpare()
 		default:
 		}
+		db.hurryLeaving()
 		worked, err := db.compact(db.plan)
 		if errors.Is(err, ErrDamaged) {
 			_, _ = db.compact(db.planAboveDamage) // its failure is no news
@@ -117,7 +118,7 @@ func (db *DB) makeRoom() bool {
 	}
 }
 
-// Compact flushes, and rewrites all runs as one.
+// Compact flushes, and rewrites all runs as one, but for the separate ones that have not been released.
 func (db *DB) Compact() error {
 	if err := db.Flush(); err != nil {
 		return err
@@ -125,11 +126,11 @@ func (db *DB) Compact() error {
 	return db.CompactRuns(func(runs int) (first, target int) { return 0, runs - 1 })
 }
 
-// CompactRuns merges some neighbouring runs into the lowest of them. The newest is number 0.
+// CompactRuns merges some neighbouring runs into the lowest of them. The newest is number 0, and the lowest level the last.
 func (db *DB) CompactRuns(choose func(runs int) (first, target int)) error {
 	_, err := db.compact(func(t *tree) (compaction, error) {
 		j := job{merged: Everything, emptied: Everything}
-		j.first, j.target = choose(len(t.runs))
+		j.first, j.target = choose(t.level(lowest) + 1)
 		return compaction{jobs: []job{j}, workers: 1, urgent: true}, nil
 	})
 	return err
@@ -152,8 +153,9 @@ func (db *DB) Settle() (err error) {
 func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err error) {
 	db.compacting <- struct{}{}
 	defer func() { <-db.compacting }()
+	db.gatherReleased()
 	db.editing.Lock()
-	db.replaced = new([]span.Span)
+	db.replaced = new([]replacement)
 	v := db.Pin()
 	db.editing.Unlock()
 	giveBack := func() {}
@@ -196,8 +198,9 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 }
 
 func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
-	runs := t.runs[j.first : j.target+1]
-	out := &Builder{db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target < len(t.runs)-1, category: category}
+	drained := t.drained(j.first, j.target)
+	runs := append(drained, t.runs[j.target])
+	out := &Builder{db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target != t.level(lowest), category: category}
 	if size, _ := t.weigh(runs); j.target < t.level(0) || size < t.dataBytes/bulkShare {
 		out.blockBytes = db.smallBlockBytes()
 	}
@@ -216,7 +219,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 		if !moves {
 			e.adopt(result)
 		}
-		replaced := span.NewSet(*db.replaced...)
+		replaced := replacedIn(runs, *db.replaced)
 		if slices.ContainsFunc(replaced, j.merged.Overlaps) {
 			probeOvertaken.Hit()
 		}
@@ -224,7 +227,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 		if target == nil {
 			return // all that it had has been replaced, and the upper runs stay as they are
 		}
-		for _, upper := range runs[:len(runs)-1] {
+		for _, upper := range drained {
 			if r := e.run(upper.id); r != nil {
 				for _, s := range replaced.Gaps(j.emptied) {
 					e.put(r, s, nil)
@@ -238,10 +241,25 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 	return nil
 }
 
+// replacedIn returns the spans that have changed in any of the runs.
+func replacedIn(runs []run, all []replacement) span.Set {
+	var spans []span.Span
+	for _, one := range all {
+		if one.run == anyRun || slices.ContainsFunc(runs, func(r run) bool { return r.id == one.run }) {
+			spans = append(spans, one.Span)
+		}
+	}
+	return span.NewSet(spans...)
+}
+
 func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
 	above := coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
 	defer func() { err = cmp.Or(err, above.Close()) }()
-	below := inUse(t.runs[j.target+1:])
+	end := j.target + 1 + len(t.absorbed(j.first, j.target))
+	if end > j.target+1 {
+		probeAbsorbed.Hit()
+	}
+	below := t.heldFrom(end)
 	dead := func(e entry.Entry) bool {
 		if j.sifts && above.cancels(e.Key(), e.Timestamp()) {
 			return true
@@ -256,7 +274,7 @@ func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func()
 		// An entry that has been erased since hides nothing. A job that sifts has shown the sieve none of those.
 		return beneath != 0 && (j.sifts || !above.cancels(e.Key(), beneath))
 	}
-	it := newIterator(nil, 0, nil, t.runs[j.first:j.target+1], j.merged, 0)
+	it := newIterator(nil, 0, nil, t.runs[j.first:end], j.merged, 0)
 	for _, over := range it.runs[:it.usedRuns] {
 		over.Once = true
 	}

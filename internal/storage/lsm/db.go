@@ -2,7 +2,8 @@
 //
 // Writes go to a buffer in memory. A flush makes the buffer a sorted run of tables, and compactions merge runs into
 // ever larger ones. There is no log: a crash keeps the batches up to some flush. A run is made of slices of
-// tables, so a span is removed or replaced by changing their bounds, with no data written.
+// tables, so a span is removed or replaced by changing their bounds, with no data written. Tables that may be taken
+// back wait in separate runs.
 //
 // Keys are not empty, and sort below 0xff. A DB is safe for concurrent use, and its other types are not.
 package lsm
@@ -69,6 +70,9 @@ func OpenFiles() (limit, tables int) {
 
 // DB is an open tree.
 type DB struct {
+	// owned says whether any separate run has an owner. Every get asks, and readers keep writing to the state's cache line.
+	owned atomic.Bool
+
 	opts  Options
 	cache *table.Cache
 	state atomic.Pointer[state]
@@ -88,7 +92,7 @@ type DB struct {
 	editing sync.Mutex
 	lastRun uint64
 	// replaced collects the spans that are replaced or ingested into while a compaction runs. It is nil between them.
-	replaced *[]span.Span
+	replaced *[]replacement
 
 	// saving is held across syncs. It is a channel, since simulated time cannot pass while a goroutine waits for a mutex.
 	saving chan struct{}
@@ -174,7 +178,7 @@ func (db *DB) Close() error {
 	for _, f := range db.obsolete {
 		f.Close()
 	}
-	for _, r := range db.state.Load().runs {
+	for _, r := range db.state.Load().heldFrom(0) {
 		for _, s := range r.slices {
 			s.file.Close()
 		}

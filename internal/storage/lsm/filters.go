@@ -14,7 +14,7 @@ func (v View) MayHold(key []byte) bool {
 		return true
 	}
 	for i := range v.state.used {
-		if s := v.state.used[i].holding(key); s != nil {
+		if s := v.state.used[i].holding(key); s != nil && !v.passes(i) {
 			if may, err := s.file.MayHold(hash, v.Brief); may || err != nil {
 				return true
 			}

@@ -151,7 +151,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 	out := db.NewBuilder()
 	out.blockBytes, out.folders = db.smallBlockBytes(), true
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.used, nil, true, hurried); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.heldFrom(0), nil, true, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {
@@ -171,12 +171,11 @@ func (e *edit) replace(spans []span.Span, with []slice) {
 	if len(with) > 0 {
 		e.db.ingests.Add(1)
 	}
-	bottom := len(e.runs) - 1
 	for _, s := range spans {
-		for i := range bottom {
-			e.put(&e.runs[i], s, nil)
+		for i := range e.runs {
+			e.cut(&e.runs[i], s)
 		}
-		e.put(&e.runs[bottom], s, with)
-		e.spare(s)
+		e.put(e.bottom(), s, with)
+		e.spare(s, anyRun)
 	}
 }

@@ -20,19 +20,12 @@ var probeLinked = probe.New("table_linked_from_the_log")
 //
 // The table is durable no later than the batches that follow it, and may be so before earlier ones.
 func (db *DB) Ingest(content []byte, path string) error {
-	info, err := table.InfoOf(content)
+	db.holdBack(new(time.Duration), len(content), db.backlog)
+	s, err := db.storeTable(content, path)
 	if err != nil {
 		return err
 	}
-	db.holdBack(new(time.Duration), len(content), db.backlog)
-	s := slice{file: db.newFile(db.lastFile.Add(1), info), bytes: info.DataBytes}
-	var target uint64
-	if err = db.Patiently(func() error { return db.putFile(db.tablePath(s.file.number), content, path) }); err == nil {
-		s.Span, err = keysOf(&s.file.Table)
-	}
-	if err == nil {
-		target, err = db.lowestRunFor(s.Span)
-	}
+	target, err := db.lowestRunFor(s.Span)
 	if err != nil {
 		db.remove(s.file)
 		return err
@@ -43,10 +36,26 @@ func (db *DB) Ingest(content []byte, path string) error {
 			r = e.addRun()
 		}
 		e.put(r, s.Span, []slice{s})
-		e.spare(s.Span)
+		e.spare(s.Span, anyRun)
 	})
 	db.ingests.Add(1)
 	return nil
+}
+
+// storeTable gives a table a file in the tree's directory, and returns all of it as a slice.
+func (db *DB) storeTable(content []byte, path string) (slice, error) {
+	info, err := table.InfoOf(content)
+	if err != nil {
+		return slice{}, err
+	}
+	s := slice{file: db.newFile(db.lastFile.Add(1), info), bytes: info.DataBytes}
+	if err = db.Patiently(func() error { return db.putFile(db.tablePath(s.file.number), content, path) }); err == nil {
+		s.Span, err = keysOf(&s.file.Table)
+	}
+	if err != nil {
+		db.remove(s.file)
+	}
+	return s, err
 }
 
 func (db *DB) putFile(path string, content []byte, original string) error {
@@ -89,7 +98,7 @@ func (db *DB) lowestRunFor(s span.Span) (id uint64, err error) {
 		v = db.Pin()
 	}
 	t := v.state.tree
-	for i := range t.runs {
+	for i := range t.level(lowest) + 1 {
 		if found, err := newIterator(nil, 0, nil, t.runs[i:i+1], s, 0).any(); found || err != nil {
 			return id, err
 		}

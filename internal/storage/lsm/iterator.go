@@ -59,7 +59,12 @@ var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 // Scan returns an iterator over the keys in s, which must not change meanwhile. Unless above is zero, it shows only
 // entries with higher timestamps, reads little else, and may only move forward.
 func (v View) Scan(s span.Span, above uint64) *Iterator {
-	it := newIterator(v.state.active, v.end, v.state.frozen, v.state.used, s, above)
+	it := newIterator(v.state.active, v.end, v.state.frozen, nil, s, above)
+	for i := range v.state.used {
+		if !v.passes(i) {
+			it.addRun(&v.state.used[i])
+		}
+	}
 	var folder uint64
 	if name := table.FolderOf(s); len(name) > 0 {
 		folder = entry.Hash(name)
@@ -83,12 +88,16 @@ func newIterator(active *buffer.Buffer, end buffer.Position, frozen []*buffer.Bu
 		it.inputs = append(it.inputs, input{source: it.overBuffer(b, b.End())})
 	}
 	for i := range runs {
-		if len(runs[i].slices) > 0 {
-			over := it.overRun(&runs[i])
-			it.inputs = append(it.inputs, input{source: over, run: over})
-		}
+		it.addRun(&runs[i])
 	}
 	return it
+}
+
+func (it *Iterator) addRun(r *run) {
+	if len(r.slices) > 0 && !it.bounds.Empty() {
+		over := it.overRun(r)
+		it.inputs = append(it.inputs, input{source: over, run: over})
+	}
 }
 
 // spare returns the next of some reusable values.

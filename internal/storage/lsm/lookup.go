@@ -18,20 +18,30 @@ type lookup struct {
 }
 
 // Find returns an iterator that is at key, which must not change meanwhile, and cannot move. It reads no table that has
-// only older entries than it is asked for. If the key is likely to exist, the lowest run's filter is not worth asking.
+// only older entries than it is asked for. If the key is likely to exist, the lowest level's filter is not worth asking,
+// unless a separate run may have it.
 func (v View) Find(key []byte, likely bool) *Iterator {
 	it := iterators.Get().(*Iterator)
 	l, runs := &it.lookup, v.state.used
 	it.key, l.hash, l.brief = key, entry.Hash(key), v.Brief
 	v.state.active.PrefetchFilter(l.hash)
-	for i := range runs {
-		if s := runs[i].holding(key); s != nil {
-			if l.slices = append(l.slices, s); likely && i == len(runs)-1 {
-				l.unfiltered = s
-				it.touched += s.file.TouchIndex(key)
-			} else {
-				it.touched += s.file.TouchFilter(l.hash)
+	for i, lowest := 0, v.state.lowestUsed(); i < len(runs); i++ {
+		if v.passes(i) {
+			continue
+		}
+		switch s := runs[i].holding(key); {
+		case s == nil:
+		case i > lowest:
+			// An error comes again in the search.
+			if may, err := s.file.MayHold(l.hash, l.brief); may || err != nil {
+				l.slices, l.unfiltered = append(l.slices, s), nil
 			}
+		case i == lowest && likely:
+			l.slices, l.unfiltered = append(l.slices, s), s
+			it.touched += s.file.TouchIndex(key)
+		default:
+			l.slices = append(l.slices, s)
+			it.touched += s.file.TouchFilter(l.hash)
 		}
 	}
 	it.findInBuffer(v.state.active, v.end)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,9 +18,13 @@ import (
 
 // The manifest lists all slices, and is replaced whole. So unlike a log it has no torn end to tell from damage.
 const (
-	manifestName    = "MANIFEST"
-	manifestVersion = 1
-	tableSuffix     = ".table"
+	manifestName = "MANIFEST"
+	tableSuffix  = ".table"
+	// Only a tree with separate runs takes the later version, which the last release refuses.
+	manifestVersion, separateVersion = 1, 2
+	// separateMark is set in the timestamp of a separate run's slice, whose other bits number those runs. Its owner's ID, or zero,
+	// follows the listing.
+	separateMark = 1 << 63
 )
 
 // listing describes a slice. In the manifest it is the start of an entry's value, whose rest is the slice's end. The
@@ -77,18 +82,26 @@ func (db *DB) writeManifest(t *tree) error {
 		count += len(r.slices)
 	}
 	content, fixed := make([]byte, 0, count*usualBytes), []byte(nil)
-	for i, r := range t.runs {
+	version := byte(manifestVersion)
+	for i, r := range slices.Concat(t.runs, t.leaving) {
+		place, owner := uint64(t.level(lowest)-i), []byte(nil)
+		if i > t.level(lowest) {
+			version, place, owner = separateVersion, separateMark|uint64(i-t.level(lowest)-1), make([]byte, 8)
+			if r.owner != nil && !r.owner.released.Load() {
+				binary.LittleEndian.PutUint64(owner, r.owner.ID)
+			}
+		}
 		for _, s := range r.slices {
 			fixed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(fixed[:0], s.file.number), uint64(s.bytes))
 			fixed = s.file.Append(fixed)
-			content = entry.Append(content, s.Start, uint64(len(t.runs)-1-i), fixed, s.End)
+			content = entry.Append(content, s.Start, place, fixed, owner, s.End)
 		}
 	}
 	// The tables' names must be durable before the manifest's can be.
 	if err := statefile.SyncDir(db.opts.FS, db.opts.Dir); err != nil {
 		return err
 	}
-	return statefile.Write(db.opts.FS, db.path(manifestName), manifestVersion, content)
+	return statefile.Write(db.opts.FS, db.path(manifestName), version, content)
 }
 
 // recover reads the manifest, or writes the first, and removes the tables that it does not list.
@@ -100,7 +113,7 @@ func (db *DB) recover() (*tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := statefile.Read(db.opts.FS, db.path(manifestName), manifestVersion)
+	content, _, err := statefile.ReadBetween(db.opts.FS, db.path(manifestName), manifestVersion, separateVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		if len(found) > 0 {
 			return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, db.path(manifestName))
@@ -159,16 +172,29 @@ func (db *DB) parseManifest(content []byte) (*tree, map[uint64]*file, error) {
 				return nil, nil, err
 			}
 		}
-		for uint64(len(e.runs)) <= line.Timestamp() {
-			e.addRun()
-		}
-		r := &e.runs[len(e.runs)-1-int(line.Timestamp())]
-		s := slice{span.Span{Start: bytes.Clone(line.Key()), End: bytes.Clone(line.Value()[n:])}, files[l.Number], l.Bytes}
+		r, end := e.listedRun(line.Timestamp(), line.Value()[n:])
+		s := slice{span.Span{Start: bytes.Clone(line.Key()), End: bytes.Clone(end)}, files[l.Number], l.Bytes}
 		r.slices, r.ends = append(r.slices, s), append(r.ends, fenceOf(s.End))
 		e.account(r, []slice{s}, 1)
 	}
 	t, _ := e.finish()
 	return t, files, nil
+}
+
+// listedRun returns the run at a place of the manifest, and the slice's end from what follows its listing.
+func (e *edit) listedRun(place uint64, rest []byte) (_ *run, end []byte) {
+	if place&separateMark == 0 {
+		for uint64(e.level(lowest)) < place {
+			e.addRun()
+		}
+		return &e.runs[e.level(lowest)-int(place)], rest
+	}
+	if uint64(e.separate) <= place&^separateMark {
+		owner := e.addSeparate(&Owner{ID: binary.LittleEndian.Uint64(rest)}).owner
+		owner.shown.Store(owner.ID == 0)
+		owner.released.Store(owner.ID == 0)
+	}
+	return &e.runs[len(e.runs)-1], rest[8:]
 }
 
 func (db *DB) checkSize(f *file) error {

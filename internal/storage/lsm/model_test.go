@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -87,6 +88,9 @@ type history struct {
 	db    *DB
 	model model
 	keys  int
+	// separate has what each owner was given. A row is still in its run if the model has that value.
+	separate map[uint64]model
+	owners   uint64
 	// Each change but an ingest stores its number under stepKey. states has what each number must come with.
 	step    int
 	states  map[string][]model
@@ -206,19 +210,83 @@ func (h *history) replace() {
 }
 
 func (h *history) ingest() {
-	fresh := h.newRows(h.span())
-	if len(fresh) == 0 {
-		return
+	if fresh := h.newRows(h.span()); len(fresh) > 0 {
+		h.retry(func() error { return h.db.Ingest(tableOf(h, h.db, fresh), "") })
+		h.ingested(fresh)
 	}
+}
+
+func tableOf(t testing.TB, db *DB, all []row) []byte {
 	var file bytes.Buffer
-	w := table.NewWriter(&file, h.db.BlockBytes())
-	for _, r := range fresh {
-		h.model[r.name] = r.value
+	w := table.NewWriter(&file, db.BlockBytes())
+	for _, r := range all {
 		w.Add(entry.Append(nil, []byte(r.key), r.ts, []byte(r.value)))
 	}
 	_, err := w.Finish()
-	require.NoError(h, err)
-	h.retry(func() error { return h.db.Ingest(file.Bytes(), "") })
+	require.NoError(t, err)
+	return file.Bytes()
+}
+
+// owner draws one of the latest three that have not been released.
+func (h *history) owner() uint64 {
+	for len(h.separate) < 3 {
+		h.owners++
+		h.separate[h.owners] = model{}
+	}
+	return slices.Sorted(maps.Keys(h.separate))[h.IntN(3)]
+}
+
+// ingestSeparate mostly takes a timestamp that later writes will use, and sometimes one that earlier ones have.
+func (h *history) ingestSeparate() {
+	id, ts, rows := h.owner(), uint64(2+h.step/4), model{}
+	if h.IntN(3) == 0 {
+		ts = 1 + h.Uint64N(ts)
+	}
+	for _, r := range h.newRows(h.span()) {
+		rows[name{r.key, ts}] = r.value
+	}
+	fresh := rows.rows(Everything, 0)
+	for len(fresh) > 0 {
+		_, err := h.db.IngestSeparate(tableOf(h, h.db, fresh), "", id)
+		if err == nil {
+			maps.Copy(h.separate[id], rows)
+			h.ingested(fresh)
+		}
+		if err == nil || errors.Is(err, ErrNotSeparate) {
+			return
+		}
+		require.ErrorIs(h, err, syscall.ENOSPC)
+	}
+}
+
+// without returns the model less what an owner's run has in a span.
+func (h *history) without(id uint64, s span.Span) model {
+	rest := maps.Clone(h.model)
+	maps.DeleteFunc(rest, func(n name, value string) bool { return s.Contains([]byte(n.key)) && h.separate[id][n] == value })
+	return rest
+}
+
+func (h *history) decide() {
+	id := h.owner()
+	v := h.db.Pin()
+	v.PassOver(func(other uint64) bool { return other == id })
+	h.check(v, h.without(id, Everything))
+	v.Close()
+	if h.IntN(2) == 0 {
+		h.db.Release(func(other uint64) bool { return other == id }, func(span.Span) {})
+		delete(h.separate, id)
+		return
+	}
+	s := []span.Span{h.span(), modelled}[h.IntN(2)]
+	h.db.Drop(s, id)
+	h.model = h.without(id, s)
+	h.remember()
+}
+
+func (h *history) ingested(fresh []row) {
+	for _, r := range fresh {
+		h.model[r.name] = r.value
+	}
 	// The table may be durable before earlier batches are, so it may come with any step since the last durable one.
 	for step := h.durable.Load(); step <= int64(h.step); step++ {
 		id := fmt.Sprintf("%06d", step)
@@ -304,10 +372,14 @@ func (h *history) run(bufferBytes int64) {
 	h.flush()
 	h.addBallast(bufferBytes)
 	old, oldModel := h.db.Pin(), maps.Clone(h.model)
-	for range 400 {
+	for range 500 {
 		switch draw := h.IntN(100); {
-		case draw < 75:
+		case draw < 58:
 			h.write()
+		case draw < 70:
+			h.ingestSeparate()
+		case draw < 75:
+			h.decide()
 		case draw < 82:
 			h.replace()
 		case draw < 90:
@@ -360,7 +432,7 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				h := &history{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), model: model{}, states: map[string][]model{}}
+				h := &history{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), model: model{}, separate: map[uint64]model{}, states: map[string][]model{}}
 				h.keys = []int{30, 300, 3000}[h.IntN(3)]
 				h.run([]int64{512, 2 << 10, 16 << 10, 256 << 10}[h.IntN(4)])
 			})

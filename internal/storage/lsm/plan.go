@@ -72,6 +72,9 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		if c = db.shedWaste(t); len(c.jobs) == 0 {
 			c = compaction{jobs: db.joinSmall(t), workers: 1}
 		}
+		if len(c.jobs) == 0 {
+			c.jobs, err = db.joinReleased(t)
+		}
 	case urgency == young && lower:
 		if n := db.sliversToGather(t); n > 0 {
 			c.jobs, err = db.divide(t, 0, n-1, new([]byte), math.MaxInt)
@@ -101,7 +104,7 @@ func effort(urgency float64, cores int) (workers int, urgent bool) {
 
 // usesTiers reports false for a tree so small that its young runs go straight to the lowest level.
 func (db *DB) usesTiers(t *tree) bool {
-	return t.bottom().bytes/tieredShare >= db.smallestLevel() || emptyAtStart(t.tiered()) < lowest
+	return t.baseBytes()/tieredShare >= db.smallestLevel() || emptyAtStart(t.tiered()) < lowest
 }
 
 // youngUrgency also reports whether the young runs should go to a level, and not merge with each other.
@@ -111,7 +114,7 @@ func (db *DB) youngUrgency(t *tree) (urgency float64, lower bool) {
 		return 0, false
 	}
 	size, garbage := t.weigh(t.young())
-	urgency, lower = float64(db.backlog(t))/youngRuns, size+garbage >= min(t.bottom().bytes/worthRatio, db.smallestLevel())
+	urgency, lower = float64(db.backlog(t))/youngRuns, size+garbage >= min(t.baseBytes()/worthRatio, db.smallestLevel())
 	switch {
 	case db.descents[0].begun, lower && garbage >= max(size, db.idleBytes()):
 		return max(urgency, 1), true
@@ -123,10 +126,14 @@ func (db *DB) youngUrgency(t *tree) (urgency float64, lower bool) {
 
 func (db *DB) sinkUrgency(t *tree) float64 {
 	size, garbage := t.weigh(t.tiered())
-	allowed := t.bottom().bytes / tieredShare
+	allowed := t.baseBytes() / tieredShare
 	urgency := float64(size+garbage) / float64(max(allowed, db.smallestLevel()))
 	if allowed < db.smallestLevel()/2 && db.usesTiers(t) {
 		return max(urgency, 1) // The tree has shrunk, and no longer needs them.
+	}
+	// However large they are, released runs cost a read no more, and so are in no hurry.
+	if released, _ := t.weigh(t.released()); released > max(allowed, db.smallestLevel()) {
+		return max(urgency, 1)
 	}
 	return urgency
 }
@@ -161,8 +168,8 @@ func similarRuns(young []run) (n int) {
 // divide makes up to so many jobs that merge the runs from first on into target. They start at resume, which it moves on.
 // They leave alone the target's slices in which the upper runs have no key.
 func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs []job, err error) {
-	lower := &t.runs[target]
-	it := newIterator(nil, 0, nil, t.runs[first:target], Everything, 0)
+	lower, drained := &t.runs[target], t.drained(first, target)
+	it := newIterator(nil, 0, nil, drained, Everything, 0)
 	start := *resume
 	found := it.SeekGE(start)
 	if !found {
@@ -180,8 +187,8 @@ func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs
 			j.merged.Start = bytes.Clone(it.Key())
 		}
 		for size := int64(0); err == nil; {
-			j.merged.End = t.stretch(first, target, it.Key())
-			size, err = sizeOf(t.runs[first:target+1], j.merged)
+			j.merged.End = stretch(drained, lower, it.Key())
+			size, err = sizeOf(append(drained, *lower), j.merged)
 			found = it.SeekGE(j.merged.End)
 			if !found || size >= 4*db.tableBytes(t, lower) || lower.from(it.Key()) != lower.from(j.merged.End) {
 				break
@@ -198,16 +205,15 @@ func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs
 
 // stretch returns how far a job that reaches one of the upper runs' keys goes at least: to the end of the target's slice
 // there or, between those, to the end of an upper one.
-func (t *tree) stretch(first, target int, key []byte) (end []byte) {
-	lower := &t.runs[target]
+func stretch(upper []run, lower *run, key []byte) (end []byte) {
 	if s := lower.holding(key); s != nil {
 		return s.End
 	}
 	if end = Everything.End; lower.from(key) < len(lower.slices) {
 		end = lower.slices[lower.from(key)].Start
 	}
-	for i := first; i < target; i++ {
-		if s := t.runs[i].holding(key); s != nil && bytes.Compare(s.End, end) < 0 {
+	for i := range upper {
+		if s := upper[i].holding(key); s != nil && bytes.Compare(s.End, end) < 0 {
 			end = s.End
 		}
 	}
@@ -216,11 +222,9 @@ func (t *tree) stretch(first, target int, key []byte) (end []byte) {
 
 // waste returns how much of the tables is in no slice.
 func (t *tree) waste() int64 {
-	waste := t.dataBytes
-	for i := range t.runs {
-		waste -= t.runs[i].bytes
-	}
-	return waste
+	inRuns, _ := t.weigh(t.runs)
+	leaving, _ := t.weigh(t.leaving)
+	return t.dataBytes - inRuns - leaving
 }
 
 // shedWaste rewrites the emptiest table's slices where they are, if too much of the tables is unused.

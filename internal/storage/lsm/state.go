@@ -35,6 +35,8 @@ type View struct {
 	db    *DB
 	state *state
 	end   buffer.Position
+	// passed has a bit for each run that reads leave out, from the last on.
+	passed uint64
 	// Brief makes iterators fail with ErrWouldWait rather than wait for the disk.
 	Brief bool
 }

@@ -14,10 +14,10 @@ const (
 	lowest = levels - 1
 )
 
-func (t *tree) young() []run { return t.runs[:len(t.runs)-levels] }
+func (t *tree) young() []run { return t.runs[:t.level(0)] }
 
 // level returns the index in runs of a level. The highest is number 0.
-func (t *tree) level(n int) int { return len(t.runs) - levels + n }
+func (t *tree) level(n int) int { return len(t.runs) - t.separate - levels + n }
 
 func (t *tree) bottom() *run { return &t.runs[t.level(lowest)] }
 

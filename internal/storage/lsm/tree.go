@@ -15,8 +15,15 @@ import (
 type tree struct {
 	// generation rises with each edit.
 	generation uint64
-	// runs is the young runs, which flushes and ingests add, from newest to oldest, and then the levels.
-	runs []run
+	// runs is the young runs, which flushes and ingests add, from newest to oldest, then the levels, and then so many separate runs.
+	runs     []run
+	separate int
+	// owners has those of the last separate runs, in order.
+	owners []*Owner
+	// leaving is what has been dropped from separate runs. Reads lack it, and the manifest still has it.
+	leaving []run
+	// flushed counts the buffers that have become runs.
+	flushed uint64
 	// used leaves out the empty ones, for reads.
 	used []run
 	// These measure the tables that have a slice in a run, each as a whole.
@@ -30,6 +37,11 @@ type run struct {
 	// ends has the start of each slice's end, so that a search stays in a few pages of memory.
 	ends            []fence
 	bytes, erasures int64
+	// owner is nil but in a separate run that has not been released.
+	owner *Owner
+	// A leaving run stays until so many buffers have been flushed.
+	until uint64
+	since time.Time
 }
 
 // fence is a key's first 32 bytes, as numbers. Of two keys, the lower never has the higher fence.
@@ -167,7 +179,8 @@ func (db *DB) edit(flushed int, change func(*edit)) {
 	db.editing.Lock()
 	defer db.editing.Unlock()
 	e := edit{tree: *db.state.Load().tree, db: db}
-	e.generation, e.runs = e.generation+1, slices.Clone(e.runs)
+	e.generation, e.runs, e.leaving = e.generation+1, slices.Clone(e.runs), slices.Clone(e.leaving)
+	e.flushed += uint64(flushed)
 	change(&e)
 	next, dropped := e.finish()
 	for _, f := range dropped {
@@ -184,6 +197,7 @@ func (db *DB) edit(flushed int, change func(*edit)) {
 }
 
 func (e *edit) finish() (_ *tree, dropped []*file) {
+	e.settleSeparate()
 	for _, f := range e.touched {
 		if f.added == 0 {
 			f.added = e.generation
@@ -199,6 +213,9 @@ func (e *edit) finish() (_ *tree, dropped []*file) {
 	t.used = inUse(t.runs)
 	return &t, dropped
 }
+
+// lowestUsed returns the index in used of the last run that is not separate.
+func (t *tree) lowestUsed() int { return len(t.used) - t.separate - 1 }
 
 func inUse(runs []run) []run {
 	return slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return len(r.slices) == 0 })
@@ -260,9 +277,17 @@ func (e *edit) account(r *run, changed []slice, sign int64) {
 	}
 }
 
-// spare keeps a compaction that is under way from changing a span, since what it read there is out of date.
-func (e *edit) spare(s span.Span) {
+// replacement is a span that has changed in one run, or in any if that is anyRun.
+type replacement struct {
+	span.Span
+	run uint64
+}
+
+const anyRun = 0
+
+// spare keeps a compaction of a run that is under way from changing a span, since what it read there is out of date.
+func (e *edit) spare(s span.Span, run uint64) {
 	if list := e.db.replaced; list != nil {
-		*list = append(*list, s)
+		*list = append(*list, replacement{s, run})
 	}
 }

@@ -26,7 +26,7 @@ func (db *DB) Warm(ctx context.Context) error {
 	seen := map[*file]bool{}
 	for i, r := range v.state.used {
 		for _, s := range r.slices {
-			parts, seen[s.file] = append(parts, part{slice: s, filtered: i < len(v.state.used)-1 && !seen[s.file]}), true
+			parts, seen[s.file] = append(parts, part{slice: s, filtered: i != v.state.lowestUsed() && !seen[s.file]}), true
 		}
 	}
 	each := func(read func(*part) error) error {

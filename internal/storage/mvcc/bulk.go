@@ -21,12 +21,11 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	}
 	b := e.bulkBatch()
 	defer b.recycle()
-	// Every write of the store waits while a batch goes into the write buffer. A large block gets a buffer of its own.
-	const slicesInBlock = 8
+	// A large block gets a buffer of its own.
 	sliced := len(block) <= e.opts.BulkBytes
 	for row := range checkedRows(block) {
 		sliced = sliced && row.Timestamp == 0
-		if sliced && b.b.Len() >= e.SmallBytes()/slicesInBlock {
+		if sliced && b.b.Len() >= e.sliceBytes() {
 			if err := b.Commit(); err != nil {
 				return err
 			}
@@ -39,6 +38,9 @@ func (e *Engine) Ingest(block []byte, ts hlc.Timestamp, importID uint64, locals 
 	}
 	return b.commitBulk(locals)
 }
+
+// sliceBytes is how much of a block is committed at a time. Every write of the store waits while a batch goes into the write buffer.
+func (e *Engine) sliceBytes() int { return e.SmallBytes() / 8 }
 
 func checkIngest(block []byte, ts hlc.Timestamp, importID uint64) error {
 	if ts == 0 || importID == 0 {
@@ -82,18 +84,45 @@ var probeClearedWhole = probe.New("span_of_an_import_cleared_whole")
 // ClearImport physically removes the rows in s of a decided import that will never show (I1), atomically
 // with the locals. Nothing else may write to s meanwhile.
 func (e *Engine) ClearImport(s span.Span, importID uint64, outcomes Outcomes, locals ...Local) error {
+	return e.Clear(Clearing{Span: s, Import: importID, Outcomes: outcomes, Search: true}, locals...)
+}
+
+// Clearing is a page of a span in which an import has left rows that will never show.
+type Clearing struct {
+	span.Span
+	Import   uint64
+	Outcomes Outcomes
+	// Unless Search is set, Keys is that of Leftovers. Otherwise the rows are found among the versions above StoredAbove.
+	Search      bool
+	Keys        []byte
+	StoredAbove hlc.Timestamp
+}
+
+// Clear is ClearImport for a page. A separate run's rows may be gone after a crash that loses the locals, but not after one that loses earlier batches.
+func (e *Engine) Clear(page Clearing, locals ...Local) error {
+	s, importID, outcomes := page.Span, page.Import, page.Outcomes
 	if importID == 0 {
 		return api.Errorf(api.Code_INVALID, "clearing needs an import")
 	}
+	if outcomes.hidesAll(importID) {
+		e.db.Drop(versionBounds(s), importID)
+	}
+	if !page.Search {
+		return e.Erase(page.Keys, locals...)
+	}
 	b, c := e.NewBatch(), e.spanCursor(s)
 	size, others := 0, false
-	for c.first(); c.valid; c.next() {
+	for c.first(); c.valid; {
 		if c.Import == importID && outcomes.hides(&c.Entry) {
 			b.eraseVersion(c.Key, c.Timestamp)
 			size += rowBytes(c.Key, c.Value)
-		} else {
+		} else if !others {
+			// That starts the key again, and erasing a row twice does no harm.
 			others = true
+			c.narrow(page.StoredAbove)
+			continue
 		}
+		c.next()
 	}
 	if err := c.close(); err != nil {
 		return err

@@ -122,6 +122,7 @@ func (e *Engine) Collect(s span.Span, threshold hlc.Timestamp, outcomes Outcomes
 // Its batches are small, so that they bring on no flush. Some may survive a crash that loses the locals (R2). They change no
 // read at or above threshold, and taking the step again ends as if nothing had happened.
 func (e *Engine) CollectAndSettle(step Collection, threshold hlc.Timestamp, outcomes, settling Outcomes, locals ...Local) error {
+	e.releaseCommitted(outcomes)
 	b, c := e.NewBatch(), e.spanCursor(step.Span)
 	settled, hidden := false, false
 	for c.first(); c.valid && step.DownTo <= threshold; c.leaveHeld() {

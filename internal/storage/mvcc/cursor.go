@@ -41,6 +41,9 @@ func (o Outcomes) visible(v *rows.Entry, at hlc.Timestamp) hlc.Timestamp {
 // hides reports whether v is an import's row that no read sees as things stand.
 func (o Outcomes) hides(v *rows.Entry) bool { return o.visible(v, latest) == 0 }
 
+// hidesAll reports whether no row of an import shows, unless it is settled.
+func (o Outcomes) hidesAll(importID uint64) bool { return o == nil || o(importID) == 0 }
+
 // cursor walks one consistent state of the versions, by key and then from newest to oldest.
 // An error looks like the end of the data until close returns it.
 type cursor struct {
@@ -71,20 +74,25 @@ func (e *Engine) spanCursor(s span.Span) *cursor { return e.cursorAbove(s, 0, fa
 // cursorAbove returns a cursor that has only the versions stored above a timestamp, and costs little more than they do.
 // A brief one fails with ErrWouldWait rather than wait for the disk.
 func (e *Engine) cursorAbove(s span.Span, above hlc.Timestamp, brief bool) *cursor {
+	view := e.db.Pin()
+	view.Brief = brief
+	return cursorIn(view, s, above)
+}
+
+// cursorIn is cursorAbove in a view, which the cursor closes.
+func cursorIn(view lsm.View, s span.Span, above hlc.Timestamp) *cursor {
 	c := cursors.Get().(*cursor)
 	c.bounds = span.Span{Start: appendVersionKey(c.bounds.Start[:0], s.Start), End: appendVersionKey(c.bounds.End[:0], s.End)}
-	c.view = e.db.Pin()
-	c.view.Brief = brief
+	c.view = view
 	c.it = c.view.Scan(c.bounds, above)
 	return c
 }
 
-// keyCursor returns a cursor that is at key's newest version at or below ts. It cannot seek.
-func (e *Engine) keyCursor(key []byte, ts hlc.Timestamp, brief bool) *cursor {
+// keyCursor returns a cursor that is at key's newest version at or below ts. It cannot seek, and closes the view.
+func keyCursor(view lsm.View, key []byte, ts hlc.Timestamp) *cursor {
 	c := cursors.Get().(*cursor)
 	c.oneKey, c.target = true, appendVersionKey(c.target[:0], key)
-	c.view = e.db.Pin()
-	c.view.Brief = brief
+	c.view = view
 	c.it = c.view.Find(c.target, true)
 	c.version(ts)
 	return c

@@ -66,7 +66,7 @@ func (e *Engine) Export(s span.Span, o ExportOptions) (ExportPage, error) {
 	case o.OnlyWrites:
 		x.Outcomes, x.StoredAbove = nil, o.Start
 	}
-	x.c = e.cursorAbove(x.span, x.StoredAbove, false)
+	x.c = cursorIn(e.viewFor(x.Outcomes, false), x.span, x.StoredAbove)
 	x.run()
 	x.page.Scanned = x.c.moves
 	if err := x.c.close(); err != nil {

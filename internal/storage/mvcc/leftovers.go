@@ -46,12 +46,15 @@ type LeftoverOptions struct {
 // ends while erasing it is still a small change.
 func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 	const farShare, thinShare = 128, 16
-	left, listing, passed, lastRow := Leftovers{End: s.End}, true, false, 0
+	left, passed, lastRow := Leftovers{End: s.End}, false, 0
 	var above hlc.Timestamp
 	if o.OnlyAbove {
 		above, passed = o.StoredAbove, true
 	}
 	c := e.cursorAbove(s, above, false)
+	// Rows that will be dropped with their run need no list.
+	separate := o.Outcomes.hidesAll(o.Import) && c.view.Separates(c.bounds, o.Import)
+	listing := !separate
 	full := func() bool { return c.moves >= o.MaxScanned }
 	c.first()
 	for first := true; c.valid; first = false {
@@ -78,9 +81,10 @@ func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 		if listFull && left.LiveBytes == 0 && !o.OnlyAbove {
 			left.Keys, listing, listFull = nil, false, false
 		}
-		// Without a list, ClearImport would have to read all that is passed over.
+		// Without a list, the last release's ClearImport would have to read all that is passed over.
 		thin := c.moves-min(lastRow, thinShare*int(left.Rows)) > o.MaxScanned/farShare
-		if c.valid && !passed && listing && !listFull && left.LiveBytes > left.Bytes && thin {
+		worthPassing := listing && !listFull && thin || separate && c.moves > o.MaxScanned/farShare
+		if c.valid && !passed && worthPassing && left.LiveBytes > left.Bytes {
 			c.narrow(o.StoredAbove)
 			passed = true
 		}

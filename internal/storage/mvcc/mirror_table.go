@@ -20,7 +20,7 @@ func (e *Engine) MirrorTable(block []byte) ([]byte, error) {
 		}
 		last = v
 	}
-	return e.tableOf(block, func(head []byte, v *rows.Entry) (hlc.Timestamp, []byte, []byte) {
+	return e.tableOf(block, false, func(head []byte, v *rows.Entry) (hlc.Timestamp, []byte, []byte) {
 		head, value := appendUntagged(head, v.Value, v.Deleted, v.Author)
 		return v.Timestamp, head, value
 	})

@@ -101,7 +101,8 @@ func (p *pair) ingest(t *rapid.T) {
 	for _, key := range drawSortedKeys(t) {
 		block = p.store(block, version{Key: key, Value: p.value(t), Deleted: rapid.Bool().Draw(t, "dormant")}, p.opened)
 	}
-	if len(block) == 0 || rapid.Bool().Draw(t, "as a block") {
+	form := rapid.SampledFrom([]string{"block", "table", "separate", "separate"}).Draw(t, "form")
+	if len(block) == 0 || form == "block" {
 		require.NoError(t, p.e.Ingest(block, p.opened, p.importing))
 		return
 	}
@@ -109,7 +110,11 @@ func (p *pair) ingest(t *rapid.T) {
 	require.NoError(t, err)
 	covered, err := blockSpan(block)
 	require.NoError(t, err)
-	require.NoError(t, p.e.IngestTable(table, "", covered))
+	if form == "separate" {
+		require.NoError(t, p.e.IngestSeparate(table, "", covered, p.importing))
+	} else {
+		require.NoError(t, p.e.IngestTable(table, "", covered))
+	}
 }
 
 func (p *pair) undecided() Undecided {
@@ -154,11 +159,10 @@ func (p *pair) decide(t *rapid.T) {
 		p.m.clear(s, p.importing)
 		for !s.Empty() {
 			left := p.leftovers(t, s, drawBudget(t, "scanned"))
-			if left.Keys != nil {
-				require.NoError(t, p.e.Erase(left.Keys))
-			} else {
-				require.NoError(t, p.e.ClearImport(span.Span{Start: s.Start, End: left.End}, p.importing, p.m.outcome))
-			}
+			require.NoError(t, p.e.Clear(Clearing{
+				Span: span.Span{Start: s.Start, End: left.End}, Import: p.importing, Outcomes: p.m.outcome,
+				Search: left.Keys == nil, Keys: left.Keys, StoredAbove: max(p.opened, 1) - 1,
+			}))
 			s.Start = left.End
 		}
 	}

@@ -60,6 +60,7 @@ func (e *Engine) Prefetch(keys [][]byte) {
 }
 
 func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, brief bool) (rows.Entry, error) {
+	e.releaseCommitted(outcomes)
 	v, ticket, cached := e.newest.get(key, buffer)
 	if cached {
 		if v.Timestamp = outcomes.visible(&v, at); v.Timestamp != 0 {
@@ -67,7 +68,7 @@ func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, br
 		}
 	}
 	v = rows.Entry{Key: key, Deleted: true}
-	c := e.keyCursor(key, latest, brief)
+	c := keyCursor(e.viewFor(outcomes, brief), key, latest)
 	if c.valid {
 		if !cached && outcomes.visible(&c.Entry, latest) != 0 {
 			e.newest.fill(c.Entry, ticket)
@@ -104,7 +105,7 @@ func (r Reads) Changed(s span.Span, from, to hlc.Timestamp, outcomes Outcomes) (
 		return v.Timestamp > from, err
 	}
 	// No time filter helps here: a row ingested before `from` may have been committed after it.
-	c := r.e.cursorAbove(s, 0, r.brief)
+	c := cursorIn(r.e.viewFor(outcomes, r.brief), s, 0)
 	w := keyWalk{e: r.e, c: c, span: s, sight: sight{from, outcomes}, maxMoves: math.MaxInt32}
 	for found := w.first(); found; found = w.next() {
 		if c.visibleHere(to, outcomes) > from {
@@ -166,7 +167,7 @@ func (e *Engine) keysWhere(block []byte, outcomes Outcomes, match func(written h
 	if err != nil {
 		return nil, err
 	}
-	c := e.spanCursor(covered)
+	c := cursorIn(e.viewFor(outcomes, false), covered, 0)
 	c.first()
 	for row := range checkedRows(block) {
 		if c.valid && bytes.Compare(c.Key, row.Key) < 0 {

@@ -64,7 +64,7 @@ func (e *Engine) Scan(s span.Span, o ScanOptions) (ScanPage, error) {
 	if o.Brief {
 		o.MaxBytes, o.MaxScanned = min(o.MaxBytes, briefValueBytes), min(o.MaxScanned, briefScanned)
 	}
-	sc := scanner{ScanOptions: o, c: e.cursorAbove(s, 0, o.Brief)}
+	sc := scanner{ScanOptions: o, c: cursorIn(e.viewFor(o.Outcomes, o.Brief), s, 0)}
 	sc.run(&keyWalk{e: e, c: sc.c, span: s, reverse: o.Reverse, sight: sight{o.At, o.Outcomes}, maxMoves: o.MaxScanned})
 	if o.Brief && sc.page.Resume != nil && sc.found() < sc.Limit {
 		sc.c.fail(ErrWouldWait)

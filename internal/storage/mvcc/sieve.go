@@ -33,6 +33,9 @@ type LocalsFunc func(prefix []byte, visit func(name, value []byte) error) error
 func (e *Engine) CollectInCompactions(read func(LocalsFunc) []Horizon) {
 	e.db.SetSieves(func(view lsm.View) func() lsm.Sieve {
 		horizons := read(func(prefix []byte, visit func(name, value []byte) error) error { return localsIn(view, prefix, visit) })
+		for _, h := range horizons { // A follower has no read that would.
+			e.releaseCommitted(h.Outcomes)
+		}
 		slices.SortFunc(horizons, func(a, b Horizon) int { return bytes.Compare(a.Start, b.Start) })
 		return func() lsm.Sieve { return (&sieve{horizons: horizons}).beneath }
 	})
@@ -106,7 +109,7 @@ func (e *Engine) WorthCollecting(s span.Span, threshold hlc.Timestamp) (bool, er
 			return nil
 		}
 		// For an estimate, all imports may count as committed.
-		c := e.keyCursor(key[1:], threshold, false)
+		c := keyCursor(e.db.Pin(), key[1:], threshold)
 		if c.valid && (c.Deleted || c.Timestamp > ts) {
 			found := c.version(ts)
 			if found && c.Timestamp == ts {

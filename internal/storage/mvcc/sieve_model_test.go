@@ -135,10 +135,24 @@ func TestCompactionsOfAnyRunsChangeNoRead(t *testing.T) {
 					got, _ := scanAll(t, p.e, everything, ScanOptions{At: at, Outcomes: p.remembered})
 					require.Equal(t, p.m.scan(everything, at), got)
 				}
+				// A get would release a committed import's run, so most steps have none.
+				if rapid.IntRange(0, 3).Draw(t, "gets") == 0 {
+					p.checkGets(t)
+				}
 			},
 		})
 		p.checkStored(t)
 	})
+}
+
+func (p *sievedPair) checkGets(t *rapid.T) {
+	for _, key := range awkwardKeys {
+		got, err := p.e.Get([]byte(key), p.now, p.remembered)
+		require.NoError(t, err)
+		want := p.m.get(key, p.now)
+		require.Equal(t, want.Deleted, got.Deleted)
+		require.Equal(t, want.Value, string(got.Value))
+	}
 }
 
 // checkStored makes sure that replicas end the same, whatever each one's compactions have dropped.

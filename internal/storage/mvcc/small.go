@@ -30,6 +30,9 @@ func (st *Staged) applySmall(replaced span.Span, stored []span.Span, locals []Lo
 	view := e.db.Pin()
 	defer view.Close()
 	for _, keys := range stored {
+		if view.Separates(keys, 0) { // Erasures would never meet what is there.
+			return errNotSmall
+		}
 		if err := walk(view, keys, erase); e.MetDamage(err) {
 			return errNotSmall
 		} else if err != nil {

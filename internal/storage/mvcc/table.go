@@ -17,16 +17,19 @@ func (e *Engine) Table(block []byte, ts hlc.Timestamp, importID uint64) ([]byte,
 	if err := checkIngest(block, ts, importID); err != nil || len(block) == 0 {
 		return nil, err
 	}
-	return e.tableOf(block, func(head []byte, row *rows.Entry) (hlc.Timestamp, []byte, []byte) {
+	return e.tableOf(block, false, func(head []byte, row *rows.Entry) (hlc.Timestamp, []byte, []byte) {
 		return ts, appendTag(head, row, importID), row.Value
 	})
 }
 
 // tableOf makes a table of a checked block. version says how a row is stored, and appends its head to a buffer.
-func (e *Engine) tableOf(block []byte, version func([]byte, *rows.Entry) (ts hlc.Timestamp, head, value []byte)) ([]byte, error) {
+func (e *Engine) tableOf(block []byte, folders bool, version func([]byte, *rows.Entry) (ts hlc.Timestamp, head, value []byte)) ([]byte, error) {
 	// The room that compression leaves unused is never touched, which costs less than a copy would.
 	file := bytes.NewBuffer(make([]byte, 0, len(block)))
 	w := table.NewWriter(file, e.db.BlockBytes())
+	if folders {
+		w.ListFolders()
+	}
 	var key, head, value, stored []byte
 	var ts hlc.Timestamp
 	for row := new(rows.Entry); len(block) > 0; {
