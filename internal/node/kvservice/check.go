@@ -143,9 +143,11 @@ func checkImportStep(step *wire.ImportStep) error {
 		return invalid("the import step is malformed")
 	case step.Step == wire.ImportStep_COMMIT && step.Timestamp == 0:
 		return invalid("an import's commit needs a timestamp")
+	case step.Sheets && step.Step != wire.ImportStep_INGEST: // The range checks those as it stores them.
+		return invalid("only an ingest takes sheets")
 	}
 	var last []byte
-	for rest, row := step.Block, new(rows.Entry); len(rest) > 0; {
+	for rest, row := step.Block, new(rows.Entry); len(rest) > 0 && !step.Sheets; {
 		var err error
 		if rest, err = row.Cut(rest); err != nil {
 			return invalid("the import's block of rows is malformed")
