@@ -162,7 +162,7 @@ func exists(row rows.Entry) *wire.Response {
 func (h *importer) ingest(c *Call) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
-	onlyDeletes := rows.OnlyDeletions(step.Block)
+	onlyDeletes := !step.Sheets && rows.OnlyDeletions(step.Block)
 	ready := func(*Call, hlc.Timestamp) verdict {
 		imp := h.state.Import(step.Import)
 		if imp == nil || imp.Phase != command.Import_OPEN {
@@ -179,6 +179,9 @@ func (h *importer) ingest(c *Call) Wait {
 	}
 	if v := h.admitted(c, ready); v.stops() {
 		return c.conclude(v)
+	}
+	if step.Sheets {
+		return h.ingestSheets(c, r, ready)
 	}
 	checked := r
 	// Deletions are taken by a disk that may have no room for a table.
