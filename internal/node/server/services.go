@@ -57,13 +57,14 @@ func (inc *incarnation) startServices(n *Node) {
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
 		Rate: func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate },
 		Has:  inc.has, Runs: inc.members.Runs, ReadPolicy: readPolicy, Spool: spool, InTurn: inTurn,
+		SheetBytes: inc.storage.engine.SheetBytes,
 	})
 	protocol.Aborted = backups.MarkAborted
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
 	restores := restore.New(restore.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
-		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy,
+		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy, SheetBytes: inc.storage.engine.SheetBytes,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
 	api.RegisterStandbyServer(forJobs, restores)
