@@ -33,7 +33,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterJobsServer(inc.server, jobs)
 	wire.RegisterJobOwnersServer(inc.server, jobs)
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
-	protocol.Exhausted = inc.anyDiskExhausted
+	protocol.Exhausted, protocol.Has = inc.anyDiskExhausted, inc.members.Has
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
 	inTurn := func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 		return inc.admin.InTurn(next)
