@@ -160,7 +160,9 @@ type Heartbeat struct {
 	Request *SupportRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	Answer  *SupportAnswer  `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The furthest that the sender knows the receiver's log to have reached.
-	Echo          *LogPosition `protobuf:"bytes,5,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo *LogPosition `protobuf:"bytes,5,opt,name=echo,proto3" json:"echo,omitempty"`
+	// A heartbeat with this says nothing else.
+	Permit        *PermitNote `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Heartbeat) GetAnswer() *SupportAnswer {
 func (x *Heartbeat) GetEcho() *LogPosition {
 	if x != nil {
 		return x.Echo
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetPermit() *PermitNote {
+	if x != nil {
+		return x.Permit
 	}
 	return nil
 }
@@ -965,7 +974,7 @@ var File_api_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_api_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/wire/liveness.proto\x12\fwaybill.wire\x1a\x13api/wire/seal.proto\"B\n" +
+	"\x17api/wire/liveness.proto\x12\fwaybill.wire\x1a\x15api/wire/permit.proto\x1a\x13api/wire/seal.proto\"B\n" +
 	"\x10ReadClockRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\"\xa3\x01\n" +
@@ -974,13 +983,14 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12'\n" +
 	"\x0fclock_confirmed\x18\x03 \x01(\bR\x0eclockConfirmed\x12\"\n" +
 	"\rset_back_from\x18\x04 \x01(\x06R\vsetBackFrom\x12\x18\n" +
-	"\amembers\x18\x05 \x01(\rR\amembers\"\xe5\x01\n" +
+	"\amembers\x18\x05 \x01(\rR\amembers\"\x97\x02\n" +
 	"\tHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.waybill.wire.SupportRequestR\arequest\x123\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1b.waybill.wire.SupportAnswerR\x06answer\x12-\n" +
-	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\"\xda\x04\n" +
+	"\x04echo\x18\x05 \x01(\v2\x19.waybill.wire.LogPositionR\x04echo\x120\n" +
+	"\x06permit\x18\x06 \x01(\v2\x18.waybill.wire.PermitNoteR\x06permit\"\xda\x04\n" +
 	"\x0eSupportRequest\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x06R\aceiling\x12\x16\n" +
@@ -1081,34 +1091,36 @@ var file_api_wire_liveness_proto_goTypes = []any{
 	(*StoppedReplica)(nil),   // 10: waybill.wire.StoppedReplica
 	nil,                      // 11: waybill.wire.SupportRequest.VigilEntry
 	nil,                      // 12: waybill.wire.LivenessNote.ReplicasEntry
-	(*Promise)(nil),          // 13: waybill.wire.Promise
-	(*Start)(nil),            // 14: waybill.wire.Start
-	(*Seal)(nil),             // 15: waybill.wire.Seal
+	(*PermitNote)(nil),       // 13: waybill.wire.PermitNote
+	(*Promise)(nil),          // 14: waybill.wire.Promise
+	(*Start)(nil),            // 15: waybill.wire.Start
+	(*Seal)(nil),             // 16: waybill.wire.Seal
 }
 var file_api_wire_liveness_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.Heartbeat.request:type_name -> waybill.wire.SupportRequest
 	5,  // 1: waybill.wire.Heartbeat.answer:type_name -> waybill.wire.SupportAnswer
 	7,  // 2: waybill.wire.Heartbeat.echo:type_name -> waybill.wire.LogPosition
-	6,  // 3: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
-	4,  // 4: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
-	13, // 5: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
-	11, // 6: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
-	14, // 7: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.Start
-	7,  // 8: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
-	6,  // 9: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
-	9,  // 10: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
-	15, // 11: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
-	13, // 12: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
-	12, // 13: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
-	14, // 14: waybill.wire.LivenessNote.starts:type_name -> waybill.wire.Start
-	10, // 15: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
-	0,  // 16: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
-	1,  // 17: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 3: waybill.wire.Heartbeat.permit:type_name -> waybill.wire.PermitNote
+	6,  // 4: waybill.wire.SupportRequest.lineage:type_name -> waybill.wire.Lineage
+	4,  // 5: waybill.wire.SupportRequest.vitals:type_name -> waybill.wire.Vitals
+	14, // 6: waybill.wire.SupportRequest.promise:type_name -> waybill.wire.Promise
+	11, // 7: waybill.wire.SupportRequest.vigil:type_name -> waybill.wire.SupportRequest.VigilEntry
+	15, // 8: waybill.wire.SupportRequest.starts:type_name -> waybill.wire.Start
+	7,  // 9: waybill.wire.Lineage.ends:type_name -> waybill.wire.LogPosition
+	6,  // 10: waybill.wire.LivenessNote.lineage:type_name -> waybill.wire.Lineage
+	9,  // 11: waybill.wire.LivenessNote.peers:type_name -> waybill.wire.PeerPosition
+	16, // 12: waybill.wire.LivenessNote.duties:type_name -> waybill.wire.Seal
+	14, // 13: waybill.wire.LivenessNote.promise:type_name -> waybill.wire.Promise
+	12, // 14: waybill.wire.LivenessNote.replicas:type_name -> waybill.wire.LivenessNote.ReplicasEntry
+	15, // 15: waybill.wire.LivenessNote.starts:type_name -> waybill.wire.Start
+	10, // 16: waybill.wire.LivenessNote.ReplicasEntry.value:type_name -> waybill.wire.StoppedReplica
+	0,  // 17: waybill.wire.Clocks.Read:input_type -> waybill.wire.ReadClockRequest
+	1,  // 18: waybill.wire.Clocks.Read:output_type -> waybill.wire.ClockReading
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_liveness_proto_init() }
@@ -1116,6 +1128,7 @@ func file_api_wire_liveness_proto_init() {
 	if File_api_wire_liveness_proto != nil {
 		return
 	}
+	file_api_wire_permit_proto_init()
 	file_api_wire_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

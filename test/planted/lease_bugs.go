@@ -141,7 +141,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"L2", "a holder goes on serving after its support has lapsed",
-		[]edit{{"internal/ranges/lease/tenure.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
+		[]edit{{"internal/ranges/lease/quorum.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
 		storeTests, "TestCutOffHolderServesNoStaleRead",
 	},
 	{

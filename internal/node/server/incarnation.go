@@ -222,6 +222,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		})
 	})
 	inc.background(inc.followHedging(settings))
+	inc.background(inc.followPermits(settings))
 	return nil
 }
 

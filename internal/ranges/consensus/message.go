@@ -50,6 +50,12 @@ func IsHandoffVote(m *wire.RangeMessage) bool {
 	return m.Handoff && raftpb.MessageType(m.Type) == raftpb.MsgVoteResp
 }
 
+// IsPoll reports whether a Raft message asks for the promise of a vote.
+func IsPoll(m *wire.RangeMessage) bool { return raftpb.MessageType(m.Type) == raftpb.MsgPreVote }
+
+// PromisesVote reports whether a Raft message gives such a promise.
+func PromisesVote(m *wire.RangeMessage) bool { return GrantsVote(m) && isPreVote(m) }
+
 // isPreVote reports whether a message is of a poll, whose term has not begun.
 func isPreVote(m *wire.RangeMessage) bool {
 	t := raftpb.MessageType(m.Type)

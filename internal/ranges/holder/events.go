@@ -138,6 +138,28 @@ func (h *Holder) SetQuorum(q lease.Quorum) {
 	h.core.backers = q
 }
 
+// RequirePermits is SetQuorum for the first that needs permits. It returns a bound on the reads that were served or protected without.
+func (h *Holder) RequirePermits(q lease.Quorum) hlc.Timestamp {
+	h.core.mu.Lock()
+	defer h.core.mu.Unlock()
+	h.core.backers, h.core.cover = q, lease.Cover{}
+	return h.core.summary()
+}
+
+// AwaitPermit returns the zero Wait unless the lease lacks a permit, which it then asks for.
+func (h *Holder) AwaitPermit() Wait {
+	c := &h.core
+	now, mono := c.env.Clock.Now(), c.env.Mono()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ts := c.highWater.Next(now); !c.stopped && !c.covered(mono, ts) {
+		if wait := c.awaitCover(mono, ts); wait.ForPermit {
+			return wait
+		}
+	}
+	return Wait{}
+}
+
 // Stop ends serving for good, and returns a bound on the reads that the lease has served or protected.
 func (h *Holder) Stop() hlc.Timestamp {
 	c := &h.core

@@ -13,15 +13,20 @@ import (
 )
 
 var (
-	metHandoff = probe.New("request_met_handoff")
-	metPause   = probe.New("request_met_range_change")
-	metFreeze  = probe.New("request_met_frozen_range")
-	metFloor   = probe.New("request_waited_for_floor")
-	metNoCover = probe.New("request_met_lapsed_lease")
+	metHandoff  = probe.New("request_met_handoff")
+	metPause    = probe.New("request_met_range_change")
+	metFreeze   = probe.New("request_met_frozen_range")
+	metFloor    = probe.New("request_waited_for_floor")
+	metNoCover  = probe.New("request_met_lapsed_lease")
+	metNoPermit = probe.New("request_waited_for_permit")
 )
 
-// Backers says what a majority's support allows at present.
-type Backers interface{ Cover() lease.Cover }
+// Backers says what a majority allows at present. lease.Quorum describes the methods.
+type Backers interface {
+	Cover() lease.Cover
+	Renew(c lease.Cover, now time.Duration, ts hlc.Timestamp)
+	Arrival(now time.Duration, ts hlc.Timestamp) <-chan struct{}
+}
 
 // gate decides whether the lease lets a request be served, and at which timestamps. It does no I/O.
 //
@@ -81,7 +86,7 @@ func (g *gate) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) W
 		return Wait{For: longestWait, Unserved: true}
 	case g.pause != nil:
 		metPause.Hit()
-		return Wait{On: g.pause.ended(), For: longestWait, Unserved: !g.covered(mono, 0)}
+		return Wait{On: g.pause.ended(), For: longestWait, Unserved: !g.covered(mono, 0) && g.backers.Arrival(mono, 0) == nil}
 	case !addresses(req, g.bounds):
 		return soon
 	case g.odd != nil && g.odd(g.bounds) && usesRows(req):
@@ -93,10 +98,22 @@ func (g *gate) admit(req *wire.Request, now hlc.Timestamp, mono time.Duration) W
 		metFloor.Hit()
 		return waitForClock(now, g.start)
 	case !g.covered(mono, g.highWater.Next(now)):
-		metNoCover.Hit()
-		return lapsed
+		return g.awaitCover(mono, g.highWater.Next(now))
 	}
 	return answered
+}
+
+func (g *gate) awaitCover(mono time.Duration, ts hlc.Timestamp) Wait {
+	arrival := g.backers.Arrival(mono, ts)
+	switch {
+	case arrival == nil:
+		metNoCover.Hit()
+		return lapsed
+	case g.covered(mono, ts): // The permit came before the channel was there.
+		return answered
+	}
+	metNoPermit.Hit()
+	return Wait{On: arrival, For: longestWait, Unserved: true, ForPermit: true}
 }
 
 // usesRows reports whether an odd replica must leave a request alone, however it came by the lease or the keys (R12). The others
@@ -112,14 +129,29 @@ func usesRows(req *wire.Request) bool {
 // covered reports whether a majority's support allows serving at ts (L4). A grant is a promise, so
 // the last one seen is good until it runs out.
 func (g *gate) covered(mono time.Duration, ts hlc.Timestamp) bool {
-	if !g.cover.Allows(mono, ts) {
-		g.cover = g.backers.Cover()
+	if g.cover.Allows(mono+g.cover.Margin, ts) {
+		return true
+	}
+	if g.cover = g.backers.Cover(); !g.cover.Allows(mono+g.cover.Margin, ts) {
+		g.backers.Renew(g.cover, mono, ts)
 	}
 	return g.cover.Allows(mono, ts)
 }
 
 // earlyVoteTime is how long an early vote holds. A lease that ends badly keeps its successor waiting as long.
 const earlyVoteTime = 500 * time.Millisecond
+
+// earlyVoteRoom is the least time for which an early vote is worth giving. One that runs out costs its transaction an attempt.
+const earlyVoteRoom = 30 * time.Millisecond
+
+// mayVoteEarly reports whether the permits' ceiling leaves that much.
+func (g *gate) mayVoteEarly(vote hlc.Timestamp) bool {
+	if g.cover.Margin == 0 {
+		return true
+	}
+	g.cover = g.backers.Cover()
+	return hlc.Add(vote, earlyVoteRoom) <= g.cover.Ceiling
+}
 
 // earlyVoteLimit returns up to when no write can pass a part that is not durable. A successor either has the part, or
 // starts above this lease's ceiling or its summary (X11).

@@ -18,6 +18,9 @@ type granted struct{ cover lease.Cover }
 
 func (g *granted) Cover() lease.Cover { return g.cover }
 
+func (*granted) Renew(lease.Cover, time.Duration, hlc.Timestamp)      {}
+func (*granted) Arrival(time.Duration, hlc.Timestamp) <-chan struct{} { return nil }
+
 // rangeOf returns the state of a range with voters on the first three stores.
 func rangeOf(id uint64, start, end string) *command.State {
 	d := &wire.Descriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: 1, NextSerial: 4}

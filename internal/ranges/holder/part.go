@@ -120,7 +120,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 		p := &proposal{intent: h.addPart(part), stays: true}
 		// If the part were lost, a later call under a caller's own ID could conflict while this one can still commit (X4).
 		mayBeLost := req.MayVoteEarly && (req.Id.Born != 0 || len(plan.Txn.Reads) == 0)
-		if mayBeLost && len(plan.Writes) == 0 && len(e.unapplied) == 0 {
+		if mayBeLost && len(plan.Writes) == 0 && len(e.unapplied) == 0 && h.mayVoteEarly(part.Vote) {
 			votedEarly.Hit()
 			p.idle = true
 			h.proposeAs(p, cmd)

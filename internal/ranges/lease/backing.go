@@ -57,6 +57,10 @@ type Backing struct {
 	over uint64
 	// summaries are the latest first. The log's last lease record need not be the last leader's.
 	summaries [3]Report
+	// permitted is the last lease that has said it needs permits, with a bound on the reads that it had allowed by then.
+	permitted Report
+	// revoked are the last that this replica has revoked, the latest first, with bounds on the reads that it allowed them.
+	revoked [2]Report
 }
 
 // NewBacking returns the state of a replica that has promised nothing.
@@ -90,6 +94,40 @@ func (b *Backing) Back(leader ID) uint64 {
 	return epoch
 }
 
+// Permits notes that a lease counts this replica's backing only together with a permit, and that it may have served up to
+// a ceiling without one, or with one that an earlier run of this store gave (L14).
+func (b *Backing) Permits(id ID, ceiling hlc.Timestamp) {
+	if b.permitted.Lease != id {
+		b.permitted = Report{Lease: id}
+	}
+	b.permitted.Ceiling = max(b.permitted.Ceiling, ceiling)
+}
+
+// Revocable reports whether the replica backs a lease, and that has said it needs permits.
+func (b *Backing) Revocable(id ID) bool {
+	bound, ok := b.Bound()
+	return ok && bound == id && b.permitted.Lease == id
+}
+
+// Revoke ends a revocable backing for good, if revoke does so for its epoch and says up to when permits were given.
+func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp, ok bool)) (ok bool) {
+	p := b.current
+	if !b.Revocable(p.ID) {
+		return false
+	}
+	ceiling, ok := revoke(p.epoch, p.Term)
+	if ok {
+		b.over = p.Term
+		b.revoked = [...]Report{{Lease: p.ID, Ceiling: max(ceiling, b.permitted.Ceiling)}, b.revoked[0]}
+	}
+	return ok
+}
+
+// Revoked reports whether the replica has lately revoked a lease.
+func (b *Backing) Revoked(id ID) bool {
+	return slices.ContainsFunc(b.revoked[:], func(r Report) bool { return r.Lease == id })
+}
+
 // Released notes that a store has stopped serving for good in a term and all before it (L10).
 // That ends only its own lease: another store may yet lead a term in between.
 func (b *Backing) Released(by ID) {
@@ -121,6 +159,16 @@ func (b *Backing) Report(prior ID) Report {
 			return summary
 		}
 	}
+	report := b.reportBySupport(prior)
+	for _, revoked := range b.revoked {
+		if revoked.Lease == prior {
+			report.Ceiling = min(report.Ceiling, revoked.Ceiling)
+		}
+	}
+	return report
+}
+
+func (b *Backing) reportBySupport(prior ID) Report {
 	peer := b.peers(prior.Holder)
 	// The epoch is read first: if it has ended by then, the ended ceiling covers all of it.
 	epoch := peer.Supported()

@@ -133,13 +133,13 @@ func TestCoverIsWhatAMajorityGrantedInTheEpochsThatBackIt(t *testing.T) {
 
 	tenure.Backed(1, 1)
 	tenure.Backed(2, 1)
-	require.Equal(t, Cover{20, 200}, tenure.Quorum(three).Cover())
-	require.Equal(t, Cover{20, 200}, tenure.Quorum(replicas(outgoing, voter, voter, incoming)).Cover(), "the lower half counts")
-	require.Equal(t, Cover{20, 200}, tenure.Quorum(replicas(voter, voter, voter, voter, voter)).Cover())
+	require.Equal(t, Cover{Until: 20, Ceiling: 200}, tenure.Quorum(three).Cover())
+	require.Equal(t, Cover{Until: 20, Ceiling: 200}, tenure.Quorum(replicas(outgoing, voter, voter, incoming)).Cover(), "the lower half counts")
+	require.Equal(t, Cover{Until: 20, Ceiling: 200}, tenure.Quorum(replicas(voter, voter, voter, voter, voter)).Cover())
 
 	quorum := tenure.Quorum(three)
 	p[2].grant.Epoch = 2
-	require.Equal(t, Cover{10, 100}, quorum.Cover())
+	require.Equal(t, Cover{Until: 10, Ceiling: 100}, quorum.Cover())
 	require.False(t, tenure.Backs(2, 0))
 	require.True(t, tenure.Backs(3, 29))
 	require.False(t, tenure.Backs(3, 30))

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -18,6 +17,8 @@ type Tenure struct {
 	reports map[wire.StoreID]Report
 	// partner is the store with which the leader was elected under a seal, or zero.
 	partner wire.StoreID
+	// permitting is nil unless the tenure needs permits.
+	permitting *permitting
 }
 
 // NewTenure returns the state of a leader that was just elected.
@@ -90,80 +91,4 @@ func (t *Tenure) decisiveUpTo(d *wire.Descriptor, ceiling hlc.Timestamp) bool {
 	return within(t.Holder) && within(t.partner) || Decisive(d, func(store wire.StoreID) Weight {
 		return WeightOf(t.peers(store), within(store), t.reports[store].Doubtful)
 	})
-}
-
-// Quorum returns who backs the tenure now, for use on other goroutines.
-func (t *Tenure) Quorum(d *wire.Descriptor) Quorum {
-	q := Quorum{desc: d}
-	for _, r := range d.Replicas {
-		if epoch := t.epochs[r.Store]; epoch != 0 {
-			q.backers = append(q.backers, backer{r.Store, t.peers(r.Store), epoch})
-		}
-	}
-	return q
-}
-
-// Quorum is an unchanging list of a tenure's backers.
-type Quorum struct {
-	desc    *wire.Descriptor
-	backers []backer
-}
-
-type backer struct {
-	store wire.StoreID
-	peer  Peer
-	epoch uint64
-}
-
-// Cover is what a holder may do: serve until a monotonic time, at timestamps up to a ceiling.
-type Cover struct {
-	Until   time.Duration
-	Ceiling hlc.Timestamp
-}
-
-// Allows reports whether the holder may serve at timestamp ts, at the monotonic time now.
-func (c Cover) Allows(now time.Duration, ts hlc.Timestamp) bool {
-	return now < c.Until && ts <= c.Ceiling
-}
-
-// Cover returns what a majority has granted so far. Only support under the epoch in which a store
-// backed the tenure counts (L3, L4).
-func (q Quorum) Cover() Cover {
-	granted := func(store wire.StoreID) Cover {
-		for _, b := range q.backers {
-			if grant := b.peer.Grant(); b.store == store && grant.Epoch == b.epoch {
-				return Cover{grant.Until, grant.Ceiling}
-			}
-		}
-		return Cover{}
-	}
-	return Cover{
-		Until:   time.Duration(reached(q.desc, func(s wire.StoreID) int64 { return int64(granted(s).Until) })),
-		Ceiling: hlc.Timestamp(reached(q.desc, func(s wire.StoreID) int64 { return int64(granted(s).Ceiling) })),
-	}
-}
-
-// Majority reports whether the stores for which has is true include a majority of the range.
-func Majority(d *wire.Descriptor, has func(wire.StoreID) bool) bool {
-	return reached(d, func(store wire.StoreID) int64 {
-		if has(store) {
-			return 1
-		}
-		return 0
-	}) == 1
-}
-
-// reached returns the highest value that a majority of voters reach: both majorities while joint.
-func reached(d *wire.Descriptor, value func(wire.StoreID) int64) int64 {
-	half := func(own wire.Replica_Role) int64 {
-		values := make([]int64, 0, 7)
-		for _, r := range d.Replicas {
-			if r.Role == wire.Replica_VOTER || r.Role == own {
-				values = append(values, value(r.Store))
-			}
-		}
-		slices.Sort(values)
-		return values[(len(values)-1)/2]
-	}
-	return min(half(wire.Replica_INCOMING), half(wire.Replica_OUTGOING))
 }

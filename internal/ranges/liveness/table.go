@@ -70,6 +70,7 @@ type Table struct {
 	inquiring        atomic.Bool
 	slow             atomic.Bool
 	promised         atomic.Bool
+	onPermit         atomic.Pointer[func(wire.StoreID, *wire.PermitNote)]
 
 	mu      sync.Mutex
 	machine *machine
@@ -232,6 +233,10 @@ func (t *Table) Incarnation() uint64 { return t.machine.incarnation }
 
 // Receive handles a heartbeat from another store.
 func (t *Table) Receive(from wire.StoreID, h *wire.Heartbeat) {
+	if h.Permit != nil {
+		t.receivePermit(from, h)
+		return
+	}
 	t.step(func(now instant) { t.machine.receive(now, from, h) })
 }
 

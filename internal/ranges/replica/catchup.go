@@ -113,6 +113,9 @@ func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
 
 // mayRecall paces recalls by the cores, since each holds a turn until its follower has caught up, and by their entries.
 func (r *Replica) mayRecall(store wire.StoreID, lacks uint64, now time.Duration) bool {
+	if r.env.Permits.Unheard(store) {
+		return false
+	}
 	if backs := r.lead.Backs(store, now); backs && lacks == 0 || !backs && r.lead.claims.tries < steadyTries {
 		return backs // Its answer to a claim will say where its log ends.
 	}

@@ -30,7 +30,8 @@ func (r *Replica) onlyAbsent() (serial uint32) {
 // only to find that it cannot apply its record.
 func (r *Replica) lastHolderIsLost() bool {
 	p := r.machine.Progress
-	return r.group.Steady() && !r.Unsound() && !r.lead.ordered && !p.Released && p.Holder != 0 && r.peer(p.Holder).Supported() == 0
+	return r.group.Steady() && !r.Unsound() && !r.lead.ordered && !p.Released && p.Holder != 0 &&
+		(r.peer(p.Holder).Supported() == 0 || r.backing.Revoked(lease.ID{Holder: p.Holder, Term: p.LeaseTerm}))
 }
 
 // askAbout has a leader collect reports on the lease of state m, and acquire its own above them.

@@ -110,6 +110,12 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	if consensus.AsksForVote(m) {
 		r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})
 	}
+	if consensus.IsPoll(m) && m.PriorHolder != 0 && !r.joinsOusting(sender.Holder, m) {
+		return false
+	}
+	if consensus.PromisesVote(m) {
+		r.revokeIfAgreed(m)
+	}
 	if id, bound := r.backing.Bound(); bound {
 		voteWithheld.Hit()
 		if leader := r.election.backed; leader.GetStore() == id.Holder && consensus.AsksForVote(m) {
@@ -147,6 +153,9 @@ func (r *Replica) claimed(leader *wire.Replica, m *wire.RangeMessage) {
 	if m.Hedged {
 		r.hedges.term = max(r.hedges.term, m.Term)
 	}
+	if m.Permits && r.group.Status().Term == m.Term {
+		r.backing.Permits(lease.ID{Holder: leader.Store, Term: m.Term}, m.Ceiling)
+	}
 	r.back(leader, m.Term, lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm})
 }
 
@@ -172,7 +181,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	answer.RejectHint = r.group.LastIndex()
 	answer.Index = r.finished()
 	answer.Odd = r.Odd()
-	answer.Hedged = r.hedges.term == term
+	answer.Hedged, answer.Permits = r.hedges.term == term, r.backing.Revocable(id)
 	if prior.Term == 0 {
 		r.tell(leader, answer)
 		return

@@ -64,6 +64,9 @@ type leadership struct {
 	ordered, served bool
 	// hedged says that it keeps the rules on which hedged reads rest. That lasts for the term, since followers go by it.
 	hedged bool
+	// unpermitted bounds the reads that it allowed before it needed permits. renewing says that its claims wait for one.
+	unpermitted hlc.Timestamp
+	renewing    bool
 	// hurried says that the followers have had an urgent message since the lease record.
 	hurried bool
 }
@@ -76,9 +79,9 @@ type follower struct {
 	inquiry inquiry
 	// doubtful says that it backs the term, but has yet to be vouched for.
 	doubtful bool
-	// hedged says that it knows the leadership to be so.
-	hedged bool
-	owed   owed
+	// hedged and permitted say that it knows the leadership to be so.
+	hedged, permitted bool
+	owed              owed
 	lag
 	// retained is when the log was last asked to keep the entries that it lacks.
 	retained time.Duration
@@ -95,6 +98,11 @@ func (l *leadership) follower(serial uint32) *follower {
 		l.followers[serial] = &follower{}
 	}
 	return l.followers[serial]
+}
+
+// knows reports whether the follower has heard which rules a leadership keeps.
+func (f *follower) knows(l *leadership) bool {
+	return f.hedged == l.hedged && f.permitted == l.Permitted()
 }
 
 // noteRole catches up with a change of Raft's role.
@@ -115,6 +123,7 @@ func (r *Replica) elected(term uint64) {
 	r.trust.term = term
 	r.lead.hurried = r.Urgent()
 	r.allowHedges()
+	r.requirePermits()
 	if r.ballot.sealedTerm == term {
 		electedUnderSeal.Hit()
 		r.lead.Sealed(r.ballot.partner)
@@ -153,6 +162,9 @@ func (r *Replica) resign() {
 		r.election.awaitSuccessor(now)
 	}
 	r.publish()
+	if lead.Permitted() {
+		r.env.Permits.Stir()
+	}
 }
 
 func (r *Replica) stepDown() {
@@ -178,7 +190,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		if to.Store == r.env.Store || !r.inTouch(to.Store) {
 			continue
 		}
-		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful && f.hedged == lead.hedged {
+		if f := lead.follower(to.Serial); lead.Backs(to.Store, now) && prior.Term == 0 && f.generation >= r.desc().Generation && !f.doubtful && f.knows(lead) {
 			continue
 		}
 		if r.awaitsSplit(to, now) {
@@ -206,6 +218,9 @@ func (r *Replica) sendClaim(to *wire.Replica, now time.Duration) {
 	lead, prior := r.lead, r.lead.Question(to.Store)
 	claim := &wire.RangeMessage{Kind: wire.RangeMessage_CLAIM, Term: lead.Term, PriorHolder: prior.Holder, PriorTerm: prior.Term, Handoff: lead.ordered}
 	claim.Hedged = lead.hedged
+	if claim.Permits = lead.Permitted(); claim.Permits {
+		claim.Ceiling = max(lead.unpermitted, r.env.Permits.With(to.Store).Asked())
+	}
 	if aside, _ := r.group.Aside(); to.Serial == aside {
 		claim.Context = r.desc().Start
 	}
@@ -220,7 +235,7 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	}
 	f := lead.follower(by.Serial)
 	f.generation, f.doubtful, f.applied = m.Generation, m.Doubtful, m.Index
-	f.hedged = m.Hedged
+	f.hedged, f.permitted = m.Hedged, m.Permits
 	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
 	r.noteSplit(f)
@@ -342,15 +357,16 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 	h := r.Holder()
 	lead.calm.until = 0
 	r.allowHedges()
+	r.requirePermits()
 	if h != nil && !lead.handingOff {
-		lead.calm.cover = r.quorum().Cover()
+		lead.calm.cover = r.quorum().Support()
 		if r.covers(lead.calm.cover, now) {
 			lead.deadline = 0
 		} else if lead.deadline == 0 {
 			lead.deadline = now + lapseTime
 		}
 	}
-	if lead.deadline != 0 && now >= lead.deadline || !r.env.Liveness.ClockOK() {
+	if lead.deadline != 0 && now >= lead.deadline || !r.env.Liveness.ClockOK() || r.revoked.Load() >= lead.Term {
 		if lead.handingOff {
 			handoffFailed.Hit()
 		}

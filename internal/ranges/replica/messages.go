@@ -109,6 +109,9 @@ func (r *Replica) send(m *wire.RangeMessage) {
 		// The successor has had the order for as long as the vote took to sync, and now holds requests itself.
 		r.setHint(lease.ID{Holder: to, Term: m.Term})
 	}
+	if consensus.IsPoll(m) {
+		r.ousting.mark(m)
+	}
 	m.Awaited = r.lead != nil && r.lead.stall.awaits(m)
 	r.mail = r.address(r.mail, m)
 }
@@ -200,6 +203,8 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 	case wire.RangeMessage_MISSING:
 		r.noteDamaged(m)
 		r.missing(from, m.Doubtful)
+	case wire.RangeMessage_WANTED:
+		r.suspect(m.PriorHolder, lease.LastResort)
 	case wire.RangeMessage_SEAL:
 		r.acceptSeal(from, m)
 	case wire.RangeMessage_SEALED:

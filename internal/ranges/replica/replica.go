@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
+	"github.com/tallowmere/waybill/internal/ranges/permit"
 	"github.com/tallowmere/waybill/internal/ranges/seal"
 	"github.com/tallowmere/waybill/internal/ranges/txn"
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
@@ -35,6 +36,7 @@ type Env struct {
 	Log      *raftlog.Log
 	Liveness *liveness.Table
 	Seals    *seal.Book
+	Permits  *permit.Book
 	Host     Host
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
@@ -155,6 +157,9 @@ type Replica struct {
 
 	backing  lease.Backing
 	election election
+	ousting  ousting
+	// revoked is the highest term of this replica's that a follower has revoked. It may be used on any goroutine.
+	revoked atomic.Uint64
 	// turn is for an election, recall for a follower that has returned, and repeating for one that does not answer.
 	turn, recall, repeating turn
 	// wantedUntil is how long a request that could not be served is taken to wait. It may be used on any goroutine.
@@ -270,7 +275,11 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		if wait = v.holder.Serve(c); !wait.Pending() && !wait.Parked {
 			r.traffic.note(c)
 		}
-		if !wait.Unserved {
+		if wait.ForPermit && r.cutOff(v.route.Range) {
+			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{{Range: v.route.Range}}})
+			return holder.Wait{}
+		}
+		if !wait.Unserved || wait.ForPermit {
 			return wait
 		}
 	} else {
@@ -280,6 +289,10 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 			return holder.Wait{}
 		}
 		if v.route.Holder != 0 && v.route.Holder != r.env.Store {
+			if r.holdsAgainst(v.route.Holder, c) {
+				wait.On, wait.Unserved = v.changed, true
+				return wait
+			}
 			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 			return holder.Wait{}
 		}

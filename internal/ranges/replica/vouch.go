@@ -102,7 +102,7 @@ func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.D
 	if slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return other.Store != to.Store && r.yetToHear(other.Store, announced) }) {
 		return claim
 	}
-	if r.Holder() != nil && r.quorum().Cover().Allows(max(now, announced), 0) {
+	if r.Holder() != nil && r.mayVouch(to, now, announced) {
 		claim.Epoch = epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
 		claim.Premature = r.lead.hedged && r.group.Status().Commit < r.lead.follower(to.Serial).owed.note(epoch, claim.Index)

@@ -10,6 +10,7 @@ import (
 
 // Deliver hands messages from another store to their replicas. It keeps the messages, but not their slice, and does not wait.
 func (s *Store) Deliver(from wire.StoreID, messages []*wire.RangeMessage) {
+	s.env.Permits.Heard(from)
 	for some := range slices.Chunk(messages, fewEvents) {
 		s.deliver(from, some)
 	}
@@ -21,6 +22,8 @@ func (s *Store) deliver(from wire.StoreID, messages []*wire.RangeMessage) {
 		switch m := messages[i]; {
 		case m.Kind == wire.RangeMessage_PARCEL:
 			s.unpack(from, m)
+		case m.Kind == wire.RangeMessage_PERMIT:
+			s.env.Permits.Receive(from, m.Permit, false)
 		case m.Kind == wire.RangeMessage_DOUBT:
 			// A replica that has led and is gone has stopped for good, but cannot say so itself (L10).
 			if r == nil || r.ID().Serial > m.To {

@@ -155,6 +155,7 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Disagreeing = cfg.Liveness.Disagreeing
 	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s)
+	s.openPermits()
 	s.env.Shuns = s.env.Seals.Shuns
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	s.crew.init(s)
@@ -178,6 +179,7 @@ func (s *Store) Close() {
 		s.saveAppliedBriefly()
 	}
 	s.cancel()
+	s.env.Permits.Close()
 	for s.callers.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}

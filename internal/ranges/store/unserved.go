@@ -19,12 +19,13 @@ func (s *Store) Unserved() (ranges []uint64) {
 	return ranges
 }
 
-// serves asks a replica what the status would, and reports whether it answers without a wait.
+// serves asks a replica what the status would, and reports whether it answers without a wait, but for a permit.
 func serves(r *replica.Replica) bool {
 	h := r.Holder()
 	if h == nil {
 		return false
 	}
 	ask := &wire.Request{Key: r.Route().Range.Start, Describe: &wire.Describe{}}
-	return !h.Serve(&holder.Call{Request: ask, Done: func(*wire.Response) {}}).Pending()
+	wait := h.Serve(&holder.Call{Request: ask, Done: func(*wire.Response) {}})
+	return !wait.Pending() || wait.ForPermit
 }

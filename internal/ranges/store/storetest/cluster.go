@@ -37,6 +37,7 @@ type Cluster struct {
 	nodes, copies   []*node
 	rangeID         atomic.Uint64
 	hedging         atomic.Bool
+	permits         atomic.Bool
 	filter          atomic.Pointer[Filter]
 	sealFilter      atomic.Pointer[SealFilter]
 	heartbeatFilter atomic.Pointer[HeartbeatFilter]
@@ -154,6 +155,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	}
 	p.live.Excuse(net.Fate, nil)
 	p.store.SetHedging(c.hedging.Load())
+	p.store.SetPermits(c.permits.Load())
 	n.running.Store(p)
 	c.tasks.Go(func() {
 		for {
@@ -186,6 +188,16 @@ func (c *Cluster) AllowHedges() {
 	for _, n := range c.nodes {
 		if p := n.running.Load(); p != nil {
 			p.store.SetHedging(true)
+		}
+	}
+}
+
+// SetPermits turns permits on or off in all stores, also for their later runs.
+func (c *Cluster) SetPermits(on bool) {
+	c.permits.Store(on)
+	for _, n := range c.nodes {
+		if p := n.running.Load(); p != nil {
+			p.store.SetPermits(on)
 		}
 	}
 }

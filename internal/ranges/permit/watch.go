@@ -1,0 +1,158 @@
+package permit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
+)
+
+var (
+	foundSilent = probe.New("store_found_silent")
+	stoodStill  = probe.New("watch_stood_still")
+)
+
+// A store is silent once it has left a hail unanswered, and its permits have run out. The time in which this store did not
+// run itself does not count, since the answer may be waiting in its own socket.
+const (
+	// patienceShare is the share of a permit's length for which a hail must go unanswered.
+	patienceShare = 3
+	// lookGap separates the looks of a watch. One counts for mostCredit at most.
+	lookGap    = 4 * time.Millisecond
+	mostCredit = lookGap * 3 / 2
+	// After a gap of stillTime, nobody is silent until there have been two more looks.
+	stillTime = 6 * lookGap
+	hailGap   = 50 * time.Millisecond
+	// watchTime is how long a watch outlasts the interest in it. By then the store's support has ended.
+	watchTime = liveness.Period
+)
+
+type watch struct {
+	// looked is when the last look was, and ends when they stop. credit is how long they have found nothing.
+	looked, ends, credit time.Duration
+	hailDue              time.Duration
+	// silent says that the store was found so, and has not been heard since.
+	silent  bool
+	waiting []func(silent bool)
+	// told have been asked to watch too.
+	told []wire.StoreID
+}
+
+// Watch finds out whether a store is silent, and has some others begin to do the same. done must not block, and may be called before Watch returns.
+func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent bool)) {
+	if !b.On() {
+		done(false)
+		return
+	}
+	p := b.With(store)
+	p.mu.Lock()
+	w, now := &p.watch, b.cfg.Mono()
+	begins := now >= w.ends
+	if begins {
+		*w = watch{looked: now, silent: w.silent, waiting: w.waiting}
+	}
+	w.ends = now + watchTime
+	p.watched.Store(true)
+	others = slices.DeleteFunc(slices.Clone(others), func(other wire.StoreID) bool { return slices.Contains(w.told, other) })
+	w.told = append(w.told, others...)
+	silent := p.silent(now)
+	if !silent {
+		w.waiting = append(w.waiting, done)
+	}
+	p.mu.Unlock()
+	if begins {
+		b.task.Wake()
+	}
+	for _, other := range others {
+		b.cfg.Send(other, &wire.PermitNote{Suspect: store})
+	}
+	if silent {
+		done(true)
+	}
+}
+
+// Heard says that something has come from a store.
+func (b *Book) Heard(store wire.StoreID) {
+	p := b.With(store)
+	if !p.watched.Load() {
+		return
+	}
+	p.mu.Lock()
+	waiting := p.watch.waiting
+	p.watch = watch{}
+	p.watched.Store(false)
+	p.mu.Unlock()
+	for _, done := range waiting {
+		done(false)
+	}
+}
+
+// Silent reports whether a watch finds a store so at present.
+func (b *Book) Silent(store wire.StoreID) bool {
+	p := b.With(store)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.silent(b.cfg.Mono())
+}
+
+// Unheard reports whether a store has been found silent, and has said nothing since.
+func (b *Book) Unheard(store wire.StoreID) bool {
+	p := b.With(store)
+	if !p.watched.Load() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.watch.silent
+}
+
+func (p *Pair) patience() time.Duration { return max(p.length(), p.giving.length) / patienceShare }
+
+func (p *Pair) silent(now time.Duration) bool {
+	w := &p.watch
+	return w.credit >= p.patience() && now < w.looked+stillTime && now >= p.giving.until
+}
+
+func (p *Pair) look() {
+	p.mu.Lock()
+	w, now := &p.watch, p.book.cfg.Mono()
+	if w.hailDue != 0 {
+		w.credit += min(now-w.looked, mostCredit)
+	}
+	if now >= w.looked+stillTime {
+		stoodStill.Hit()
+		w.credit = min(w.credit, p.patience()-2*lookGap)
+	}
+	over := now >= w.ends
+	if w.looked = now; over {
+		w.credit = 0
+	}
+	hail, silent := !over && now >= w.hailDue, p.silent(now)
+	if hail {
+		w.hailDue = now + hailGap
+	}
+	if silent && !w.silent {
+		foundSilent.Hit()
+		w.silent = true
+	}
+	var waiting []func(bool)
+	if silent || over {
+		waiting, w.waiting = w.waiting, nil
+	}
+	pause := lookGap
+	if left := p.giving.until - now; left > 0 {
+		pause = min(pause, left)
+	}
+	p.mu.Unlock()
+	if !over {
+		p.book.task.WakeAfter(pause)
+	}
+	if hail {
+		p.book.cfg.Send(p.store, &wire.PermitNote{Hail: true})
+	}
+	for _, done := range waiting {
+		done(silent)
+	}
+}

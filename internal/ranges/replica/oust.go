@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
+
+// A follower ousts a holder that a request waits for, and that it finds silent. It polls the others while it still backs the holder.
+// One that finds the holder silent too revokes its backing and promises its vote, and on that promise so does the candidate.
+// The rest is an ordinary election. So nothing ends unless two followers agree.
+
+var (
+	polledToOust = probe.New("follower_polled_against_silent_holder")
+	revokedLease = probe.New("backing_revoked")
+)
+
+// pollTime is how long a poll, or the promise of a vote, is left to have its effect.
+const pollTime = 30 * time.Millisecond
+
+type ousting struct {
+	// watching says that the store will tell whether the holder is silent, and heard is when it last found that it was not.
+	// Both may be used on any goroutine.
+	watching atomic.Bool
+	heard    atomic.Int64
+	// term is that of this replica's poll, or zero if it has given that up. The term of against is zero if it backed nobody.
+	term    uint64
+	against lease.ID
+	// next is the earliest time for another poll.
+	next time.Duration
+}
+
+func (o *ousting) mark(poll *wire.RangeMessage) {
+	if poll.Term == o.term {
+		poll.PriorHolder, poll.PriorTerm = o.against.Holder, o.against.Term
+	}
+}
+
+// holdsAgainst reports whether a call should wait here, since its sender has no answer from the holder, and nor has this store.
+// It may be called on any goroutine.
+func (r *Replica) holdsAgainst(store wire.StoreID, c *holder.Call) bool {
+	if c.Request.Silent != store || !r.env.Permits.On() {
+		return false
+	}
+	c.Began = cmp.Or(c.Began, r.env.Mono())
+	if r.ousting.heard.Load() >= int64(c.Began) {
+		return false
+	}
+	r.suspect(store, lease.Fit)
+	return true
+}
+
+// suspect ousts a store if it turns out to be silent. The replica stands itself if it has a standing, and otherwise asks the others to.
+// It may be called on any goroutine.
+func (r *Replica) suspect(store wire.StoreID, least lease.Standing) {
+	if store == r.env.Store || r.ousting.watching.Swap(true) {
+		return
+	}
+	var others []wire.StoreID
+	for _, other := range r.Route().Range.Replicas {
+		if other.Store != store && other.Store != r.env.Store {
+			others = append(others, other.Store)
+		}
+	}
+	r.env.Permits.Watch(store, others, func(silent bool) {
+		if silent {
+			r.urgent.Store(true)
+		} else {
+			r.ousting.heard.Store(int64(r.env.Mono()))
+		}
+		r.ousting.watching.Store(false)
+		r.env.Host.Post(r, func() {
+			if silent {
+				r.oust(store, least)
+			} else {
+				r.publish() // The calls that are held go back to the holder.
+			}
+		})
+	})
+}
+
+// mayOust reports whether the replica may take part in replacing a store. One in doubt leaves that to the end of support.
+func (r *Replica) mayOust(store wire.StoreID) bool {
+	if r.group == nil || r.lead != nil || !r.sure() || !r.mayVote() || !r.env.Liveness.ClockOK() {
+		return false
+	}
+	id, bound := r.backing.Bound()
+	return !bound || id.Holder == store && r.backing.Revocable(id)
+}
+
+func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
+	o, now := &r.ousting, r.env.Mono()
+	silent := r.desc().ReplicaOn(store)
+	if silent == nil || now < o.next || !r.mayOust(store) {
+		return
+	}
+	against, bound := r.backing.Bound()
+	if !bound && r.hint.Holder != store && least != lease.Unfit {
+		return
+	}
+	if r.standing() < least {
+		for _, other := range r.desc().Replicas {
+			if other.Store != store && other.Store != r.env.Store && least == lease.Fit {
+				r.tell(other, &wire.RangeMessage{Kind: wire.RangeMessage_WANTED, PriorHolder: store, Urgent: true})
+			}
+		}
+		return
+	}
+	if !bound {
+		against = lease.ID{Holder: store}
+	}
+	polledToOust.Hit()
+	o.term, o.against, o.next = r.group.Status().Term+1, against, now+pollTime
+	r.election.giveWay(now, campaignGap)
+	r.openBallot()
+	r.group.CampaignWithout(silent.Serial)
+}
+
+// standing is this replica's own view of how fit it is to take the lease.
+func (r *Replica) standing() lease.Standing {
+	standing, _ := lease.Condition{
+		Leaving: r.member(r.id.Serial).GetRole() == wire.Replica_LEARNER,
+		Odd:     r.Odd(), Damaged: r.Unsound(), Backlogged: r.backlogged() || r.env.Liveness.Slow(),
+	}.Standing()
+	return standing
+}
+
+// joinsOusting reports whether Raft may answer another's poll against a store. The replica then backs nobody.
+func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) bool {
+	o, against := &r.ousting, lease.ID{Holder: poll.PriorHolder, Term: poll.PriorTerm}
+	_, bound := r.backing.Bound()
+	switch {
+	case !r.mayOust(against.Holder) || poll.Term <= r.group.Status().Term && bound:
+		return false
+	case against.Term != 0 && !r.backing.Revocable(against) && !r.backing.Revoked(against):
+		// It could report only the support's ceiling, which would keep the range waiting even if the holder came back.
+		return false
+	case !r.env.Permits.Silent(against.Holder):
+		r.answerIfSilent(against.Holder, candidate, poll)
+		return false
+	}
+	now := r.env.Mono()
+	term, index := r.logEnd()
+	switch longer := cmp.Or(cmp.Compare(term, poll.LogTerm), cmp.Compare(index, poll.Index)); {
+	case longer > 0:
+		r.oust(against.Holder, lease.Unfit)
+		return false
+	case longer == 0 && o.term == poll.Term && now < o.next && (r.id.Serial < poll.From) == (r.id.Range%2 == 0):
+		return false // The two polls have crossed, and the other replica gives way.
+	case bound && !r.revoke():
+		return false
+	}
+	o.term, o.next = 0, now+pollTime
+	r.election.due = now + electionTime
+	return true
+}
+
+// answerIfSilent takes a poll again once the store that it is against has been found silent here too.
+func (r *Replica) answerIfSilent(store, candidate wire.StoreID, poll *wire.RangeMessage) {
+	epoch := r.peer(candidate).Supported()
+	r.env.Permits.Watch(store, nil, func(silent bool) {
+		if !silent {
+			return
+		}
+		r.env.Host.Post(r, func() {
+			if r.peer(candidate).Supported() == epoch {
+				r.Receive(candidate, poll)
+			}
+		})
+	})
+}
+
+// revokeIfAgreed is told that a vote has been promised.
+func (r *Replica) revokeIfAgreed(promise *wire.RangeMessage) {
+	if o := &r.ousting; promise.Term == o.term && r.backing.Revocable(o.against) && r.revoke() {
+		r.election.due = r.env.Mono() + campaignGap
+	}
+}
+
+func (r *Replica) revoke() (ok bool) {
+	id, _ := r.backing.Bound()
+	ok = r.backing.Revoke(func(epoch, term uint64) (hlc.Timestamp, bool) {
+		return r.env.Permits.With(id.Holder).Revoke(epoch, r.id.Range, term)
+	})
+	if ok {
+		revokedLease.Hit()
+		r.unusual = true
+		r.setHint(lease.ID{})
+	}
+	return ok
+}
