@@ -26,10 +26,7 @@ type Values struct {
 	CheckEvery             time.Duration
 	AgesConfirmed          hlc.Timestamp
 	AloneSince             hlc.Timestamp
-	// HedgedReads hides a slow or dead holder from most reads outside transactions. Through a kill and a pause, it took their p99.9
-	// from 1.7 s to 4 ms. It is off because that was at a light load: near the top rate it gained little, and it always has reads wait
-	// for slow writes of their keys. Turn it on where hosts stall and have cores to spare. See journal/decisions/hedged-reads.md.
-	HedgedReads bool
+	HedgedReads            bool
 	// QuickFailover lets followers replace a silent holder in tens of milliseconds. It is off until the fault tests have passed with it.
 	// See journal/decisions/slow-machines.md.
 	QuickFailover bool
@@ -40,6 +37,7 @@ func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
 		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 256 << 20, CheckEvery: 7 * 24 * time.Hour, DeadAfterSize: 16 << 30,
+		HedgedReads: true,
 	}
 }
 
