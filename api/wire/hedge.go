@@ -2,6 +2,23 @@ package wire
 
 import "github.com/tallowmere/waybill/internal/base/keys"
 
+// Hedge returns a hedgeable read as a follower is asked for it, in memory of its own.
+func (d *Draft) Hedge() *Request {
+	req := &Request{}
+	if d.tag == getsTag {
+		req = parseDraftedGet(d.bytes).Request()
+		req.AnyTime = true
+	} else {
+		_ = req.UnmarshalVT(d.bytes) // Set has encoded it.
+	}
+	req.Hedge, req.Urgent = true, false
+	return req
+}
+
+func parseDraftedGet(b []byte) PlainGet {
+	return ParseGet(append(make([]byte, idBytes, idBytes+len(b)), b...))
+}
+
 // Hedgeable reports whether a follower may answer the request: a read of users' keys, outside a transaction, whose
 // sender has named its time or will take any.
 func (r *Request) Hedgeable() bool {

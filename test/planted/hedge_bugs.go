@@ -20,7 +20,7 @@ var hedgeBugs = []bug{
 	},
 	{
 		"H1", "a hedged read counts what was said before it came",
-		[]edit{{followersHedge, "if t.Round >= read.round {", "if t.Round > 0 {"}},
+		[]edit{{followersHedge, "t.GetRound() >= read.round {", "t.GetRound() > 0 {"}},
 		storeTests, "TestHedgedReadCountsOnlyWhatIsSaidAfterItCame",
 	},
 	{
@@ -120,7 +120,7 @@ var hedgeBugs = []bug{
 	},
 	{
 		"A4", "hedges go on though they do not help",
-		[]edit{{"internal/client/route/hedge.go", "if h.tokens < 1 {", "if false {"}},
+		[]edit{{"internal/client/route/hedge.go", "if h.tokens < 1+kept {", "if false {"}},
 		simTests, "TestHedgesStopWhenAllNodesAreSlow",
 	},
 }

@@ -75,32 +75,41 @@ type call struct {
 	unheld   bool  // the last replica to answer knew of no holder
 	refused  bool  // the last pass ended with OVERLOADED
 	waited   bool  // it has paused between passes, or waited for a node that lost the lease
-	hedged   bool  // it has asked followers while no holder was within reach
+	diverted bool  // it has asked a follower in place of the holder
 	shed     bool  // it found no credit, and is not to wait for it
 	cause    error // why the request has not been served yet
 	silences int   // how often it has stopped waiting for a node
 	searcher *searcher
+	// missed is the last holder that has not served it.
+	missed wire.StoreID
 	// lostSince is when an impatient call first missed its holder.
 	lostSince time.Duration
 }
 
-func (c *call) key() []byte {
-	if c.req.Reverse() {
-		return c.req.End
+func (c *call) key() []byte { return routingKey(c.req) }
+
+func routingKey(req *wire.Request) []byte {
+	if req.Reverse() {
+		return req.End
 	}
-	return c.req.Key
+	return req.Key
 }
 
 func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
 	r := c.router
 	c.req = stamped(ctx, c.req)
 	if s, hint := r.direct(ctx, c.key(), c.req.Reverse(), c.req.Urgent); s != nil && s.mayTake(c.req) {
+		if s.stalled() {
+			if resp := c.divert(ctx, hint.Holder()); resp != nil {
+				return resp, nil
+			}
+		}
 		return c.runDirect(ctx, s, hint)
 	}
 	if c.route, err = r.Locate(ctx, c.key(), c.req.Reverse()); err != nil {
 		return nil, err
 	}
-	if resp := c.hedgeAlone(ctx); resp != nil {
+	if resp := c.divert(ctx, c.route.Holder); resp != nil {
 		return resp, nil
 	}
 	// While others look for the holder, a pass is as good as a retry.
@@ -141,7 +150,7 @@ func (c *call) tryReplicas(ctx context.Context) *wire.Response {
 	r := c.router
 	c.first, c.refused = int(rand.Uint32()>>16), false
 	for r.ended(ctx) == nil {
-		if resp := c.hedgeAlone(ctx); resp != nil {
+		if resp := c.divert(ctx, c.route.Holder); resp != nil {
 			return resp
 		}
 		h, ok := c.nextHop()
@@ -219,7 +228,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 // responseOf returns nil for a reply that counts as no answer, and notes why.
 func (c *call) responseOf(ctx context.Context, got reply) *wire.Response {
 	if got.outdated {
-		c.waited = true
+		c.waited, c.doubt = true, c.doubt || got.sent
 		if known := c.router.table.Find(c.key(), c.req.Reverse()); known != nil {
 			c.hear(known)
 		}
@@ -308,8 +317,11 @@ func (r *Router) ended(ctx context.Context) error {
 // exchange sends one copy of a request and waits for its answer.
 func (c *call) exchange(ctx context.Context, h hop) reply {
 	r := c.router
+	silent := c.silentFor(h)
 	if r.isSelf(h.store) {
-		return c.exchangeLocally(ctx)
+		own := c.req.CloneVT()
+		own.Silent = silent
+		return r.exchangeLocally(ctx, own, c.route, c.stage(ctx))
 	}
 	s, err := r.link(h.store).await(ctx)
 	if err != nil {
@@ -323,6 +335,9 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 		}
 	}
 	w := r.newCopy(ctx, c.req, h.forward, c.stage(ctx))
+	if silent != 0 {
+		w.request.SetSilent(c.req, timeoutOf(ctx), silent)
+	}
 	w.patience, w.to = patienceFor(w.request.Size(), c.silences), destination{route: c.route, store: h.store}
 	if h.forward {
 		w.to.store = c.route.Holder
@@ -330,8 +345,23 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 	return c.send(ctx, s, w)
 }
 
+// silentFor returns the holder that a hop's store is to replace, if it cannot hear that either, or zero.
+func (c *call) silentFor(h hop) wire.StoreID {
+	holder := c.route.GetHolder()
+	if h.forward || h.store == holder {
+		return 0
+	}
+	if holder != 0 && c.missesHolder(c.router.reachable) {
+		c.missed = holder
+	}
+	if h.store == c.missed {
+		return 0
+	}
+	return c.missed
+}
+
 func (c *call) send(ctx context.Context, s *session, w *waiter) reply {
-	w.allowHedge(c.router, c.req)
+	w.mayHedge = !c.diverted && c.router.mayHedge(c.req)
 	// A call that has been sent on once has already waited for a pass.
 	if c.req.Urgent || c.sentOn {
 		c.sentOn = false

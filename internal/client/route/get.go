@@ -36,6 +36,9 @@ type getState struct {
 	anyTime bool
 	// left says that the caller's context ended before the reply came.
 	left bool
+	// diverted says that a follower has been asked in place of the holder, and standIn is what that found.
+	diverted bool
+	standIn  *wire.Found
 	// lookedOut is set if other gets wait for this one.
 	lookedOut func()
 }
@@ -56,11 +59,14 @@ func (p PendingGet) Await(ctx context.Context) {
 	w := p.w
 	p.route(ctx)
 	for first := true; ; first = false {
+		if s := w.get.session; w.mayHedge && (s == nil || s.stalled()) && p.divert(ctx) {
+			return
+		}
 		if w.get.session != nil {
 			w.get.session.enqueue(w)
-			w.get.left = !w.get.router.wait(ctx, w)
+			w.get.left = !w.wait(ctx.Done())
 		}
-		if !first || w.get.left || w.reply.answer.Bytes != nil || p.hedgeAlone(ctx) || !p.sitOut(ctx) {
+		if !first || w.get.left || w.reply.answer.Bytes != nil || w.reply.hedged || w.mayHedge && !w.reply.shed && p.divert(ctx) || !p.sitOut(ctx) {
 			return
 		}
 		p.reroute(ctx)
@@ -83,7 +89,7 @@ func (p PendingGet) route(ctx context.Context) {
 	}
 	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
 	w.stage = stageOf(ctx)
-	w.mayHedge = g.router.hedger.on.Load() && (g.anyTime || g.at != 0) && keys.Users.Contains(g.key)
+	w.mayHedge = !g.diverted && g.router.hedger.on.Load() && (g.anyTime || g.at != 0) && keys.Users.Contains(g.key)
 	if w.stage == admission.Begun || g.at != 0 && pinOf(ctx).Run() != 0 {
 		g.session = nil
 	}
@@ -110,9 +116,8 @@ func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
 	if g.lookedOut != nil {
 		defer g.lookedOut()
 	}
-	if resp := p.w.standIn; resp != nil {
-		p.w.claimed.Store(true)
-		return foundIn(resp), nil
+	if g.standIn != nil {
+		return *g.standIn, nil
 	}
 	if g.session == nil {
 		g.router.recycle(p.w)
@@ -128,15 +133,14 @@ func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
 func (w *waiter) setGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) {
 	w.request.SetGet(key, at, timeoutMs)
 	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
-	w.to.hint, w.to.store, w.reads, w.locks = hint, hint.Holder(), true, false
+	w.to.hint, w.to.store, w.reads, w.locks, w.brief = hint, hint.Holder(), true, false, true
 }
 
 // getByMessage goes on from the reply to a first hop, or begins anew without one.
 func (r *Router) getByMessage(ctx context.Context, g *getState, hint table.Hint, h hop, first *reply) (_ wire.Found, err error) {
 	m := BorrowMessages()
 	defer m.Release()
-	m.Request.Key, m.Request.Get, m.Get.Timestamp, m.Request.AnyTime = g.key, &m.Get, g.at, g.anyTime
-	c := call{router: r, req: &m.Request, result: &m.result}
+	c := call{router: r, req: g.requestIn(m), result: &m.result, diverted: g.diverted}
 	var resp *wire.Response
 	if first == nil {
 		resp, err = c.run(ctx)
@@ -150,6 +154,11 @@ func (r *Router) getByMessage(ctx context.Context, g *getState, hint table.Hint,
 		return wire.Found{}, resp.Error
 	}
 	return foundIn(resp), nil
+}
+
+func (g *getState) requestIn(m *Messages) *wire.Request {
+	m.Request.Key, m.Request.Get, m.Get.Timestamp, m.Request.AnyTime = g.key, &m.Get, g.at, g.anyTime
+	return &m.Request
 }
 
 func foundIn(resp *wire.Response) wire.Found {

@@ -1,8 +1,6 @@
 package route
 
 import (
-	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,8 +11,9 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// A read whose holder is late or out of reach is also sent to a follower, and takes the first answer. That must not add to
-// an overload (A4), so a hedge waits for no credit, and comes from a budget that only helpful hedges keep full.
+// A read that is late is also sent to a follower, and takes the first answer. That must not add to an overload (A4).
+// So a second copy waits for no credit, and comes from a budget that only helpful hedges keep full, unless the follower
+// has spoken since the holder stalled.
 
 var (
 	probeHedged   = probe.New("read_hedged")
@@ -26,22 +25,23 @@ const (
 	mostHedges      = 256
 	helpfulRefund   = 1.5
 	hedgesPerSecond = 4
-	// A hedge is helpful if it comes first, and takes no more than a follower's usual limit and the time for which that may hold a young write back.
+	// The ordinary tail of a busy node is always there, and would leave nothing for a fault. So keptHedges are only for
+	// reads that have taken faultFactor times their limit.
+	keptHedges  = mostHedges / 2
+	faultFactor = 4
+	// A hedge is helpful if it comes first, and takes no more than the read's limit and the time for which a follower may hold a young write back.
 	youngWriteTime = 6 * time.Millisecond
 	// The next follower is asked once one has taken so long.
 	followerPatience = 25 * time.Millisecond
-	// A read whose holder is out of reach waits so long for followers, before it looks for the next holder.
-	alonePatience = 100 * time.Millisecond
 )
 
 // hedging is a waiter's part in this.
 type hedging struct {
-	// mayHedge is set before the copy is queued. left is when it was sent, and isLate says that its caller has been told so.
-	mayHedge, isLate bool
-	left             time.Duration
-	// The rest is the caller's. original is nil for a PendingGet, and standIn is a follower's answer.
-	original *wire.Request
-	standIn  *wire.Response
+	// mayHedge is set before the copy is queued. The rest is its session's.
+	mayHedge bool
+	// asked has the stores that have had a hedge. Two are all the followers of most ranges.
+	asked   [2]wire.StoreID
+	hedgeAt time.Duration
 }
 
 // hedger is a router's budget.
@@ -55,13 +55,14 @@ type hedger struct {
 	filled time.Duration
 }
 
-func (h *hedger) spend(now time.Duration) bool {
+// spend takes a token, if that leaves some.
+func (h *hedger) spend(now time.Duration, kept float64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if now > h.filled {
 		h.tokens, h.filled = min(h.tokens+(now-h.filled).Seconds()*hedgesPerSecond, mostHedges), now
 	}
-	if h.tokens < 1 {
+	if h.tokens < 1+kept {
 		probeNoBudget.Hit()
 		return false
 	}
@@ -75,6 +76,11 @@ func (h *hedger) earn(tokens float64) {
 	h.tokens = min(h.tokens+tokens, mostHedges)
 }
 
+func (h *hedger) count() {
+	probeHedged.Hit()
+	h.sent.Add(1)
+}
+
 // Hedges counts the hedges that the router has sent, and the reads that took their answers.
 func (r *Router) Hedges() (sent, answered uint64) {
 	return r.hedger.sent.Load(), r.hedger.answered.Load()
@@ -83,181 +89,133 @@ func (r *Router) Hedges() (sent, answered uint64) {
 // Hedges reports whether the node's followers answer hedged reads.
 func (c *NodeConfig) Hedges() bool { return c.Hedging != nil && c.Hedging() }
 
-func (w *waiter) allowHedge(r *Router, req *wire.Request) {
-	if r.hedger.on.Load() && req.Hedgeable() && !req.Hedge {
-		w.mayHedge, w.original = true, req
+func (s *session) hearOfHedges(taken bool) {
+	if s.takesHedges.Load() != taken {
+		s.takesHedges.Store(taken)
+		s.link.router.hedger.on.Store(taken)
 	}
 }
 
-func (g *getState) request(ctx context.Context) *wire.Request {
-	return stamped(ctx, &wire.Request{Key: g.key, Get: &wire.Get{Timestamp: g.at}, AnyTime: g.anyTime})
+func (r *Router) mayHedge(req *wire.Request) bool { return r.hedger.on.Load() && req.Hedgeable() }
+
+// follower is a replica that takes hedges. It has no session if it is on the router's own node.
+type follower struct {
+	store   wire.StoreID
+	session *session
 }
 
-// hedgeBeside goes on with Router.wait for a copy that is late.
-//
-//go:noinline
-func (r *Router) hedgeBeside(ctx context.Context, w *waiter) (ended bool) {
-	req := w.original
-	if req == nil {
-		req = w.get.request(ctx)
-	}
-	if len(w.ended) == 0 { // The caller may have been slow to wake.
-		w.standIn, ended = r.hedge(ctx, req, w.to.store, w.ended)
-	}
-	return ended || w.standIn == nil && w.next(ctx.Done()) == replied
-}
-
-// hedgeAlone reports whether a follower has answered a get whose holder is out of reach.
-//
-//go:noinline
-func (p PendingGet) hedgeAlone(ctx context.Context) bool {
-	w, r := p.w, p.w.get.router
-	if w.mayHedge && !w.reply.shed && w.to.hint.Generation() != 0 && r.lacks(w.to.store) {
-		w.standIn, _ = r.hedge(ctx, w.get.request(ctx), w.to.store, nil)
-	}
-	return w.standIn != nil
-}
-
-// hedgeAlone asks followers, once in a call, if its range has no holder within reach.
-func (c *call) hedgeAlone(ctx context.Context) (resp *wire.Response) {
-	if r := c.router; r.hedger.on.Load() && !c.hedged && c.req.Hedgeable() && !c.req.Hedge && r.lacks(c.route.Holder) {
-		c.hedged = true
-		resp, _ = r.hedge(ctx, c.req, c.route.Holder, nil)
-	}
-	return resp
-}
-
-// lacks reports whether a holder is unknown or out of reach. It opens no link to find out.
-func (r *Router) lacks(holder wire.StoreID) bool {
-	return holder == 0 || (*r.links.Load())[holder] != nil && !r.reachable(holder)
-}
-
-// hedge asks the replicas other than one, in turn. It returns the first answer, or else reports whether the read's
-// first copy has had its reply meanwhile. That one's channel is nil if there is none.
-func (r *Router) hedge(ctx context.Context, req *wire.Request, but wire.StoreID, first <-chan word) (_ *wire.Response, ended bool) {
-	req = req.CloneVT()
-	req.Hedge, req.Urgent = true, false
-	followers := r.followers(req, but)
-	answers, awaited := make(chan hedgeAnswer, len(followers)), 0
-	timer := time.NewTimer(followerPatience)
-	defer timer.Stop()
-	for began := r.mono(); ; {
-		for sent := false; !sent && len(followers) > 0; followers = followers[1:] {
-			if sent = r.sendHedge(ctx, req, followers[0], answers); sent {
-				awaited++
-			}
-		}
-		if awaited == 0 || first == nil && r.mono() >= began+alonePatience {
-			return nil, false
-		}
-		select {
-		case <-first:
-			return nil, true
-		case a := <-answers:
-			awaited--
-			if r.take(a) {
-				return a.resp, false
-			}
-			if a.resp.GetHedged() {
-				return nil, false // Any other follower would decline too.
-			}
-		case <-timer.C:
-		case <-ctx.Done():
-			return nil, false
-		}
-		timer.Reset(followerPatience)
-	}
-}
-
-// followers returns the stores to ask, with those that have stalled last.
-func (r *Router) followers(req *wire.Request, but wire.StoreID) []wire.StoreID {
-	key := req.Key
-	if req.Reverse() {
-		key = req.End
-	}
-	var prompt, stalled []wire.StoreID
-	for _, replica := range r.table.Find(key, req.Reverse()).GetRange().GetReplicas() {
-		switch store := replica.Store; {
-		case store == but:
+// follower picks a replica of a read's range other than some, and one that has stalled only if it must. All routers prefer
+// the same one, where their reads share rounds of questions and the cache.
+func (r *Router) follower(req *wire.Request, but ...wire.StoreID) (picked follower) {
+	d := r.table.Find(routingKey(req), req.Reverse()).GetRange()
+	for i := range d.GetReplicas() {
+		switch store := d.Replicas[(d.Id+uint64(i))%uint64(len(d.Replicas))].Store; {
+		case slices.Contains(but, store):
 		case r.isSelf(store):
-			prompt = append(prompt, store)
+			if r.local.Load() != nil && r.node.Hedges() {
+				return follower{store: store}
+			}
 		case r.reachable(store):
-			if s := r.link(store).up(); s != nil && s.stalled.Load() {
-				stalled = append(stalled, store)
-			} else {
-				prompt = append(prompt, store)
+			if s := r.link(store).up(); s == nil || !s.takesHedges.Load() || !s.mayTake(req) {
+				continue
+			} else if !s.stalled() {
+				return follower{store, s}
+			} else if picked.store == 0 {
+				picked = follower{store, s}
 			}
 		}
 	}
-	rand.Shuffle(len(prompt), func(i, j int) { prompt[i], prompt[j] = prompt[j], prompt[i] })
-	return slices.Concat(prompt, stalled)
+	return picked
 }
 
-// hedgeAnswer has no response if the follower's stream has ended. prompt says that it came in a helpful time.
-type hedgeAnswer struct {
-	resp   *wire.Response
-	prompt bool
+// outlasts reports whether the follower has been heard since a session stalled. The fault is then not the router's, nor everyone's.
+func (f follower) outlasts(s *session) bool {
+	at := s.stalledAt.Load()
+	return at != 0 && (f.session == nil || !f.session.stalled() && f.session.heardAt.Load() > at)
 }
 
-// take reports whether an answer is the read's result.
-func (r *Router) take(a hedgeAnswer) bool {
-	r.Learn(a.resp.GetRoutes()...)
-	if a.resp == nil || a.resp.Redirect || a.resp.Error != nil {
-		return false
+// hedge sends a late read's next copy, or leaves that to a later look. The caller holds s.mu.
+func (s *session) hedge(id uint64, w *waiter, now time.Duration) {
+	r, limit := s.link.router, s.lateness.reads.limit()
+	if time.Duration(s.heardAt.Load()) < w.left {
+		s.stalledAt.CompareAndSwap(0, int64(now))
 	}
-	// A replica that had the lease after all has answered as the holder, but no less in place of the first copy.
-	a.resp.Routes, a.resp.Contended, a.resp.Hedged = nil, false, true
-	r.hedger.answered.Add(1)
-	if a.prompt {
-		r.hedger.earn(helpfulRefund)
+	if w.hedgeAt = never; w.asked[1] != 0 {
+		return
 	}
-	return true
+	req := w.request.Hedge()
+	f, age := r.follower(req, s.link.store, w.to.store, w.asked[0]), now-w.left
+	if w.hedgeAt = now + max(age/2, limit/2); f.store == 0 {
+		return
+	}
+	kept := float64(keptHedges)
+	if s.stalled() || age >= faultFactor*limit {
+		kept = 0
+	}
+	if !f.outlasts(s) && !r.hedger.spend(now, kept) {
+		return
+	}
+	done := func(resp *wire.Response) { s.takeHedge(id, resp, r.mono() < now+limit+youngWriteTime) }
+	if f.session == nil {
+		go r.local.Load().Submit(req, done) // It may answer at once.
+	} else if !f.session.sendWithinCredit(req, done) {
+		return
+	}
+	r.hedger.count()
+	w.asked, w.hedgeAt = [2]wire.StoreID{f.store, w.asked[0]}, now+followerPatience
 }
 
-// sendHedge reports whether there was a way to the store, and budget and credit for it.
-func (r *Router) sendHedge(ctx context.Context, req *wire.Request, store wire.StoreID, answers chan<- hedgeAnswer) (sent bool) {
-	var s *session
-	own, limit, began := r.local.Load(), soonestLate, r.mono()
-	if r.isSelf(store) {
-		if own == nil || !r.node.Hedges() {
-			return false
-		}
-	} else if s = r.link(store).up(); s == nil || !s.takesHedges.Load() || !s.mayTake(req) {
-		return false
-	}
-	if !r.hedger.spend(began) {
-		return false
-	}
-	if s != nil {
-		s.mu.Lock()
-		limit = s.lateness.limit()
-		s.mu.Unlock()
-	}
-	done := func(resp *wire.Response) { answers <- hedgeAnswer{resp, r.mono() < began+limit+youngWriteTime} }
-	if s == nil {
-		own.Submit(req.CloneVT(), done)
-	} else {
-		w := r.newCopy(ctx, req, false, admission.Fresh)
-		w.then = func(got reply) { done(new(result).decode(got).resp) }
-		if !s.hurryWithinCredit(w) {
-			r.hedger.earn(1)
-			return false
+// sendWithinCredit sends a copy with the others of the same look, or reports that it would have to wait. done is called only with a response.
+func (s *session) sendWithinCredit(req *wire.Request, done func(*wire.Response)) (sent bool) {
+	w := s.link.router.waiters.Get().(*waiter)
+	w.request.Set(req, req.TimeoutMs, false)
+	w.reset(req, w.request.Size(), admission.Fresh)
+	w.then = func(got reply) {
+		if resp := new(result).decode(got).resp; resp != nil {
+			done(resp)
 		}
 	}
-	probeHedged.Hit()
-	r.hedger.sent.Add(1)
-	return true
-}
-
-// hurryWithinCredit sends a copy at once, or reports that it would have to wait.
-func (s *session) hurryWithinCredit(w *waiter) (sent bool) {
 	s.queueMu.Lock()
 	if sent = s.err == nil && s.credit.Try(w.weight, admission.Fresh); sent {
 		s.urgent = append(s.urgent, w)
 	}
 	s.queueMu.Unlock()
 	if sent {
-		s.sendUrgent()
+		s.sendSoon()
 	}
 	return sent
+}
+
+// takeHedge ends a read with a follower's response, unless that declines it or the read has ended.
+func (s *session) takeHedge(id uint64, resp *wire.Response, prompt bool) {
+	r := s.link.router
+	r.Learn(resp.Routes...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch w := s.sent.find(id); {
+	case w == nil:
+	case r.accept(resp, prompt):
+		s.sent.take(id)
+		s.release(w.weight)
+		w.end(reply{resp: resp, hedged: true})
+	case resp.Hedged: // Any other follower would decline too.
+		w.hedgeAt = never
+	default:
+		w.hedgeAt = r.mono()
+		s.lookBy(w.hedgeAt, w.hedgeAt)
+	}
+}
+
+// accept reports whether the response to a hedge is its read's result, and then makes it one.
+func (r *Router) accept(resp *wire.Response, prompt bool) bool {
+	if resp == nil || resp.Redirect || resp.Error != nil {
+		return false
+	}
+	// A replica that had the lease after all has answered as the holder, but no less in place of the first copy.
+	resp.Routes, resp.Contended, resp.Hedged = nil, false, true
+	r.hedger.answered.Add(1)
+	if prompt {
+		r.hedger.earn(helpfulRefund)
+	}
+	return true
 }

@@ -1,8 +1,12 @@
 package route
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// A session has one timer for all its reads that may be hedged, and tells the callers of those that are late.
+// A session has one timer for all its requests. It hedges the reads that are late, and inquires after the ranges of whatever
+// is overdue, without waking any caller.
 
 const (
 	// A read is late after lateFactor times what a usual answer takes, but never before soonestLate.
@@ -11,57 +15,92 @@ const (
 	// Each answer moves that by a part in usualStep, however far off it is, so it settles at the median.
 	// A higher percentile would be the length of the freezes of a node that has many.
 	usualStep = 16
+	// Looks are at least this far apart for each unanswered request, so that they take little of the time of a router that has many.
+	lookTime = time.Microsecond
+
+	never = time.Duration(math.MaxInt64)
 )
+
+// usualTime follows the median of how long answers take.
+type usualTime struct {
+	// moved is when median last did.
+	median, moved time.Duration
+}
+
+// limit is the time after which an answer is late.
+func (u *usualTime) limit() time.Duration { return max(soonestLate, lateFactor*u.median) }
+
+func (u *usualTime) note(left, now time.Duration) {
+	if left < u.moved {
+		return // One answer counts in each round trip, so all that a freeze has held up count as one.
+	}
+	u.median, u.moved = max(u.median, soonestLate/lateFactor), now
+	if now-left > u.median {
+		u.median += u.median / usualStep
+	} else {
+		u.median -= u.median / usualStep
+	}
+}
 
 // lateness is guarded by its session's mu.
 type lateness struct {
-	// moved is when usual last did.
-	usual, moved time.Duration
-	// heard is when the node's last batch came.
-	heard time.Duration
-	timer *time.Timer
+	// reads is for those that may be hedged, and brief for all brief requests.
+	reads, brief usualTime
+	// pinged is when a look asked for a sign of life that has yet to come, or zero.
+	pinged time.Duration
+	timer  *time.Timer
 	// due is when the timer fires, or zero.
 	due time.Duration
 }
 
-func (l *lateness) limit() time.Duration { return max(soonestLate, lateFactor*l.usual) }
-
-func (l *lateness) note(left, now time.Duration) {
-	if left < l.moved {
-		return // One answer counts in each round trip, so all that a freeze has held up count as one.
-	}
-	l.usual, l.moved = max(l.usual, soonestLate/lateFactor), now
-	if now-left > l.usual {
-		l.usual += l.usual / usualStep
-	} else {
-		l.usual -= l.usual / usualStep
-	}
-}
-
-// watchForLate is told of reads that are being sent. The caller holds s.mu.
-func (s *session) watchForLate(now time.Duration) {
-	if s.lateness.due == 0 {
-		s.lookForLateIn(s.lateness.limit(), now)
-	}
-}
-
-func (s *session) lookForLateIn(wait, now time.Duration) {
+// watchForLate is told of each copy as it is sent, and returns when that is first to be looked at. The caller holds s.mu.
+func (s *session) watchForLate(w *waiter, now time.Duration) time.Duration {
 	l := &s.lateness
-	if l.due = now + wait; l.timer == nil {
-		l.timer = time.AfterFunc(wait, s.lookForLate)
-	} else {
-		l.timer.Reset(wait)
+	w.left, w.hedgeAt, w.inquireAt = now, never, never
+	if w.mayHedge {
+		if w.hedgeAt = now; !s.stalled() {
+			w.hedgeAt += l.reads.limit()
+		}
 	}
+	if w.brief && w.to.isHolder() {
+		if w.inquireAt = now; !s.isMute(now) {
+			w.inquireAt += max(soonestPing, l.brief.limit())
+		}
+	}
+	return min(w.hedgeAt, w.inquireAt)
+}
+
+// lookBy sees that the timer fires by a time. The caller holds s.mu.
+func (s *session) lookBy(due, now time.Duration) {
+	l := &s.lateness
+	due = max(due, now+time.Duration(s.sent.count())*lookTime, 1)
+	switch {
+	case due == never || l.due != 0 && l.due <= due:
+		return
+	case l.timer == nil:
+		l.timer = time.AfterFunc(due-now, s.look)
+	default:
+		l.timer.Reset(due - now)
+	}
+	l.due = due
 }
 
 // noteAnswers is told of a batch's waiters, of which some may be nil. The caller holds s.mu.
 func (s *session) noteAnswers(waiters []*waiter, now time.Duration) {
 	l := &s.lateness
-	if l.heard = now; s.stalled.Load() {
-		s.stalled.Store(false)
+	s.heardAt.Store(int64(now))
+	s.trickle.framed(now, l.reads.limit())
+	if l.pinged = 0; s.stalled() {
+		s.stalledAt.Store(0)
 	}
-	if len(waiters) > 0 && waiters[0] != nil && waiters[0].mayHedge {
-		l.note(waiters[0].left, now)
+	if len(waiters) > 0 && waiters[0] != nil {
+		w := waiters[0]
+		if w.mayHedge {
+			l.reads.note(w.left, now)
+		}
+		if w.brief {
+			l.brief.note(w.left, now)
+		}
 	}
 	if l.due != 0 && s.sent.count() == 0 {
 		l.due = 0
@@ -69,55 +108,41 @@ func (s *session) noteAnswers(waiters []*waiter, now time.Duration) {
 	}
 }
 
-func (s *session) lookForLate() {
+// stalled reports whether a read has been late, and the node has sent nothing since before that left.
+func (s *session) stalled() bool { return s.stalledAt.Load() != 0 }
+
+// isMute reports whether the answer to a look's ping is late. The caller holds s.mu.
+func (s *session) isMute(now time.Duration) bool {
+	l := &s.lateness
+	return l.pinged != 0 && now >= l.pinged+l.reads.limit()
+}
+
+func (s *session) look() {
 	r, l := s.link.router, &s.lateness
 	s.stream.Socket.Poll() // Answers may have come while this process had no time for them.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, limit := r.mono(), l.limit()
-	if l.due == 0 || now < l.due {
-		return
-	}
-	// A process that stood still may have kept its requests or their answers itself.
-	if now > l.due+limit {
-		s.lookForLateIn(limit, now)
+	now, limit, due := r.mono(), l.reads.limit(), l.due
+	if due == 0 || now < due {
 		return
 	}
 	l.due = 0
-	oldest := now + 1
-	for _, w := range s.sent.all {
-		switch {
-		case !w.mayHedge || w.isLate:
-		case now < w.left+limit:
-			oldest = min(oldest, w.left)
-		default:
-			w.warn()
-			if l.heard < w.left {
-				s.stalled.Store(true)
-			}
+	// A process that stood still may have kept its requests or their answers itself.
+	if now > due+limit || s.trickle.goesOn(now) {
+		s.lookBy(now+limit, now)
+		return
+	}
+	next := never
+	var overdue []*waiter
+	for id, w := range s.sent.all {
+		if now >= w.hedgeAt {
+			s.hedge(id, w, now)
 		}
+		if now >= w.inquireAt && s.suspect(w, now) {
+			overdue = append(overdue, w)
+		}
+		next = min(next, w.hedgeAt, w.inquireAt)
 	}
-	if oldest <= now {
-		s.lookForLateIn(max(oldest+limit-now, limit/2), now)
-	}
-}
-
-// warnIfStalled is for a copy that is about to be queued.
-func (s *session) warnIfStalled(w *waiter) {
-	if w.mayHedge && s.stalled.Load() {
-		w.warn()
-	}
-}
-
-// warn tells a copy's caller that it is late. Whoever calls it has the copy, and has not given it its reply.
-func (w *waiter) warn() {
-	w.isLate = true
-	w.ended <- late
-}
-
-func (s *session) hearOfHedges(taken bool) {
-	if s.takesHedges.Load() != taken {
-		s.takesHedges.Store(taken)
-		s.link.router.hedger.on.Store(taken)
-	}
+	s.inquire(overdue, now)
+	s.lookBy(max(next, now+limit/2), now)
 }

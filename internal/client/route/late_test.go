@@ -9,7 +9,7 @@ import (
 
 func TestLateIsJudgedByTheMedianAnswer(t *testing.T) {
 	limitAfter := func(took ...time.Duration) time.Duration {
-		var l lateness
+		var l usualTime
 		for i := range 1000 {
 			left := time.Duration(i) * time.Second
 			l.note(left, left+took[i%len(took)])
@@ -22,7 +22,7 @@ func TestLateIsJudgedByTheMedianAnswer(t *testing.T) {
 }
 
 func TestAnswersThatOneFreezeHeldUpCountAsOne(t *testing.T) {
-	var l lateness
+	var l usualTime
 	for i := range 100 {
 		l.note(time.Duration(i)*time.Millisecond, time.Second+time.Duration(i))
 	}

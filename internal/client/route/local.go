@@ -78,21 +78,20 @@ func (n *ownNode) tick(r *Router, order admission.Order) admission.Flow {
 }
 
 // exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
-// than it would one from another node.
-func (c *call) exchangeLocally(ctx context.Context) reply {
-	r := c.router
+// than it would one from another node. It keeps req. A hedge has no route.
+func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, route *wire.Route, stage admission.Stage) reply {
 	n, err := r.attached()
 	if err != nil {
 		return reply{err: err}
 	}
-	w := r.newWaiter(c.req, c.req.SizeVT(), c.stage(ctx))
-	w.to = destination{route: c.route, store: r.node.Self}
+	w := r.newWaiter(req, req.SizeVT(), stage)
+	w.to = destination{route: route, store: r.node.Self}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)
 	} else {
 		w.overdue.Reset(overdueTicks * tickEvery)
 	}
-	w.own = c.req.CloneVT()
+	w.own = req
 	if w.own.TimeoutMs = timeoutOf(ctx); n.offer(w) {
 		n.start(w)
 	} else {
@@ -106,7 +105,7 @@ func (c *call) exchangeLocally(ctx context.Context) reply {
 			r.recycle(w)
 			return got
 		case <-w.overdue.C:
-			if !r.leaseLeft(ctx, c.route, r.node.Self) {
+			if route == nil || !r.leaseLeft(route, r.node.Self) && !(r.inquiryLimits.speaking.Allow() && r.askAfter(ctx, route, r.node.Self)) {
 				w.overdue.Reset(sweepTicks * tickEvery)
 				continue
 			}

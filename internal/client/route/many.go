@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
@@ -21,7 +20,7 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		if s := r.link(hint.Holder()).up(); s != nil && s.mayTake(req) {
 			sessions[i], waiters[i] = s, r.newCopy(ctx, req, false, admission.Urgent)
 			waiters[i].to = destination{hint: hint, store: hint.Holder()}
-			waiters[i].allowHedge(r, req)
+			waiters[i].mayHedge = r.mayHedge(req)
 			bundles[s] = append(bundles[s], waiters[i])
 		}
 	}
@@ -30,22 +29,13 @@ func (r *Router) TryReads(ctx context.Context, reads []*wire.Request) []*wire.Re
 		s.hurryIfCredit(bundle)
 	}
 	responses, results := make([]*wire.Response, len(reads)), make([]result, len(reads))
-	finish := func(i int, ended bool) {
-		if resp := results[i].decode(r.replyOf(sessions[i], waiters[i], ended)).resp; resp != nil && resp.Error == nil && !resp.Redirect {
-			responses[i] = resp
-		}
-	}
-	var hedges sync.WaitGroup
 	for i, w := range waiters {
 		if w == nil {
 			continue
 		}
-		if got := w.next(ctx.Done()); got == late {
-			hedges.Go(func() { finish(i, r.hedgeBeside(ctx, w)) })
-		} else {
-			finish(i, got == replied)
+		if resp := results[i].decode(r.await(ctx, sessions[i], w)).resp; resp != nil && resp.Error == nil && !resp.Redirect {
+			responses[i] = resp
 		}
 	}
-	hedges.Wait()
 	return responses
 }

@@ -65,6 +65,11 @@ func (c *picker) hasHolder(reachable func(wire.StoreID) bool) bool {
 	return c.route.Holder != 0 && !c.disowned && reachable(c.route.Holder)
 }
 
+// missesHolder reports whether the route's holder is out of reach, or has been asked in this pass and has not served.
+func (c *picker) missesHolder(reachable func(wire.StoreID) bool) bool {
+	return !c.queued && (!c.hasHolder(reachable) || slices.Contains(c.asked, c.route.Holder))
+}
+
 // failed notes a hop that brought no answer.
 func (c *picker) failed(h hop) {
 	if h.forward {

@@ -20,6 +20,8 @@ const (
 	retriesPerSecond = 16
 	// Beyond maxRefused calls that wait for room, as in the queue for one key's lock, more fail at once.
 	maxRefused = 2048
+	// The table is watched for a new holder after firstWatch, and then ever more rarely.
+	firstWatch = 4 * time.Millisecond
 )
 
 // retries paces the calls that a pass has left unserved.
@@ -113,7 +115,7 @@ func (c *call) awaitRetry(ctx context.Context, pause time.Duration, budget *retr
 
 // watchHolder calls found once the table has a holder for key that is within reach, and newer than the route's.
 func (r *Router) watchHolder(ctx context.Context, missed *wire.Route, key []byte, reverse bool, found func()) {
-	for pace.Sleep(ctx, searchTime/2) {
+	for began := r.mono(); pace.Sleep(ctx, min(firstWatch+(r.mono()-began)/4, searchTime/2)); {
 		known := r.table.Find(key, reverse)
 		if known.GetHolder() != 0 && (known.Holder != missed.Holder || known.Term > missed.Term) && r.reachable(known.Holder) {
 			found()

@@ -51,8 +51,9 @@ type Router struct {
 	strays   strays
 	hedger   hedger
 	starter  *admission.Starter
-	cheap    atomic.Bool  // the calls of a client's session were, when one was last sampled
-	askAt    atomic.Int64 // when other replicas may next be asked about an overdue request
+	cheap    atomic.Bool // the calls of a client's session were, when one was last sampled
+
+	inquiryLimits inquiryLimits
 
 	heardRun atomic.Uint64 // in a client
 
@@ -136,10 +137,10 @@ func newRouter(options rpc.Options, node *NodeConfig) *Router {
 		tasks:     NewTasks(),
 		starter:   admission.NewStarter(),
 	}
-	r.waiters.New = func() any { return &waiter{ended: make(chan word, 2)} }
+	r.waiters.New = func() any { return &waiter{ended: make(chan struct{}, 1)} }
 	r.relays.seed, r.batcher.relays = maphash.MakeSeed(), &r.relays
 	r.retries.init()
-	r.hedger.tokens = mostHedges
+	r.hedger.tokens, r.inquiryLimits = mostHedges, newInquiryLimits()
 	r.links.Store(&map[wire.StoreID]*link{})
 	r.tasks.Go(r.watchLinks)
 	r.tasks.Go(r.batcher.run)

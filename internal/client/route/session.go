@@ -27,7 +27,6 @@ type session struct {
 	ripe     atomic.Bool   // the queue is to be sent
 	answered chan struct{} // a batch has come in
 	heard    atomic.Bool   // since the last tick
-	framed   atomic.Bool   // a whole batch has come since then
 	silent   atomic.Bool
 	ping     atomic.Bool
 	gap      atomic.Int64 // what the node last asked for
@@ -37,8 +36,11 @@ type session struct {
 	// run is the one that the node has told, if it checksRuns, or else the one that it has been vouched for in.
 	run        atomic.Uint64
 	checksRuns bool
-	// takesHedges is the node's word. stalled says that a read has been late, and the node has sent nothing since before that.
-	takesHedges, stalled atomic.Bool
+	// takesHedges is the node's word.
+	takesHedges atomic.Bool
+	// heardAt is when the node's last batch came. stalledAt is zero unless it has stalled.
+	heardAt, stalledAt atomic.Int64
+	trickle            trickle
 
 	// queueMu is the only lock that callers take. It is taken after mu.
 	queueMu sync.Mutex
@@ -51,22 +53,20 @@ type session struct {
 	sent        unanswered
 	lastWatcher uint64
 	watchers    map[uint64]context.CancelFunc
-	sweeping    bool
 	ticks       int
 	unused      int // ticks since the last call
 	quiet       int // ticks since a ping that is still unanswered
 	idle        int // ticks with nothing to wait for
-	// trickling counts the ticks in a row that have brought only a part of a batch. No request is overdue before the tick slowUntil.
-	trickling, slowUntil int
 	// lag is the round trip in whole ticks. A late ping raises it, and any quicker answer lowers it again.
-	lag      int
-	lateness lateness
+	lag       int
+	lateness  lateness
+	inquiries inquiries
 }
 
 func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admission.Credit) *session {
 	s := &session{
 		link: l, conn: conn, stream: stream, answered: make(chan struct{}, 1),
-		watchers: map[uint64]context.CancelFunc{},
+		watchers: map[uint64]context.CancelFunc{}, inquiries: inquiries{open: map[uint64]bool{}},
 	}
 	s.credit = newCredit(l.router, granted, func() { s.release(0) })
 	if l.router.node == nil {
@@ -81,7 +81,6 @@ func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admis
 func (s *session) enqueue(w *waiter) {
 	r := s.link.router
 	now, reads := r.mono(), w.reads
-	s.warnIfStalled(w)
 	s.queueMu.Lock()
 	first, added := len(s.queue) == 0, s.accepts(w)
 	if added {
@@ -103,7 +102,6 @@ func (s *session) enqueue(w *waiter) {
 func (s *session) hurry(waiters ...*waiter) {
 	s.queueMu.Lock()
 	for _, w := range waiters {
-		s.warnIfStalled(w)
 		hasCredit := s.accepts(w)
 		if hasCredit {
 			s.urgent = append(s.urgent, w)
@@ -194,7 +192,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	for _, w := range taken {
 		prefetch.Slice(w.request.Bytes())
 	}
-	f, gets, unused, now, watched := rpc.NewFrame(), 0, 0, s.link.router.mono(), false
+	f, gets, unused, now, due := rpc.NewFrame(), 0, 0, s.link.router.mono(), never
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
 			unused += w.weight // its caller has left
@@ -204,16 +202,14 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 			gets++
 		}
 		w.sentAt, s.unused = s.ticks, 0
-		w.left, watched = now, watched || w.mayHedge
+		due = min(due, s.watchForLate(w, now))
 		if f.Bytes = w.request.AppendTo(f.Bytes, s.sent.add(w)); f.Size() >= batchBytes {
 			// The ping keeps a node audible while it takes in a long queue.
 			f.Bytes = wire.AppendPing(f.Bytes)
 			frames, f = append(frames, f), rpc.NewFrame()
 		}
 	}
-	if watched {
-		s.watchForLate(now)
-	}
+	s.lookBy(due, now)
 	// Calls that mostly read keep coming while a few commits wait, but writers may all be waiting.
 	if gets > 1 && 2*gets > len(taken) && s.link.router.batcher.steady.Load() {
 		f.Bytes = wire.AppendSteady(f.Bytes)
@@ -240,13 +236,16 @@ func (s *session) receive() error {
 	var answers []wire.Answer
 	var waiters []*waiter
 	news := &wire.ResponseBatch{}
-	s.stream.OnProgress(func(int) { s.heard.Store(true) })
+	s.stream.OnProgress(func(int) {
+		if s.heard.Store(true); s.link.router.node == nil {
+			s.trickle.progressed(s.link.router.mono())
+		}
+	})
 	return s.stream.Receive(func(frame []byte) (err error) {
 		news.Moves, news.Credit, news.GapUs, news.Crowded, news.Run, news.Hedges = nil, 0, 0, false, 0, false
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
-		s.framed.Store(true)
 		s.heard.Store(true)
 		s.silent.Store(false)
 		now := s.link.router.mono()

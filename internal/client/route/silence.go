@@ -108,9 +108,8 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unused += passed
-	calls := s.sent.count() > 0 || len(s.watchers) > 0
+	calls := s.sent.count() > 0 || len(s.watchers) > 0 || s.stalled()
 	s.ticks++
-	s.noteTrickle()
 	if s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}

@@ -30,10 +30,19 @@ func (u *unanswered) add(w *waiter) uint64 {
 	return u.places[i].id
 }
 
-// take removes a request, or returns nil if it is not there.
+// find returns nil if a request is not there.
+func (u *unanswered) find(id uint64) *waiter {
+	if i := id % (1 << placeBits); int(i) < len(u.places) && u.places[i].id == id {
+		return u.places[i].waiter
+	}
+	return nil
+}
+
+// take is find that also removes the request.
 func (u *unanswered) take(id uint64) (w *waiter) {
-	if i := uint32(id % (1 << placeBits)); int(i) < len(u.places) && u.places[i].id == id && u.places[i].waiter != nil {
-		w, u.places[i], u.free = u.places[i].waiter, place{}, append(u.free, i)
+	if w = u.find(id); w != nil {
+		i := uint32(id % (1 << placeBits))
+		u.places[i], u.free = place{}, append(u.free, i)
 	}
 	return w
 }

@@ -25,8 +25,10 @@ type reply struct {
 	shed   bool
 	// left says that its caller gave up while it waited for credit.
 	left bool
-	// outdated says that the lease moved while the copy waited for credit.
+	// outdated says that the lease moved while the copy waited.
 	outdated bool
+	// hedged says that resp is the answer to a second copy.
+	hedged bool
 }
 
 // waiter is one copy of a request, from when it is queued until it has its reply. Whoever takes it out
@@ -36,17 +38,20 @@ type waiter struct {
 	request wire.Draft
 	to      destination
 	// weight is the credit that it uses, and short says that it has had to wait for that.
-	weight       int
-	stage        admission.Stage
-	short        atomic.Bool
-	reads, locks bool
+	weight              int
+	stage               admission.Stage
+	short               atomic.Bool
+	reads, locks, brief bool
 	// patience is how many ticks it waits for a node that says nothing.
 	patience int
 	sentAt   int // the session's tick
+	// left is when it was sent. It is looked at from inquireAt on, and suspected once it has been overdue.
+	left, inquireAt time.Duration
+	suspected       bool
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
-	// reply is the caller's once it has received replied from ended.
-	ended chan word
+	// reply is the caller's once it has received from ended.
+	ended chan struct{}
 	reply reply
 	get   getState
 	hedging
@@ -78,7 +83,7 @@ func (w *waiter) end(got reply) {
 		w.then(got)
 	} else if p := w.passed; p.to == nil {
 		w.reply = got
-		w.ended <- replied
+		w.ended <- struct{}{}
 	} else {
 		p.to.Passed(p.id, got.answer)
 		if got.answer.Bytes != nil {
@@ -104,14 +109,14 @@ func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, s
 
 func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
 	w.renew(weightOf(req, size), size, stage)
-	w.locks = req.Get.GetLockOwner() != 0
+	w.locks, w.brief = req.Get.GetLockOwner() != 0, isBrief(req, size)
 	w.reads = req.Scan != nil || req.Get != nil && !w.locks
 }
 
 func (w *waiter) renew(weight, size int, stage admission.Stage) {
 	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
-	w.hedging = hedging{}
+	w.hedging, w.suspected = hedging{}, false
 	if w.short.Load() {
 		w.short.Store(false)
 	}
@@ -128,50 +133,30 @@ func (w *waiter) leave(unanswered error) reply {
 
 // await returns a copy's reply, whose answer is yet to be decoded.
 func (r *Router) await(ctx context.Context, s *session, w *waiter) reply {
-	return r.replyOf(s, w, r.wait(ctx, w))
+	return r.replyOf(s, w, w.wait(ctx.Done()))
 }
 
-// word is what a copy's caller waits for. It hears at most once that the copy is late, and then that it has its reply.
-type word uint8
-
-const (
-	gaveUp word = iota
-	late
-	replied
-)
-
-// wait reports whether the reply came before ctx ended, and before a follower answered in its place.
-func (r *Router) wait(ctx context.Context, w *waiter) (ended bool) {
-	got := w.next(ctx.Done())
-	if got == late {
-		return r.hedgeBeside(ctx, w)
-	}
-	return got == replied
-}
-
-func (w *waiter) next(done <-chan struct{}) word {
+// wait reports whether the reply came before done was closed.
+func (w *waiter) wait(done <-chan struct{}) (ended bool) {
 	if done == nil {
-		return <-w.ended
+		<-w.ended
+		return true
 	}
 	select {
-	case got := <-w.ended:
-		return got
+	case <-w.ended:
+		return true
 	case <-done:
-		return gaveUp
+		return false
 	}
 }
 
 // replyOf is the caller's last use of a waiter.
 func (r *Router) replyOf(s *session, w *waiter, ended bool) reply {
-	if w.standIn != nil {
-		w.claimed.Store(true)
-		return reply{resp: w.standIn}
-	}
 	if !ended {
 		return w.leave(s.link.errorf("has not finished the request, which may be waiting for the range's other replicas, or for an undecided transaction or import"))
 	}
 	got := w.reply
-	if got.answer.Bytes != nil || got.shed {
+	if got.answer.Bytes != nil || got.shed || got.hedged {
 		r.recycle(w)
 	}
 	return got
@@ -181,7 +166,7 @@ func (r *Router) replyOf(s *session, w *waiter, ended bool) reply {
 func (r *Router) recycle(w *waiter) {
 	if w.request.Size() <= keptBytes {
 		w.reply = reply{}
-		w.get, w.hedging = getState{}, hedging{}
+		w.get = getState{}
 		r.waiters.Put(w)
 	}
 }

@@ -18,7 +18,8 @@ const (
 	// pressAfter is how long requests wait for a job before its owner is asked about it, unless that has missed
 	// a renewal. It is also the least time between two such questions.
 	pressAfter = 400 * time.Millisecond
-	// An owner must answer within answerWithin of the start of that wait, but has at least leastToAnswer.
+	// An owner must answer within answerWithin of the start of that wait, or within pressAfter if it has missed a
+	// renewal. It has at least leastToAnswer.
 	answerWithin, leastToAnswer = 1400 * time.Millisecond, 150 * time.Millisecond
 	// A job that has lost so many owners in a row waits for its claim to lapse. Nodes that are only slow thus
 	// cannot keep taking it from each other, or have it given up.
@@ -59,7 +60,9 @@ func (m *Manager) press(id uint64) error {
 	defer cancel()
 	rest := func() bool { return pace.Sleep(ctx, pressAfter-time.Since(began)) }
 	defer rest()
-	if !m.missedRenewal(ctx, id) && !rest() {
+	if m.missedRenewal(ctx, id) {
+		due = began.Add(pressAfter)
+	} else if !rest() {
 		return nil
 	}
 	roster, err := m.table.roster(ctx)

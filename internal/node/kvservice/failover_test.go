@@ -74,6 +74,10 @@ func TestSlowRequestsFinish(t *testing.T) {
 		delay(2 * time.Second)
 		require.Equal(c.t, 2*time.Second, c.mustGet(r, "a"))
 		require.Equal(c.t, 1, c.takeRequests(), "a node that answers pings is not silent")
+		c.mu.Lock()
+		inquiries := c.nodes[2].store.inquiries + c.nodes[3].store.inquiries
+		c.mu.Unlock()
+		require.Less(c.t, inquiries, 30, "the followers are asked ever more rarely")
 		delay(8 * time.Second)
 		require.Less(c.t, c.mustGet(r, "a"), 20*time.Second)
 	})
@@ -115,8 +119,7 @@ func TestRestingNodeNoticesSilenceAsSoonAsABusyOne(t *testing.T) {
 			r := c.nodes[5].router
 			c.mustGet(r, "a")
 			time.Sleep(idle)
-			c.silence(1)
-			c.place(key("a"), 3)
+			c.silence(1, 5) // The others hear it, so it keeps its lease.
 			took := c.mustGet(r, "a")
 			require.Greater(c.t, took, 300*time.Millisecond, "a rest counts against no node")
 			require.Less(c.t, took, 600*time.Millisecond)

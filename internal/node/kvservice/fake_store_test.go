@@ -167,7 +167,8 @@ type fakeStore struct {
 	*ranges
 	id        wire.StoreID
 	intercept interceptor
-	requests  int // on users' keys
+	requests  int // on users' keys, but for inquiries after a holder
+	inquiries int
 	moves     []*wire.Move
 	changed   []*wire.Descriptor
 	signal    chan struct{}
@@ -178,10 +179,13 @@ type fakeStore struct {
 func (s *fakeStore) Submit(req *wire.Request, done func(*wire.Response)) {
 	s.mu.Lock()
 	intercept := s.intercept
-	if keys.Users.Contains(req.Key) {
-		s.requests++
-	} else {
+	switch {
+	case !keys.Users.Contains(req.Key):
 		intercept = nil
+	case req.Observe != nil && req.Silent != 0:
+		s.inquiries++
+	default:
+		s.requests++
 	}
 	s.mu.Unlock()
 	serve := func() *wire.Response {

@@ -2,14 +2,12 @@ package replica
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
@@ -30,6 +28,8 @@ const (
 	showAfter = holder.PassTime + holder.PassTime/50
 	// hedgePatience is how long a follower tries before it declines.
 	hedgePatience = 100 * time.Millisecond
+	// It declines sooner if it lacks an entry, which a silent holder may have sent only to others. Then only an election helps.
+	behindPatience = 15 * time.Millisecond
 	// A voter that has yet to answer is asked again only after askAgain.
 	askAgain = 10 * time.Millisecond
 	// hedgePoll is the least time between two looks at reads that wait.
@@ -61,15 +61,27 @@ type canvass struct {
 	reads      []*hedgedRead
 	// The rounds of questions are numbered at random, so that no answer to an earlier canvass or run counts.
 	first, round uint64
-	// Both go by serial numbers. asked has only the voters that have yet to answer.
-	asked map[uint32]time.Duration
-	told  map[uint32]*wire.Telling
-	timed bool
+	voters       []voter
+	// timer has the reads tended at due, unless that is zero.
+	timer *time.Timer
+	due   time.Duration
+	// Most canvasses have one read, among three voters.
+	fewVoters [2]voter
+	fewReads  [1]*hedgedRead
+}
+
+// voter is another replica of a canvass.
+type voter struct {
+	*wire.Replica
+	// asked is when it was, or zero if it has answered since.
+	asked time.Duration
+	told  *wire.Telling
 }
 
 type hedgedRead struct {
 	call *holder.Call
-	came time.Duration
+	// It is declined from until on.
+	came, until time.Duration
 	// round is the first that is asked after it came. Once a majority has answered that, it must see the log up to target.
 	round, target uint64
 	targeted      bool
@@ -104,14 +116,29 @@ func (r *Replica) takeHedge(c *holder.Call) {
 		r.declineHedges()
 	}
 	if r.hedges.canvass == nil {
-		first := rand.Uint64() >> 1
-		r.hedges.canvass = &canvass{
-			group: r.group, generation: r.desc().Generation, first: first, round: first,
-			asked: map[uint32]time.Duration{}, told: map[uint32]*wire.Telling{},
+		r.hedges.canvass = r.newCanvass()
+	}
+	h, now := r.hedges.canvass, r.env.Mono()
+	h.reads = append(h.reads, &hedgedRead{call: c, came: now, until: now + hedgePatience, round: h.round + 1, target: r.group.Tell(0).Needed})
+}
+
+func (r *Replica) newCanvass() *canvass {
+	first := rand.Uint64() >> 1
+	h := &canvass{group: r.group, generation: r.desc().Generation, first: first, round: first}
+	h.voters, h.reads = h.fewVoters[:0], h.fewReads[:0]
+	for _, other := range r.desc().Replicas {
+		if other.Store != r.env.Store {
+			h.voters = append(h.voters, voter{Replica: other})
 		}
 	}
-	h := r.hedges.canvass
-	h.reads = append(h.reads, &hedgedRead{call: c, came: r.env.Mono(), round: h.round + 1, target: r.group.Tell(0).Needed})
+	return h
+}
+
+func (r *Replica) endCanvass() {
+	if timer := r.hedges.timer; timer != nil {
+		timer.Stop()
+	}
+	r.hedges.canvass = nil
 }
 
 func (r *Replica) canvassStands() bool {
@@ -139,7 +166,7 @@ func (r *Replica) endHedge(c *holder.Call, resp *wire.Response) {
 
 func (r *Replica) declineHedges() {
 	if h := r.hedges.canvass; h != nil {
-		r.hedges.canvass = nil
+		r.endCanvass()
 		for _, read := range h.reads {
 			r.endHedge(read.call, nil)
 		}
@@ -161,9 +188,10 @@ func (r *Replica) receiveTelling(from *wire.Replica, m *wire.RangeMessage) {
 		answer.Round, r.hedges.hurry = t.Round, true
 		r.tell(from, &wire.RangeMessage{Kind: wire.RangeMessage_TELL, Urgent: true, Telling: answer})
 	case m.Kind == wire.RangeMessage_TELL && h != nil && t.Generation == h.generation && h.first < t.Round && t.Round <= h.round:
-		delete(h.asked, from.Serial)
-		if t.Round > h.told[from.Serial].GetRound() {
-			h.told[from.Serial] = t
+		for i := range h.voters {
+			if v := &h.voters[i]; v.Serial == from.Serial && t.Round > v.told.GetRound() {
+				v.asked, v.told = 0, t
+			}
 		}
 	}
 }
@@ -177,12 +205,12 @@ func (r *Replica) tendHedges() (committed bool) {
 		return false
 	}
 	h, now, majority := r.hedges.canvass, r.env.Mono(), len(r.desc().Replicas)/2+1
-	if committed = r.group.Heed(append(slices.Collect(maps.Values(h.told)), r.telling()), majority); committed {
+	if committed = r.heedVoters(h, majority); committed {
 		hedgeAgreed.Hit()
 	}
 	h.reads = slices.DeleteFunc(h.reads, func(read *hedgedRead) bool {
-		h.aim(read, majority)
-		over := r.carryOn(read, now) || now >= read.came+hedgePatience
+		h.aim(read, majority, r.machine.Progress.Index, now)
+		over := r.carryOn(read, now) || now >= read.until
 		if over && now >= read.due {
 			r.endHedge(read.call, read.answer)
 			return true
@@ -190,7 +218,7 @@ func (r *Replica) tendHedges() (committed bool) {
 		return false
 	})
 	if len(h.reads) == 0 {
-		r.hedges.canvass = nil
+		r.endCanvass()
 		return committed
 	}
 	if last := h.reads[len(h.reads)-1]; !last.targeted {
@@ -200,16 +228,32 @@ func (r *Replica) tendHedges() (committed bool) {
 	return committed
 }
 
+// heedVoters reports whether the tellings show more to be committed.
+func (r *Replica) heedVoters(h *canvass, majority int) bool {
+	if r.machine.Progress.Index == r.group.LastIndex() {
+		return false
+	}
+	tellings := append(make([]*wire.Telling, 0, 3), r.telling())
+	for _, v := range h.voters {
+		if v.told != nil {
+			tellings = append(tellings, v.told)
+		}
+	}
+	return r.group.Heed(tellings, majority)
+}
+
 // aim fixes a read's target at the longest log of a majority that has spoken since the read came (H1, H2).
-func (h *canvass) aim(read *hedgedRead, majority int) {
+func (h *canvass) aim(read *hedgedRead, majority int, applied uint64, now time.Duration) {
 	heard, target := 1, read.target
-	for _, t := range h.told {
-		if t.Round >= read.round {
+	for _, v := range h.voters {
+		if t := v.told; t.GetRound() >= read.round {
 			heard, target = heard+1, max(target, t.Needed)
 		}
 	}
 	if !read.targeted && heard >= majority {
-		read.target, read.targeted = target, true
+		if read.target, read.targeted = target, true; target > applied {
+			read.until = min(read.until, now+behindPatience+2*(now-read.came))
+		}
 	}
 }
 
@@ -217,32 +261,42 @@ func (h *canvass) aim(read *hedgedRead, majority int) {
 func (r *Replica) askVoters(wanted uint64, now time.Duration) {
 	h := r.hedges.canvass
 	h.round++
-	for _, to := range r.desc().Replicas {
-		at, awaited := h.asked[to.Serial]
-		if to.Store != r.env.Store && h.told[to.Serial].GetRound() < wanted && (!awaited || now >= at+askAgain) {
-			h.asked[to.Serial], r.hedges.hurry = now, true
-			r.tell(to, &wire.RangeMessage{Kind: wire.RangeMessage_ASK, Urgent: true, Telling: &wire.Telling{Round: h.round}})
+	for i := range h.voters {
+		if v := &h.voters[i]; v.told.GetRound() < wanted && (v.asked == 0 || now >= v.asked+askAgain) {
+			v.asked, r.hedges.hurry = now, true
+			r.tell(v.Replica, &wire.RangeMessage{Kind: wire.RangeMessage_ASK, Urgent: true, Telling: &wire.Telling{Round: h.round}})
 		}
 	}
 }
 
 // lookAgain has the reads tended when an answer is due, or the voters may have more to tell. It does so ever more rarely for old ones.
 func (r *Replica) lookAgain(h *canvass, now time.Duration) {
-	if h.timed {
+	due := now + askAgain
+	for _, read := range h.reads {
+		if read.answer != nil {
+			due = min(due, read.due)
+		} else if r.isBehind(read) {
+			due = min(due, now+(now-read.came)/4)
+		}
+	}
+	if due = max(due, now+hedgePoll); h.due != 0 && h.due <= due {
 		return
 	}
-	h.timed = true
-	pause := max(hedgePoll, min((now-h.reads[len(h.reads)-1].came)/4, showAfter))
-	r.env.Host.Go(func(ctx context.Context) {
-		pace.Sleep(ctx, pause)
+	if h.due = due; h.timer != nil {
+		h.timer.Reset(due - now)
+		return
+	}
+	h.timer = time.AfterFunc(due-now, func() {
 		r.env.Host.Post(r, func() {
-			h.timed = false
-			behind := func(read *hedgedRead) bool { return read.target > r.machine.Progress.Index }
-			if h == r.hedges.canvass && r.canvassStands() && slices.ContainsFunc(h.reads, behind) {
+			if h.due = 0; h == r.hedges.canvass && r.canvassStands() && slices.ContainsFunc(h.reads, r.isBehind) {
 				r.askVoters(h.round+1, r.env.Mono())
 			}
 		})
 	})
+}
+
+func (r *Replica) isBehind(read *hedgedRead) bool {
+	return read.targeted && read.target > r.machine.Progress.Index
 }
 
 // carryOn makes a read once the replica has come far enough, and reports whether it is over but for its due time.

@@ -16,6 +16,14 @@ type Hint struct {
 // Holder returns the store that holds the lease, or zero.
 func (h Hint) Holder() wire.StoreID { return h.lease.holder() }
 
+// Range returns the range's ID, or zero.
+func (h Hint) Range() uint64 {
+	if h.page == nil {
+		return 0
+	}
+	return h.page.rows[h.row].id
+}
+
 // Generation returns the range's, or zero.
 func (h Hint) Generation() uint64 {
 	if h.page == nil {
